@@ -12,7 +12,7 @@ use swarmpost_node::files;
 use crate::Operator;
 
 impl Operator {
-    /// Keeps `network` in `folder`. A map that is there stays, if it shuts out anything that this one does not.
+    /// Keeps `network` in `folder`. A map that is there stays, if it shuts out anything that this one does not, or has settings that were lost.
     pub fn remember(&self, folder: &Path, network: &Network) -> anyhow::Result<()> {
         let disk: &dyn Disk = &RealDisk::new(folder)?;
         let _lock = files::lock_folder(folder)?;
@@ -21,6 +21,7 @@ impl Operator {
             // A node that a restore has forgotten may yet have to be evicted, and only that map has its key.
             one.roster.shuts_out_as_much_as(&other.roster)
                 && one.roster.forgotten_from(&other.roster).next().is_none()
+                && (one.has_settings_of(other) || one.version >= other.version && !one.has_forked_from(other))
         };
         if kept.iter().any(|(_, kept)| kept.version >= network.version && covers(kept, network)) {
             return Ok(());

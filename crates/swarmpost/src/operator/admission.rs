@@ -21,7 +21,10 @@ pub async fn admit(
     duty: Option<Duty>,
     output: Output,
 ) -> anyhow::Result<()> {
-    admit_cards(&mut session, source, source.read()?, duty, output).await
+    let cards = source.read()?;
+    // A network that begins again from its first cards may need nodes before it can be given a new history.
+    session.fall_back_to_earlier_key().await?;
+    admit_cards(&mut session, source, cards, duty, output).await
 }
 
 async fn admit_cards(

@@ -99,6 +99,9 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
 
     // Before the history, so that no worker is given a map from which these are missing.
     let lost = session.remembered()?;
+    if let Some(newest) = lost.last() {
+        set_again(session, newest, output).await?;
+    }
     for lost in &lost {
         shut_out_again(session, lost, output).await?;
     }
@@ -146,6 +149,24 @@ pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow:
         }
     }
     Ok(true)
+}
+
+/// Puts back the settings of a map that was lost. A retention is never shortened unasked, since that deletes mail.
+async fn set_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
+    let restored = session.network().await?;
+    if lost.version <= restored.version && !restored.has_forked_from(lost) || restored.has_settings_of(lost) {
+        return Ok(());
+    }
+    output.note("Putting the settings back as this folder last saw them.");
+    let policy = &lost.roster.policy;
+    let request = Request::SetPolicy {
+        retention: Some(policy.retention.max(restored.roster.policy.retention)),
+        replace_after: Some(policy.replace_after),
+        mailbox_bytes_max: Some(policy.mailbox_bytes_max),
+        copy_bytes_per_second: Some(policy.copy_bytes_per_second),
+    };
+    session.ask(request).await?;
+    session.ask(Request::SetDnsName(lost.map.about.dns_name.clone())).await.map(drop)
 }
 
 /// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.

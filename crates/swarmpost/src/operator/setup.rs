@@ -129,6 +129,7 @@ pub async fn set(
         session.ask(Request::SetDnsName(Some(name).filter(|name| name != NO_NAME))).await?;
     }
     let network = session.network().await?;
+    session.try_to_remember(&network, output);
     let (policy, dns_name) = (network.roster.policy, network.map.about.dns_name);
     output.result(
         "settings",

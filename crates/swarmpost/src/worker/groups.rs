@@ -122,6 +122,7 @@ enum Goal {
     Members(Vec<Address>, bool),
     Admins(Vec<Address>, bool),
     Named(String),
+    In,
     Out,
 }
 
@@ -140,6 +141,8 @@ impl Goal {
             Self::Named(name) => {
                 Some(tx.look_up(name).is_ok_and(|named| named == *key)).filter(|_| is_active)
             }
+            // A leaver joins to let their last posts go.
+            Self::In => Some(tx.membership(key)? != Some(Membership::Removed)),
             Self::Out => Some(!is_active),
         })
     }
@@ -245,7 +248,8 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             .await
         }
         GroupCommand::Join(Own { group, delivery }) => {
-            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).map(|()| None)).await
+            let join = |tx: &Tx, key: &PublicKey| tx.join_group(key).and_then(|()| tx.check_group(key));
+            queue(group, "Joined", delivery, &|tx, key| join(tx, key).map(|()| Some(Goal::In))).await
         }
         GroupCommand::Leave { own: Own { group, delivery }, close } => {
             let leave =
@@ -346,7 +350,7 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
-        if is_alone || goal.is_none() || changes == 0 && is_met != Some(true) {
+        if is_alone || matches!(goal, None | Some(Goal::In)) || changes == 0 && is_met != Some(true) {
             return Err(Exit::Refused.because(&failure.text));
         }
         tell_events(client, output)?;
@@ -360,6 +364,11 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
     if changes == 0 && is_met == Some(false) {
         return Err(Exit::Refused
             .because(format!("another change to {name} has undone it; see `swarmpost group log`")));
+    }
+    if delivery.wait && matches!(goal, Some(Goal::In)) && !client.read(|tx| tx.is_group_checked(&key))? {
+        return Err(Exit::Unknown.because(format!(
+            "{name} is joined on this device, but its swarm has not said that you are still in it"
+        )));
     }
     let is_closed = client.read(|tx| tx.admins(&key))?.is_empty();
     let text = match (changes, notices) {

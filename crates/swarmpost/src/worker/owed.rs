@@ -31,7 +31,9 @@ pub fn ask(client: &Client, output: Output) -> Result<(), Error> {
 pub async fn flush(client: &Client, key: &PublicKey) -> Result<(), Error> {
     let is_waiting = |tx: &Tx| {
         let has_work = tx.unfinished_changes(key)? != [0; 3] || tx.outgoing().has_mail(&MailboxId(*key))?;
-        Ok::<_, Error>(has_work || tx.owed(Some(key))?.iter().any(|owed| !owed.held))
+        Ok::<_, Error>(
+            has_work || !tx.is_group_checked(key)? || tx.owed(Some(key))?.iter().any(|owed| !owed.held),
+        )
     };
     let group_done = async {
         if client.read(|tx| tx.groups().awaits_reading(key))? {

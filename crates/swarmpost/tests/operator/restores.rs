@@ -283,3 +283,19 @@ fn a_new_history_is_signed_by_the_present_key_however_many_came_before() {
     site.settle();
     site.passes_mail("second");
 }
+
+#[test]
+fn a_network_that_starts_over_on_new_disks_keeps_its_settings_and_takes_nodes_from_a_new_key() {
+    let mut site = Site::with_workers();
+    site.ok("network replace-key");
+    site.grow("storage", 1);
+    site.ok("node retire n10");
+    let settings = site.ok("network set --retention 30d --mailbox-bytes 5000000 --dns-name localhost:443");
+    let left = || (1..=15).filter(|node| *node != 10);
+    site.wipe(left(), &["data", "keys"]);
+    site.start(left());
+    site.until("network status", "not founded");
+    site.ok("network admit h15 --timeout 60s");
+    site.ok("network start-over --yes --timeout 60s");
+    assert_eq!(site.ok("network set"), settings);
+}

@@ -311,3 +311,14 @@ fn a_change_is_not_turned_down_by_what_the_device_last_heard() {
     laptop.ok(&["sync"]);
     assert_eq!(laptop.json(&["group", "members", "team"]).len(), 1);
 }
+
+#[test]
+fn joining_is_not_called_done_for_somebody_who_has_been_removed() {
+    let world = World::running();
+    let [stranger, removed, member] = ["stranger", "removed", "member"].map(|name| world.worker(name));
+    stranger.ok(&["group", "create", "team", &removed.address, &member.address, "--wait"]);
+    [&removed, &member].iter().for_each(|worker| _ = worker.ok(&["sync"]));
+    change(&stranger, &["remove"], &removed);
+    removed.fails(&["group", "join", "team", "--wait"], 3, "undone");
+    member.ok(&["group", "join", "team", "--wait"]);
+}
