@@ -9,14 +9,14 @@ Status: partly fixed
 | a swarm's outage | 90 s | the back-off | [a try every 4 s](bug-N48-restarts-deafen-follower.md) |
 | only part of the swarm came back | 9.5 s | each try went to one member | a round asks members until the rest could not make a quorum |
 | several swarms were down | 4 s more for each | they shared one loan | each has its own rounds, up to eight |
-| links that kept being cut | 63 s | an empty budget lent a dial a minute | it lends one every 3.9 s, for twelve links after the last that worked |
+| links that kept being cut | 63 s | an empty budget lent a dial a minute | it lends one every 3.9 s, however many links are cut. A limit of twelve left it waiting 54 s |
 | a long outage of its guards, the middles or its own link | 7 to 10.5 s | knocks and tries were up to 12 s apart | a follower's are 3.9 s apart. The extra knocks go only to its own guards |
 | its guard came back while the only other hung | 7.7 s; 5.7 s in `one_duty_down` | the guard's reset ended the old link, and the search waited for its next round | a link's end starts a round at once |
 | a member was away for five minutes | up to 15 s more, by the code | relays then dialled it every 15 s, and turned its readers away meanwhile | they keep to 2 s |
 
 Two nodes that hang together, and reads that are lost twice running or while other mailboxes answer, were measured and took at most 4.2 s. They needed only tests.
 
-Three tries a round would cost 2.2 MB an hour in any outage of a swarm. So a middle that cannot reach a member now also says whether it reaches fewer than three of that swarm, and one try is then enough.
+Three tries a round would cost 2.2 MB an hour in any outage of a swarm. So a middle that cannot reach a member now also says whether it reaches [no member with a quorum](bug-N760-follower-sticks-to-a-cut-off-member.md), and one try is then enough.
 That is one byte of the frame's padding. Earlier clients ignore it, and behind an earlier middle a follower makes all three tries.
 
 **Cost.** In some faults the five seconds now [pass the budget](bug-N520-loans-pass-the-budget.md). Relays dial a dead node seven times as often, until it leaves the map.
@@ -27,7 +27,6 @@ Having middles hold a subscription until its member is back would cost no bytes.
 **Open.**
 - A read that is lost three times running, each time with its spare route, takes 8 to 10 s. Only a timer tells a lost read from a slow one, so for any timer some number of losses takes over 5 s.
 - More than eight swarms that are down together share eight rounds. Rounds for 250 would be 50 kB a second from each follower, which is the flood that retries must not become.
-- After twelve links in a row that were cut before any answer, dials are spaced up to a minute apart again.
 - A relay can take 2 s to find a member again, and a round can just miss that. No test has shown over 5 s, but the sum allows about 6 s from the member's start.
 
 **Tests.** `reaching::five_seconds` in the simulator, where `open_k29_…` is expected to fail, and `a_peer_that_has_long_been_away_…` in the net crate.

@@ -10,12 +10,13 @@ A quiet minute also made a relay that had always failed look new again, so such 
 **Fix.** While a follower's rounds show that a swarm, or every middle, is out, other work for it waits for them. Rounds are 3.9 s apart, where they were 3.8. Dials to frozen relays, and to guards
 that reach no middle, no longer grow fresh with time. A follower of ten groups on TCP, with a text and a file to send, now spends at most 0.99 MB in an hour without its swarm, the middles or all relays.
 
-**Open.** The five seconds rank above the budget, and [keeping them](bug-K29-follower-waits-over-five-seconds.md) made three faults dearer than they were.
+Three or more members that ran and made no quorum took three tries a round, and 2 to 3 MB an hour. Members now [tell the middles](bug-N760-follower-sticks-to-a-cut-off-member.md), and a middle answers for them all: 0.97 MB.
+
+**Open.** The five seconds rank above the budget, and [keeping them](bug-K29-follower-waits-over-five-seconds.md) made two faults dearer than they were.
 - Links that keep being cut. Any cut may be the last, so a follower must dial within 5 s of each, and a handshake is at least 6 kB: over 4 MB an hour. It spends about 8.
-- Three or more members that run, and make no quorum. Any three may meet again, and only a try at three of five is sure to find one of them: 2 to 3 MB an hour.
 - Several of its swarms down at once. Any one may return: 0.7 to 0.9 MB an hour for each, up to eight.
 
-The first has no fix. The other two would have one if nodes held a subscription through an outage, which was not built.
+The first has no fix. The second would have one if nodes held a subscription through an outage, which was not built.
 
-**Tests.** `reaching::floods::all_loans_together_…` in the simulator. Three tests there, `open_n520_…`, are expected to fail. One is the earlier test of cut links, with its limits unchanged.
-Two tests that time a follower after minutes of cuts are excused from the check on spending that every run has.
+**Tests.** `reaching::floods::all_loans_together_…` in the simulator. Two tests there, `open_n520_…`, are expected to fail. One is the earlier test of cut links, with its limits unchanged.
+Three tests that time a follower after minutes of cuts are excused from the check on spending that every run has.

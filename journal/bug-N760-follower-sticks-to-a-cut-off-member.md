@@ -10,6 +10,6 @@ With a lasting cut between three members and the middles, it never had any.
 **Fix.** A member tells the middles while it has no quorum (`isolation.rs`). A middle says that a swarm is out only if every member that it reaches has said so.
 Asking a live member every other round would have needed no new frame, but takes 8 s where the promise is five.
 
-**Cost.** One frame to each middle when a member loses its quorum, and one when it has it again. Behind members of 0.3.0, which send neither, a follower makes three tries a round while one or two of them run.
+**Cost.** One frame to each middle when a member loses its quorum, and one when it has it again. Behind members of 0.3.0, which send neither, a follower makes three tries a round while any of them runs.
 
 **Test.** `five_seconds::a_swarm_returns_of_which_the_middles_reach_only_two` in the simulator, which waited two minutes in vain without the fix.

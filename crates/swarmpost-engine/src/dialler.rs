@@ -34,8 +34,8 @@ const FRESH_DIALS: u32 = 6;
 const UNFINISHED_BY_CHANCE: u32 = 6;
 /// While no guard reaches a middle, another is tried at least this often.
 const OTHER_GUARD_GAP_MAX: Duration = Duration::from_mins(15);
-/// For so many links after one that carried its subscription, a follower's dials keep to its five seconds.
-const FOLLOWER_LINKS: u32 = 12;
+/// A follower's dials keep to its five seconds however often its links are cut, but only through so many of no use.
+const FOLLOWER_VAIN_LINKS: u32 = 4;
 
 /// One duty's dials. It outlasts searches, so that a link which keeps failing does not start afresh each time.
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub(crate) struct Dialler {
     is_hurried: bool,
     /// Dials since a handshake last finished.
     unfinished_dials: u32,
-    /// What is left of [`FOLLOWER_LINKS`].
+    /// What is left of [`FOLLOWER_VAIN_LINKS`].
     follower_links: u32,
     search: Search,
 }
@@ -94,7 +94,7 @@ impl Dialler {
     }
 
     pub(crate) fn note_following(&mut self) {
-        self.follower_links = FOLLOWER_LINKS;
+        self.follower_links = FOLLOWER_VAIN_LINKS;
     }
 
     pub(crate) fn is_followers(&self) -> bool {
@@ -103,7 +103,7 @@ impl Dialler {
 
     /// A guard has turned the worker away, or is of no use, or a false alarm has caused a dial. That is no cut.
     pub(crate) fn note_vain_link(&mut self) {
-        self.follower_links /= 2;
+        self.follower_links = self.follower_links.saturating_sub(1);
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -130,7 +130,7 @@ impl Dialler {
 
     /// A handshake has finished. It is in vain until a member answers.
     pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
-        (self.unfinished_dials, self.follower_links) = (0, self.follower_links.saturating_sub(1));
+        self.unfinished_dials = 0;
         if self.tried.get(&link.key).is_none_or(|&at| at < link.dialled_at) {
             self.note_try(cx, link.key, link.rtt);
         }

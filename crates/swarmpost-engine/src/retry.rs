@@ -43,7 +43,7 @@ pub(crate) enum Failure {
     Middle,
     /// The middle could not reach the member, or lost it.
     Member,
-    /// Nor does it reach enough of the others for the swarm to serve. Only a read is told so.
+    /// The middle reaches no member that has a quorum. Only a read is told so.
     Swarm,
     /// A relay pushed back, or a member that had not opened the onion.
     Busy(Duration),
@@ -60,7 +60,7 @@ impl fmt::Display for Failure {
             Self::LinkLost => "the link to the guard ended",
             Self::Middle => "the middle relay failed",
             Self::Member => "the swarm member is unreachable",
-            Self::Swarm => "the swarm member is unreachable, and so are most others",
+            Self::Swarm => return Refusal::NoQuorum.fmt(f),
             Self::Busy(_) => "a node is busy",
             Self::Declined(refusal) => return refusal.fmt(f),
             Self::Unsettled => "the answer was unusable",

@@ -79,7 +79,7 @@ impl MiddleCircuit {
         self.end(failure, &map_version.to_le_bytes())
     }
 
-    /// [`MiddleFailure::Unreachable`], and that so are too many others of that member's swarm for it to serve.
+    /// [`MiddleFailure::Unreachable`], and that the middle reaches no member of that swarm which has a quorum.
     pub fn fail_for_swarm(self, map_version: u64) -> Bytes {
         self.end(MiddleFailure::Unreachable, &[&map_version.to_le_bytes()[..], &[SWARM_OUT]].concat())
     }

@@ -192,7 +192,7 @@ impl ReplyReader {
         self.is_queued
     }
 
-    /// Whether the middle, with its failure, said that it reaches too few of the member's swarm for that to serve.
+    /// Whether the middle, with its failure, said that it reaches no member of that swarm which has a quorum.
     pub fn is_swarm_out(&self) -> bool {
         self.is_swarm_out
     }

@@ -64,7 +64,7 @@ impl Relay {
                 self.middle.on_forward(cx, &mut self.peers, (from, circuit), frame);
             }
             (Some(NodeRole::Storage), PeerFrame::Back(circuit, frame)) => {
-                self.middle.on_back(cx, (from, circuit), frame)
+                self.middle.on_back(cx, &self.peers, (from, circuit), frame)
             }
             (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
                 self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, limits::ACK_COPIES_MIN};
+use swarmpost_base::{Moment, NodeId, padding::padded_len};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
 use swarmpost_service::Context;
@@ -63,7 +63,12 @@ impl Middle {
         }
     }
 
-    pub fn on_back(&mut self, cx: &mut Context<'_>, member: Leg, frame: Back) {
+    pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &Peers, member: Leg, frame: Back) {
+        if self.is_refusal_of_all(cx, peers, member, &frame)
+            && let Some(circuit) = self.remove(member)
+        {
+            return self.report_swarm(cx, circuit.guard, *circuit.layer);
+        }
         let Some(circuit) = self.by_member.get_mut(&member) else { return };
         let (sealed, last) = match frame {
             Back::Reply { sealed, last } => (circuit.layer.wrap(&sealed), last),
@@ -138,9 +143,7 @@ impl Middle {
             if is_send_guard(cx, guard) || !is_swarm_out(cx, peers, peeled.member) {
                 return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
             }
-            self.failed_total += 1;
-            let sealed = peeled.circuit.fail_for_swarm(cx.network.map.version);
-            return back(cx, guard, Back::Reply { sealed, last: true });
+            return self.report_swarm(cx, guard, peeled.circuit);
         }
         if self.is_behind(peeled.member, cx.now.moment) {
             // The guard would take this for the answer, and close the route that is being served.
@@ -201,6 +204,21 @@ impl Middle {
         back(cx, guard, Back::Reply { sealed: layer.fail(failure, cx.network.map.version), last: true });
     }
 
+    fn report_swarm(&mut self, cx: &mut Context<'_>, guard: Leg, layer: MiddleCircuit) {
+        self.failed_total += 1;
+        back(cx, guard, Back::Reply { sealed: layer.fail_for_swarm(cx.network.map.version), last: true });
+    }
+
+    /// Whether `frame` turns a read down as every other member would. A member with no quorum still serves the mail that it
+    /// has, but a whole answer in one frame of the least size holds none.
+    fn is_refusal_of_all(&self, cx: &Context<'_>, peers: &Peers, member: Leg, frame: &Back) -> bool {
+        matches!(frame, Back::Reply { sealed, last: true } if sealed.len() < padded_len(0))
+            && peers.is_isolated(member.0)
+            && self.unanswered.contains_key(&member)
+            && !is_send_guard(cx, self.by_member[&member].guard)
+            && is_swarm_out(cx, peers, member.0)
+    }
+
     fn remove(&mut self, member: Leg) -> Option<Circuit> {
         let circuit = self.by_member.remove(&member)?;
         self.by_guard.remove(&circuit.guard);
@@ -213,10 +231,7 @@ impl Middle {
 /// A follower that is told so need not try the other members one by one.
 fn is_swarm_out(cx: &Context<'_>, peers: &Peers, member: NodeId) -> bool {
     let swarm = cx.network.map.swarms.values().find(|members| members.contains(&member));
-    swarm.is_some_and(|members| {
-        let mut reached = members.iter().filter(|&&it| peers.usable(it));
-        reached.clone().count() < ACK_COPIES_MIN && reached.all(|&it| peers.is_isolated(it))
-    })
+    swarm.is_some_and(|members| members.iter().all(|&it| !peers.usable(it) || peers.is_isolated(it)))
 }
 
 fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {

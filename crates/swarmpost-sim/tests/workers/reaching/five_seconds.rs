@@ -311,3 +311,20 @@ fn a_swarm_returns_of_which_the_middles_reach_only_two() {
         fresh_delay(&mut world, alice)
     }));
 }
+
+#[test]
+fn a_spell_ends_in_which_no_link_lasted_until_its_first_answer() {
+    assert_all_within_five_seconds((0..4).map(|phase| {
+        let (mut world, alice) = scene(1080, 9, 5);
+        let bob = writer(&mut world);
+        world.excuse_spending(alice);
+        let end = world.time() + length(300, phase);
+        while world.time() < end {
+            world.run(SECOND / 200);
+            if world.engine(alice).link().is_some() {
+                world.cut_links(alice);
+            }
+        }
+        delay(&mut world, alice, bob)
+    }));
+}

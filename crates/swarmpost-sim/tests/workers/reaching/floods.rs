@@ -158,10 +158,8 @@ fn open_n520_all_loans_together_while_several_swarms_are_down() {
     });
 }
 
-/// Any three of them may meet again, so the five seconds take a try at three.
 #[test]
-#[should_panic(expected = "beyond 1 MB an hour")]
-fn open_n520_all_loans_together_while_members_run_and_cannot_reach_each_other() {
+fn all_loans_together_while_members_run_and_cannot_reach_each_other() {
     assert_loans_bounded(world(983, 9, 5), |world| {
         let members = world.nodes(NodeRole::Storage);
         (1..5).for_each(|place| world.partition(&members[..place], &members[place..=place]));
