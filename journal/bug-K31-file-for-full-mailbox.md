@@ -13,6 +13,7 @@ Status: partly fixed
 A probe cannot say how short a last part is, so such a part passed the probe and was then refused, once in three minutes. A leader now stores whatever part its probe would pass.
 The file's head is refused instead, and that is tried each minute. So a full mailbox also takes the one part of a file under 32 KiB, within its bound on unclaimed parts.
 
-**Left.** Saturated relays still give no push-back.
+**Left.** Saturated relays still give no push-back. A guard was made to say `Busy` once 1,024 onions had waited a second. But it cannot tell its own lag from one slow swarm's, so three links
+with 512 slow requests each had every other worker pushed back. A lower limit on all unanswered onions had [lost a fifth of the rate, and shortened no wait](push-back.md). Neither was kept.
 
-**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator.
+**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator. `open_k31_…` in the relay is expected to fail.

@@ -9,10 +9,10 @@ They also make every mailbox's [share of a filling disk](bug-K32-flood-fills-the
 A guard knows the address, but not which sends are to new mailboxes. That takes personal invites or tokens.
 
 **Why a made-up mailbox is kept.** Its maker holds its key, and can read and drop as an owner does, so it cannot be told from that of a worker who is away. That worker is promised a count of what expired, and a cursor that holds for good.
-So something must be kept for each. Neither way round that was built:
+So something must be kept for each. There are two ways round that:
 
-- Forgetting a mailbox whose mail has all expired. Its numbers would start again, and an honest reader who returns would be told of a loss, with a wrong count. That trades memory for a wrong answer.
-- Keeping idle mailboxes' counters on disk alone. The index is a cache that may be deleted or damaged, and snapshots are made from memory, so this needs a new durable table. The snapshot would still hold about 40 bytes for each.
+- Forgetting a mailbox whose mail has all expired. That was tried. The memory test passed, and nine others failed: a reader who returned was told that nothing had expired where 304 had, and a sound cursor was called diverged. That trades memory for a wrong answer.
+- Keeping idle mailboxes' counters on disk alone. The index is a cache that may be deleted or damaged, and snapshots are made from memory, so this needs a new durable table. The snapshot would still hold about 40 bytes for each. It was not built.
 
 The growth is bounded: about 4 MB for a shard at once, 46 MB after a year's flood, and 100 MB after ten.
 

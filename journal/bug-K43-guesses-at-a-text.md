@@ -8,6 +8,7 @@ It takes a sender who puts somebody else's words into one message with a secret,
 **Cause.** A head is compressed and then padded.
 
 **Why it stays.** A size that does not depend on the content must have room for content that does not compress, so the only whole fix is no compression. Coarser padding only has the guesser fill up to the next step.
+Padding each head to its plain size was tried. It closes the leak in heads, and takes away all that compressing them gains. Packed parts would need the same.
 That would cost every text on every bad link, for a guess that needs the sender's help. A program that quotes others beside a secret can use `Draft::uncompressed`.
 
 **Test**, expected to fail: `open_k43_…` in `swarmpost-envelope`.
