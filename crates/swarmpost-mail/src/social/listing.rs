@@ -316,7 +316,8 @@ impl File {
             done_bytes,
             state,
             reason: entry.loss.filter(|_| state == FileState::Lost).map(|loss| match loss {
-                Loss::Gone => "it expired, or another of your devices dropped it",
+                // The swarm gives the same answer after an expiry, a drop and a loss.
+                Loss::Gone => "its swarm no longer has it",
                 Loss::Expired => "it expired",
                 Loss::Dropped => "another of your devices dropped it",
                 Loss::GivenUp => "its swarm gave it up after a failure",

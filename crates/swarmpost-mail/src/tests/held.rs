@@ -62,3 +62,12 @@ fn open_k42_strangers_text_keeps_to_their_budget() {
     device.receive(0, &Vec::from_iter((1..=50).map(letter)));
     assert!(device.shown().concat().len() <= 10_000, "past the strangers' budget");
 }
+
+#[test]
+fn no_cause_is_named_for_a_part_that_the_swarm_only_lacks() {
+    let (device, _, row) = holding();
+    device.with(|tx| tx.request_attachment(row));
+    device.with(|tx| tx.downloading().store_part(row, 0, None, false));
+    let file = device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap();
+    assert_eq!(file.reason, Some("its swarm no longer has it"));
+}
