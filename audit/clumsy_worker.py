@@ -8,6 +8,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+from field_slips import FieldSlips
 from fleet import Fleet
 from group_slips import GroupSlips
 from laptop import Laptop
@@ -42,6 +43,9 @@ WEIGHTS = {
     "stay_away": 1,
     "lose_swarm": 0.6,
 }
+# Earlier seeds draw as they always did.
+FIELD_SEEDS_FROM = 1000
+FIELD_WEIGHTS = {"backlog": 3, "many_windows": 6, "wrong_clock": 6, "integrate": 4}
 
 
 def settle(slips: GroupSlips) -> None:
@@ -83,15 +87,19 @@ def main() -> int:
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--library", type=Path, help="the client's example `send`")
     parser.add_argument("--seed", type=int, default=1, help="picks slips and mail, not timing")
-    parser.add_argument("--without", nargs="+", default=[], choices=WEIGHTS, metavar="SLIP")
+    every = WEIGHTS | FIELD_WEIGHTS
+    parser.add_argument("--without", nargs="+", default=[], choices=every, metavar="SLIP")
+    parser.add_argument("--only", nargs="+", default=[], choices=every, metavar="SLIP")
     options = parser.parse_args()
-    weights = {name: weight for name, weight in WEIGHTS.items() if name not in options.without}
+    drawn = every if options.seed >= FIELD_SEEDS_FROM else WEIGHTS
+    drawn = {name: every[name] for name in options.only} or drawn
+    weights = {name: weight for name, weight in drawn.items() if name not in options.without}
     root = enter_sandbox()
     fleet = Fleet(options.binary.resolve(), root, MEMORY, Record())
     fleet.log_level = "info"
     with noting_stuck(fleet):
         fleet.found()
-        slips = GroupSlips(Town(fleet), options.seed, options.library and options.library.resolve())
+        slips = FieldSlips(Town(fleet), options.seed, options.library and options.library.resolve())
         slips.found_team()
         for name in slips.draw.choices(list(weights), list(weights.values()), k=STEPS):
             laptop = slips.draw.choice(slips.laptops)

@@ -25,7 +25,8 @@ class Laptop:
 
     def start(self, *words: object) -> subprocess.Popen[str]:
         fleet = self.person.town.fleet
-        line = [str(word) for word in (fleet.binary, "--json", "--home", self.person.home, *words)]
+        program = self.person.program or [fleet.binary]
+        line = [str(word) for word in (*program, "--json", "--home", self.person.home, *words)]
         self.note(f"starts {words}")
         # A file never fills, as a pipe would.
         with (fleet.root / f"{words[0]}.out").open("w") as out:

@@ -71,6 +71,9 @@ class Slips:
     def someone_else(self, laptop: Laptop) -> str:
         return self.draw.choice([name for name in self.addresses if name != laptop.owner])
 
+    def correspondent(self, laptop: Laptop) -> Laptop:
+        return self.draw.choice([each for each in self.laptops if each.owner != laptop.owner])
+
     def pick(self, laptop: Laptop, fits: Callable[[Json], object]) -> tuple[Mail, Json] | None:
         names = [name for name, line in laptop.memory.lines.items() if fits(line)]
         name = self.draw.choice(names[-4:]) if names else None
@@ -167,7 +170,7 @@ class Slips:
         follower = laptop.start("fetch", "--follow")
         time.sleep(0.1 + self.draw.random() * 0.2)
         follower.send_signal(signal.SIGSTOP)
-        other = self.draw.choice([each for each in self.laptops if each.owner != laptop.owner])
+        other = self.correspondent(laptop)
         for _ in range(3):
             self.send(other, self.compose(other, laptop.owner), online=True)
         self.cut_sync(laptop)
@@ -228,7 +231,7 @@ class Slips:
         # A directory that has seen the later mail stops a swarm that lacks it.
         restored = storage + fleet.of("directory")
         back_up(fleet, restored, "before")
-        other = self.draw.choice([each for each in self.laptops if each.owner != laptop.owner])
+        other = self.correspondent(laptop)
         mail = self.compose(other, laptop.owner)
         self.send(other, mail, online=True)
         laptop.run("fetch")
