@@ -14,7 +14,7 @@ use swarmpost_wire::record::{HISTORY, RecordId, SUCCESSIONS, Succession};
 use crate::charter::admin_key;
 use crate::draft::Draft;
 use crate::tree::{BRIDGE, TOP};
-use crate::{Admin, EventKind, Group, Intent, Step, Wish};
+use crate::{Admin, EventKind, Group, Intent, Seat, Step, Wish};
 
 /// So many fit one slot.
 const BRIDGE_LINKS_MAX: usize = 80;
@@ -152,9 +152,9 @@ impl Group {
     }
 
     fn wishes_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
-        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
-        let added = had.iter().filter(|(person, seat)| seat.joined > after && !has.contains_key(person));
-        let removed = has.iter().filter(|(person, seat)| seat.joined <= after && !had.contains_key(person));
+        let [had, has] = self.seats_here_and_in(new, after)?;
+        let added = had.iter().filter(|(person, joined)| **joined > after && !has.contains_key(person));
+        let removed = has.iter().filter(|(person, joined)| **joined <= after && !had.contains_key(person));
         let only_in = |one: &Self, other: &Self, when: &dyn Fn(&Admin) -> bool| {
             let admins =
                 one.state.admins.iter().filter(|admin| when(admin) && !other.has_admin(&admin.address));
@@ -177,10 +177,10 @@ impl Group {
     /// Those that it never had are given and ended in one record. That changes the keys which their holders know, and
     /// overtakes an admin who saw only the giving. For the others the wish is itself overtaken, and its author asked.
     fn endings_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
-        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
+        let [had, has] = self.seats_here_and_in(new, after)?;
         let only_lost = |kinds| &self.named_after(after, kinds) - &new.named_after(after, kinds);
         let mut out = only_lost(&[EventKind::Removed, EventKind::Left]);
-        out.retain(|one| !had.contains_key(one) && has.get(one).is_none_or(|seat| seat.joined > after));
+        out.retain(|one| !had.contains_key(one) && has.get(one).is_none_or(|joined| *joined > after));
         let mut demoted = only_lost(&[EventKind::Demoted]);
         demoted.retain(|one| had.contains_key(one) && !self.has_admin(one) && !new.has_admin(one));
         Some(vec![
@@ -191,12 +191,58 @@ impl Group {
         ])
     }
 
-    /// Gives a new seat to those who were removed and added again, for the members who saw only the removal.
+    /// Gives a new seat to those who were added again, so that no removal or leave from before that counts. And asks about
+    /// what an overrule took back from an admin in good standing, since only their own word says that it was theirs.
     fn returns_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
-        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
-        let mut back = self.named_after(after, &[EventKind::Removed]);
-        back.retain(|one| had.contains_key(one) && has.get(one).is_some_and(|seat| seat.joined <= after));
-        Some(vec![Wish::Add(Vec::from_iter(back))])
+        let [had, has] = self.seats_here_and_in(new, after)?;
+        let is_back =
+            |one: &&Address| had[one] > after && has.get(one).is_some_and(|joined| *joined <= after);
+        let steps = Vec::from_iter(new.steps().into_iter().filter(|step| step.number > after));
+        let named = |kind, is_meant: &dyn Fn(&&Step) -> bool| {
+            let events = steps.iter().filter(is_meant).flat_map(|step| &step.events);
+            BTreeSet::from_iter(
+                events.filter(|event| event.kind == kind).flat_map(|event| event.people.clone()),
+            )
+        };
+        // Only an overrule puts anybody out without an intent.
+        let overruled = |given, taken| {
+            &named(given, &|step| self.has_admin(&step.by)) & &named(taken, &|step| step.intents.is_empty())
+        };
+        let was_out = self.named_after(after, &[EventKind::Removed, EventKind::Left, EventKind::Demoted]);
+        let [added, promoted] =
+            [(EventKind::Joined, EventKind::Removed), (EventKind::Promoted, EventKind::Demoted)]
+                .map(|(given, taken)| Vec::from_iter(&overruled(given, taken) - &was_out));
+        Some(vec![
+            Wish::Add(had.keys().filter(is_back).copied().collect()),
+            Wish::Add(added.into_iter().filter(|one| !has.contains_key(one)).collect()),
+            Wish::Promote(promoted),
+        ])
+    }
+
+    /// The record that seated each member, here and in `new`. An admin who has stepped down here goes by the steps.
+    fn seats_here_and_in(&self, new: &Self, after: u32) -> Option<[BTreeMap<Address, u32>; 2]> {
+        let joined = |roster: Vec<(Address, Seat)>| roster.into_iter().map(|(one, seat)| (one, seat.joined));
+        let roster = new.roster()?;
+        let me = roster.iter().find(|(_, seat)| *seat == new.seat)?.0;
+        let has = BTreeMap::from_iter(joined(roster));
+        if let Some(roster) = self.roster() {
+            return Some([joined(roster).collect(), has]);
+        }
+        new.state.admins.iter().find(|admin| admin.address == me && admin.since <= after)?;
+        let mut had = has.clone();
+        had.retain(|_, joined| *joined <= after);
+        for step in self.steps().into_iter().filter(|step| step.number > after) {
+            for event in step.events {
+                match event.kind {
+                    EventKind::Joined => had.extend(event.people.into_iter().map(|one| (one, step.number))),
+                    EventKind::Removed | EventKind::Left => {
+                        event.people.iter().for_each(|one| _ = had.remove(one))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Some([had, has])
     }
 
     /// Whom the steps after record `after` name in events of these kinds.

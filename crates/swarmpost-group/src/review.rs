@@ -35,6 +35,8 @@ pub enum Cause {
     Unvouched,
     /// It is a stepping down, after which its author could not send the announcements that wait.
     PostsWait,
+    /// It is a stepping down, by an admin whose other devices may know of a removal that its swarm has lost.
+    OwnWord,
 }
 
 /// A group's recent past, against which one device's intents are judged.

@@ -150,6 +150,7 @@ impl Tracker {
             self.reconcile_move(cx, &group);
         }
         let (me, mark) = (cx.me.address(), self.mark_change(cx, &group));
+        self.hold_going(cx, &group);
         let Some(changed) = group.change_with_mark(me, &cx.archive.intents, mark, self.oldest, cx.random)
         else {
             self.wanted_whole = Some(group.shelves());
@@ -159,7 +160,9 @@ impl Tracker {
         changed.questions.into_iter().for_each(|question| cx.hold(question));
         cx.effects.extend(changed.seated.into_iter().map(|(person, seat)| Effect::Invite(person, seat)));
         self.settle(cx, Some(&group), &changed.settled);
-        if !cx.decisions.questions.is_empty() && self.hold_stepping_down(cx, Cause::Behind) {
+        if self.hold_going(cx, &group)
+            || !cx.decisions.questions.is_empty() && self.hold_stepping_down(cx, Cause::Behind)
+        {
             return self.plan_change(cx);
         }
         if let Some((next, reader)) = changed.next {

@@ -214,7 +214,10 @@ impl Tracker {
             self.standing = Standing::Left;
         }
         match self.standing {
-            Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {
+            // A swarm that has gone back may have a seat from before the worker was added again.
+            Standing::Member | Standing::Invited
+                if self.entry.left.contains(&group.seat) && self.has_left() =>
+            {
                 self.standing = Standing::Leaving;
             }
             Standing::Member | Standing::Invited => {}

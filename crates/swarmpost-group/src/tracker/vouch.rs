@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Era;
 
-use super::{Context, Effect, Tracker};
+use super::{Context, Effect, Standing, Tracker};
 use crate::{ADMINS_MAX, Cause, Group, Mark, Question, Wish};
 
 /// Anyone can send their word, and this device may not know yet who is an admin.
@@ -179,6 +179,22 @@ impl Tracker {
         let is_asked = (cx.decisions.questions.iter())
             .any(|question| matches!(question.wish, Wish::Remove(_)) && question.cause == Cause::Overtaken);
         !is_asked && (!cx.has_other_devices || self.vouching.has_word_of(&cx.me.address()))
+    }
+
+    /// Holds the worker's own stepping down or leave while they cannot give their word, since nobody would wait for it
+    /// afterwards. Returns whether there was one.
+    pub(super) fn hold_going(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) -> bool {
+        if !group.is_admin() || self.is_sound() || self.is_disputed() || self.may_give_word(cx) {
+            return false;
+        }
+        let me = cx.me.address();
+        let leaves =
+            cx.archive.intents.extract_if(.., |one| one.wish.shuts_out() && one.wish.unseats(&me)).count();
+        if leaves > 0 && self.standing == Standing::Left {
+            self.standing = Standing::Leaving;
+        }
+        let cause = if cx.decisions.questions.is_empty() { Cause::OwnWord } else { Cause::Behind };
+        self.hold_stepping_down(cx, cause) || leaves > 0
     }
 
     /// Invites those whom records that were put back have seated since this device invited everybody.

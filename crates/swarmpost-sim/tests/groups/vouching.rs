@@ -290,3 +290,89 @@ fn a_member_does_not_wait_for_a_lost_removal_that_had_been_taken_back() {
     take_turns(&mut world, &[ann, absent, bob, carol]);
     assert_eq!(texts(&world, carol, group), ["report"]);
 }
+
+#[test]
+fn somebody_who_left_and_was_added_again_stays_when_both_are_lost() {
+    for is_leaver_first in [true, false] {
+        let mut world = network(136);
+        let (group, [ann, absent, bob]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[absent]);
+        world.sync(&[absent]);
+        lose(&mut world, Loss::Restored, |world| {
+            make(world, bob, LEAVE, group, &[]);
+            take_turns(world, &[ann]);
+            make(world, ann, ADD, group, &[bob]);
+            world.sync(&[bob]);
+        });
+        rename(&mut world, absent, group);
+        go_offline(&mut world, &[absent]);
+        take_turns(&mut world, &if is_leaver_first { [bob, absent, ann] } else { [ann, bob, absent] });
+        assert!(is_member(&world, ann, group, bob), "{is_leaver_first}");
+        assert_eq!(summaries(&world, bob)[0].state, Membership::Active);
+    }
+}
+
+#[test]
+fn an_admin_who_had_stepped_down_makes_their_lost_changes_again() {
+    for has_left in [true, false] {
+        let mut world = network(137);
+        let (group, [ann, absent, heir, carol]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[absent]);
+        world.sync(&[absent]);
+        let newcomer = world.add_worker();
+        lose(&mut world, Loss::Restored, |world| {
+            for (change, whom) in [(REMOVE, carol), (ADD, newcomer), (PROMOTE, heir), (DEMOTE, ann)] {
+                make(world, ann, change, group, &[whom]);
+            }
+            if has_left {
+                make(world, ann, LEAVE, group, &[]);
+            }
+        });
+        rename(&mut world, absent, group);
+        post(&mut world, absent, group, "private");
+        take_turns(&mut world, &[ann, absent, heir, carol, newcomer]);
+        assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
+        assert_eq!(texts(&world, newcomer, group), ["private"]);
+        assert_eq!(world.look(heir, |tx| tx.admins(&group)), [absent, heir].map(|one| world.address(one)));
+        assert_eq!(is_member(&world, heir, group, ann), !has_left);
+    }
+}
+
+#[test]
+fn an_admins_spare_device_neither_steps_down_nor_leaves_before_they_have_vouched() {
+    for is_leave in [true, false] {
+        let mut world = network(138);
+        let (group, [laptop, other, carol]) = team(&mut world, 0);
+        make(&mut world, laptop, PROMOTE, group, &[other]);
+        let phone = world.restore_from_phrase(laptop);
+        take_turns(&mut world, &[phone, laptop, other]);
+        lose(&mut world, Loss::Restored, |world| remove(world, laptop, group, carol));
+        queue(&mut world, phone, if is_leave { LEAVE } else { DEMOTE }, group, &[laptop]);
+        post(&mut world, other, group, "private");
+        take_turns(&mut world, &[phone, other, carol]);
+        assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
+
+        take_turns(&mut world, &[laptop, phone]);
+        let answer = |tx: &Tx| if is_leave { tx.join_group(&group) } else { tx.confirm_changes(&group) };
+        world.command(phone, answer).unwrap();
+        take_turns(&mut world, &[phone, other, carol]);
+        assert_eq!(world.look(other, |tx| tx.admins(&group)), [world.address(other)]);
+        assert!(texts(&world, carol, group).is_empty());
+        assert_eq!(world.stored_posts(other).len(), 1);
+    }
+}
+
+#[test]
+fn an_admin_who_overrules_a_sound_admins_addition_is_asked_to_make_it_again() {
+    let mut world = network(139);
+    let (group, [ann, absent, former]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[absent, former]);
+    world.sync(&[absent, former]);
+    let newcomer = world.add_worker();
+    lose(&mut world, Loss::Restored, |world| make(world, ann, DEMOTE, group, &[former]));
+    make(&mut world, absent, ADD, group, &[newcomer]);
+    take_turns(&mut world, &[newcomer, ann, absent]);
+    world.command(ann, |tx| tx.confirm_changes(&group)).expect("she is asked");
+    take_turns(&mut world, &[ann, newcomer]);
+    assert_eq!(summaries(&world, newcomer)[0].state, Membership::Active);
+}

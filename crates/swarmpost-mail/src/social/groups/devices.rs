@@ -1,11 +1,13 @@
 //! Whether this is the only device that the worker has had. Any other may know of changes that this one never saw.
 
 use swarmpost_group::Reserved;
+use swarmpost_group::tracker::Standing;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::RecordId;
 
-use super::Groups;
+use super::{Groups, Kept};
 use crate::Result;
+use crate::social::is_request;
 
 /// Releases up to 0.3.0 kept no such note, so a home of theirs cannot tell that it is the only one.
 const MADE_HERE: &str = "records of the list that were made here";
@@ -27,6 +29,14 @@ impl Groups<'_> {
             self.note_other_device()?;
         }
         self.0.set_setting(BIRTH, &birth)
+    }
+
+    /// Whether another of the worker's devices may know more of a group. None has changed one that is a request, so
+    /// leaving that waits for nothing.
+    pub(super) fn may_know_less(self, kept: &Kept) -> Result<bool> {
+        let is_leaving = matches!(kept.tracker.standing, Standing::Leaving | Standing::Left);
+        Ok((self.has_other_devices()? || self.is_list_in_doubt()?)
+            && !(is_leaving && is_request(self.0, &kept.key())?))
     }
 
     pub(super) fn has_other_devices(self) -> Result<bool> {

@@ -136,7 +136,7 @@ impl Groups<'_> {
         before.0.parting = tx.setting(&setting(PARTING, &key))?.flatten();
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing == Standing::Gone;
-        let has_other_devices = self.has_other_devices()? || self.is_list_in_doubt()?;
+        let has_other_devices = self.may_know_less(kept)?;
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),

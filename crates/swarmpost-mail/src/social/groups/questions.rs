@@ -31,6 +31,10 @@ impl Tx<'_> {
         if questions.iter().any(|question| question.cause == Cause::Unvouched) {
             self.groups().update(key, |kept| kept.tracker.go_on())?;
         }
+        if questions.iter().any(|question| question.cause == Cause::OwnWord) {
+            let me = self.identity().address();
+            self.groups().update(key, |kept| kept.tracker.hear_word(me, kept.tracker.era()))?;
+        }
         let (leaves, changes): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|one| one.cause == Cause::WouldClose);
         for Question { wish, .. } in changes {
@@ -69,6 +73,9 @@ impl Tx<'_> {
                 "the group's swarm has had a loss, and that admin has not connected since. If you confirm before they do, every member's posts wait until they run `group join`".to_owned()
             }
             (Cause::PostsWait, _) => "your announcements had to wait; confirm it once they have gone".to_owned(),
+            (Cause::OwnWord, _) => {
+                "the group's swarm has had a loss. Sync any of your other devices that has changed it, and check its members, before you confirm".to_owned()
+            }
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))
