@@ -20,3 +20,5 @@ seen to fail without that.
 
 **Left.** A group of over 200 that only 0.2.0 has changed has no roll until
 an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.
+
+`roll::tests::open_k36_…`, in `swarmpost-group`, shows what is open, and is expected to fail.

@@ -20,4 +20,7 @@ change(absent, "add", "team", other.address)
 codes = [worker("sync").code for worker in 2 * [admin, absent, heir]]
 now = team(absent)
 found = newcomer.address in now["members"], heir.address in now["admins"], (admin.address in now["admins"]) == CONTROL
-verdict(all(found), f"syncs exit {codes}; the addition, the appointment and the stepping down stand: {found}; posts wait: {now['waiting']}")
+verdict(
+    all(found),
+    f"syncs exit {codes}; the addition, the appointment and the stepping down stand: {found}; posts wait: {now['waiting']}",
+)

@@ -21,4 +21,7 @@ if "adding" in founder("outbox").out:
     # The former admin could have forged it, so it is taken back, and whoever does that is asked.
     change(founder, "confirm", "team")
 need(founder.send("team", "after"), "the group did not go on")
-verdict("after" in newcomer.fetch(), f"syncs exit {codes}; the newcomer is {team(newcomer)['state']}; the log ends {[kind for kind, _ in events(absent)][-3:]}")
+verdict(
+    "after" in newcomer.fetch(),
+    f"syncs exit {codes}; the newcomer is {team(newcomer)['state']}; the log ends {[kind for kind, _ in events(absent)][-3:]}",
+)

@@ -22,4 +22,7 @@ sync(admin, absent, admin)
 said = [returned("sync").err for _ in range(2)]
 sync(admin, absent)
 need(admin.send("team", "after"), "the group did not go on")
-verdict("after" in returned.fetch(), f"listed: {returned.address in team(admin)['members']}; their device says {team(returned)['state']}; told of leaving: {'left' in str(said)}")
+verdict(
+    "after" in returned.fetch(),
+    f"listed: {returned.address in team(admin)['members']}; their device says {team(returned)['state']}; told of leaving: {'left' in str(said)}",
+)

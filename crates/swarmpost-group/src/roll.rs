@@ -228,3 +228,32 @@ fn print(mailbox: &MailboxId, person: &Address) -> Print {
 fn roll_key(group_key: &Secret) -> Secret {
     group_key.derive("swarmpost 3 group roll", &())
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_envelope::Identity;
+    use swarmpost_wire::record::Slot;
+
+    use super::*;
+    use crate::{Intent, Wish};
+
+    #[test]
+    #[should_panic(expected = "an outsider passes")]
+    fn open_k36_a_large_group_without_a_roll_takes_no_outsider_for_an_author() {
+        let [me, outsider] = [0, 255].map(|seed| Identity::from_seed([seed; 32]));
+        let people = (1..=250).map(|seed| Identity::from_seed([seed; 32]).address());
+        let add = Intent { id: [0; 8], made_at: 0, wish: Wish::Add(people.collect()) };
+        let founding = Group::founding(&me, [0; 16], "team", false);
+        let changed = founding.change(me.address(), &[add], 0, &mut Random::seed_from_u64(1)).unwrap();
+        let mut group = Group::open(founding.mailbox, changed.next.unwrap().0, &me, 0).unwrap();
+        assert!(!group.authors().include(&outsider.address(), 1), "the roll is not used");
+
+        // Release 0.2.0 wrote none.
+        let roll = group.held.slots().on(TOP).filter(|slot| slot.index >= ROLL_FIRST);
+        let emptied = roll.map(|slot| Slot { data: Default::default(), ..slot });
+        group.held = group.held.clone().followed_by(group.held.record().unwrap().clone(), emptied);
+        assert!(!group.authors().include(&outsider.address(), 1), "an outsider passes");
+    }
+}

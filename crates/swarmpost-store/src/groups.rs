@@ -126,6 +126,11 @@ impl Groups<'_> {
         self.0.run("INSERT INTO notices VALUES (NULL, ?, NULL, 0, ?)", (key.0, self.0.seal(notice)))
     }
 
+    /// Keeps a notice that counts as sent `at` that time.
+    pub fn add_sent_notice(&self, key: &PublicKey, notice: &impl Serialize, at: WallTime) -> Result<()> {
+        self.0.run("INSERT INTO notices VALUES (NULL, ?, ?, 0, ?)", (key.0, at.0 as i64, self.0.seal(notice)))
+    }
+
     /// One notice, with its group.
     pub fn notice<T: DeserializeOwned>(&self, place: i64) -> Result<Option<(PublicKey, T)>> {
         let read = |found: &rusqlite::Row| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?));

@@ -168,6 +168,7 @@ impl Tracker {
             (self.upload, cx.archive.attempt) = (None, None);
         }
         self.invite_latecomers(cx, &group);
+        take_over_invitations(cx, &group);
         cx.archive.held = group.held.clone();
         self.founding = None;
         self.offers.retain(|seat| seat.joined > id.number);
@@ -270,4 +271,20 @@ impl Tracker {
             (view.is_admin, view.post) = (false, None);
         }
     }
+}
+
+/// The device that added somebody may be lost before they have answered. The history says who did, as far as it goes.
+fn take_over_invitations(cx: &mut Context<impl CryptoRng>, group: &Group) {
+    let (me, known) = (cx.me.address(), cx.archive.held.id().number);
+    let Some(mut roster) = cx.has_other_devices.then(|| group.roster()).flatten() else { return };
+    let of_others =
+        BTreeSet::from_iter(group.steps().iter().filter(|step| step.by != me).map(|step| step.number));
+    let invited = BTreeSet::from_iter(cx.effects.iter().filter_map(|effect| match effect {
+        Effect::Invite(person, _) | Effect::InviteAgain(person, _) => Some(*person),
+        _ => None,
+    }));
+    roster.retain(|(person, seat)| {
+        seat.joined > known && *person != me && !of_others.contains(&seat.joined) && !invited.contains(person)
+    });
+    cx.effects.extend(roster.into_iter().map(|(person, seat)| Effect::AwaitAnswer(person, seat)));
 }

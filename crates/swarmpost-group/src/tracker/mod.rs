@@ -206,6 +206,8 @@ pub enum Effect {
     Invite(Address, Seat),
     /// The same, unasked, after a loss.
     InviteAgain(Address, Seat),
+    /// Repeat, if it goes unanswered, an invitation that another of the worker's devices had to send.
+    AwaitAnswer(Address, Seat),
     /// Stop telling these people, whom the worker has removed.
     Uninvite(Vec<Address>),
     /// Ask these admins to free a seat.

@@ -415,10 +415,23 @@ fn a_change_that_waits_can_be_asked_for_again_and_is_made_once() {
     assert_eq!((summary.member_count, summary.admins.len()), (2, 1));
 }
 
-/// A known issue: only the device that sent an invitation repeats it.
 #[test]
-#[should_panic(expected = "the newcomer has no group")]
-fn open_k17_an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
+#[should_panic(expected = "the backup has made")]
+fn open_k17_a_backup_does_not_make_a_change_that_it_queued_long_ago() {
+    let mut world = world(140);
+    let (group, [admin]) = team(&mut world, 0);
+    let late = world.add_worker();
+    go_offline(&mut world, &[admin]);
+    queue(&mut world, admin, ADD, group, &[late]);
+    let backup = world.back_up_home(admin);
+    world.leap(200 * DAY);
+    let restored = world.restore_home(&backup);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored)[0].member_count, 1, "the backup has made the change");
+}
+
+#[test]
+fn an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
     let mut world = world(91);
     let (group, [admin]) = team(&mut world, 0);
     let late = world.add_worker();

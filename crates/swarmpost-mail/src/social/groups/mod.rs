@@ -175,7 +175,7 @@ impl Groups<'_> {
             } else if writes {
                 self.count_write_for_stranger(kept)?;
             }
-            effects.retain(|effect| !matches!(effect, Effect::InviteAgain(..)));
+            effects.retain(|effect| !matches!(effect, Effect::InviteAgain(..) | Effect::AwaitAnswer(..)));
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
             if effects.iter().any(|effect| matches!(effect, Effect::Leave(..))) {
                 effects.retain(|effect| !was_gone || !matches!(effect, Effect::Leave(..)));
@@ -185,9 +185,9 @@ impl Groups<'_> {
         self.put(kept)?;
         for effect in effects {
             match effect {
-                Effect::Invite(person, seat) | Effect::InviteAgain(person, seat) => {
-                    self.invite(kept, person, seat)?
-                }
+                Effect::Invite(person, seat) => self.invite(kept, person, seat)?,
+                Effect::InviteAgain(person, seat) => self.invite_again(kept, person, seat)?,
+                Effect::AwaitAnswer(person, seat) => self.await_answer(kept, person, seat)?,
                 Effect::Vouch(admin, era) => self.notify(&key, admin, Notice::Vouch { group: key, era })?,
                 Effect::Leave(admins, seat) => {
                     // The worker's other devices hear of it too.

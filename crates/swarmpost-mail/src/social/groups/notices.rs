@@ -64,10 +64,35 @@ impl Outgoing {
 
 impl Groups<'_> {
     pub(super) fn invite(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
-        let answer = Answer(self.answers_mailbox(), self.0.random_id());
-        let answer = Some(answer).filter(|_| person != self.0.identity().address());
+        let answer = self.answer_id(kept, person, seat);
+        self.notify(&kept.key(), person, self.invitation(kept, person, seat, answer))
+    }
+
+    /// An answer to an earlier invitation says nothing of this one.
+    pub(super) fn invite_again(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
+        self.notify(&kept.key(), person, self.invitation(kept, person, seat, self.0.random_id()))
+    }
+
+    /// Keeps an invitation as if this device had just sent it.
+    pub(super) fn await_answer(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
+        let notice = self.invitation(kept, person, seat, self.answer_id(kept, person, seat));
+        let outgoing = Outgoing::Notice(person, self.0.random_id(), notice.into());
+        Ok(self.0.db.groups().add_sent_notice(&kept.key(), &outgoing, self.0.wall())?)
+    }
+
+    fn invitation(self, kept: &Kept, person: Address, seat: Seat, answer: MessageId) -> Notice {
+        let answer = (person != self.0.identity().address()).then(|| Answer(self.answers_mailbox(), answer));
         let Entry { charter, name, .. } = kept.tracker.entry.clone();
-        self.notify(&kept.key(), person, Notice::Invite { charter, name, seat, answer })
+        Notice::Invite { charter, name, seat, answer }
+    }
+
+    /// The same on all of the worker's devices.
+    fn answer_id(self, kept: &Kept, person: Address, seat: Seat) -> MessageId {
+        let secret = self
+            .0
+            .identity()
+            .derive_secret("swarmpost 4 answer", &codec::encode(&(kept.key(), person, seat)));
+        MessageId(*secret.first_chunk().expect("a secret has 32 bytes"))
     }
 
     pub(super) fn notify(self, key: &PublicKey, to: Address, notice: Notice) -> Result<()> {
