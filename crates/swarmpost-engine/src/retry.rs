@@ -71,7 +71,7 @@ impl fmt::Display for Failure {
 impl Failure {
     /// Whether the swarm has said that it has no room.
     pub(crate) fn is_want_of_room(&self) -> bool {
-        matches!(self, Self::Declined(Refusal::MailboxFull | Refusal::DiskFull | Refusal::TooManyMailboxes))
+        matches!(self, Self::Declined(refusal) if swarmpost_mail::is_want_of_room(refusal))
     }
 
     /// Whether the swarm could not be reached, or not enough of it.
