@@ -198,6 +198,19 @@ fn dropped_mail_is_counted_apart_from_expired_mail_after_a_move_too() {
 }
 
 #[test]
+#[should_panic(expected = "called dropped")]
+fn open_n27_mail_that_expired_before_a_later_drop_is_counted_as_expired() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=5));
+    fleet.age(DAY * 16);
+    fleet.store(LEADER, &ada, &texts(6..=8));
+    assert_eq!(fleet.drop(LEADER, &ada, 8), Reply::Dropped);
+    let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
+    assert_eq!(pages.iter().map(|page| page.gone()).sum::<u64>(), 8);
+    assert_eq!(pages.iter().map(|page| page.expired).sum::<u64>(), 5, "they are called dropped");
+}
+
+#[test]
 fn a_send_that_waited_in_a_socket_for_longer_than_a_short_retention_is_not_stored() {
     let (mut fleet, ada, member) = (Fleet::new(5), Owner::new(1), NodeId(2));
     fleet.change(|_, roster| roster.policy.retention = 2 * SECOND);
