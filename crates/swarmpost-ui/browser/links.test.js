@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
+import { hoardingProxy } from "./proxy.js";
 import { browser, file, newWorker, sender, world } from "./setting.js";
 import { PROGRAM, hands, run } from "./world.js";
 
@@ -146,6 +147,21 @@ test("while a backlog of text comes through deep buffers, its gap is marked and 
   await screenshot("gap");
 });
 
+test("open, N782: behind a proxy with a deep buffer, new mail does not wait for a file", async (context) => {
+  const { me, amina, page, message, open } = await away(context);
+  const [send, proxy] = [await sender(amina), await hoardingProxy(context, 50_000)];
+  amina.run("send", "Me", "The survey", "--file", file("survey.bin", randomBytes(8_000_000)), "--wait");
+  await page.goto(await world.serve(me.home, proxy.under));
+  await open("Amina");
+  for (let look = 0; look < 600 && proxy.heldBytes() < 800_000; look++) await setTimeout(100);
+  await send(1);
+  await setTimeout(5000);
+  const shown = await message("Reading 1.").count();
+  proxy.bytesPerSecond = 1e8;
+  await message("Reading 1.").waitFor();
+  assert.throws(() => assert.equal(shown, 1), assert.AssertionError, "this bug is fixed");
+});
+
 test("after three weeks away, what waited goes, mail has its date, and what expired is counted", async (context) => {
   const { me, amina, page, message, open, screenshot } = await away(context);
   /**
@@ -168,13 +184,13 @@ test("after three weeks away, what waited goes, mail has its date, and what expi
     if (run("--home", `${me.home}-${look}`, "fetch").length === 0) break;
   }
   run("network", "--dir", world.network, "set", "--retention", "14d");
-  amina.run("send", "Me", "Welcome back", "--wait");
   world.down();
   try {
     weeksAgo(me.home, "send", "Amina", "Leaving today", "--timeout", "0");
   } finally {
     world.up();
   }
+  amina.run("send", "Me", "Welcome back", "--wait");
   await page.goto(await world.serve(me.home));
   await open("Amina");
   await message("Leaving today").getByText("Saved").waitFor();
