@@ -17,6 +17,7 @@ use crate::fleet::{Fleet, eventually, get, id, letter, person, save};
 const HANG: &str = "hang";
 const EIO: &str = "5";
 const FULL: &str = "28";
+const FULL_BUT_FOR_OVERWRITES: &str = "+28";
 const READ_ONLY: &str = "30";
 
 impl Fleet {
@@ -113,6 +114,16 @@ async fn full_disks_that_refuse_mail_are_failing_in_the_status_and_in_check() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_with_no_index_start_on_full_disks_and_serve_what_they_hold() {
+    assert_start_and_serve_on(FULL_BUT_FOR_OVERWRITES).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has read its log")]
+async fn open_n740_members_start_on_full_disks_that_refuse_overwrites_too() {
+    assert_start_and_serve_on(FULL).await;
+}
+
+async fn assert_start_and_serve_on(full_disk: &str) {
     let (mut fleet, bob) = (Fleet::start_on_breakable_disks().await, person(2));
     save(&fleet.client(&person(1)), &letter(&bob, 1)).await;
     let members = fleet.storage();
@@ -120,7 +131,7 @@ async fn members_with_no_index_start_on_full_disks_and_serve_what_they_hold() {
         eventually("it holds the letter", || fleet.metric(node, "member_mailboxes") == 1).await;
         fleet.network.node(node).kill().unwrap();
         fs::remove_dir_all(fleet.network.node(node).config().data_folder().join("index")).unwrap();
-        fleet.break_disk(node, FULL);
+        fleet.break_disk(node, full_disk);
         fleet.start_on_breakable_disk(node);
         let address = fleet.network.node(node).config().metrics.unwrap();
         eventually("it starts", || {

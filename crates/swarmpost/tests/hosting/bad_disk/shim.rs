@@ -1,6 +1,7 @@
 //! Preloaded into a node, so that the shipped binary meets a bad disk.
 //!
 //! While the link named by `BAD_DISK` exists, it points to `hang`, for syncs that wait, or to the errno that writes give.
+//! A `+` before that lets writes over existing bytes through.
 
 use std::ffi::{c_char, c_int, c_void};
 use std::fs::read_link;
@@ -21,9 +22,9 @@ fn fault(file: c_int) -> Option<String> {
     read_link(format!("/proc/self/fd/{file}")).ok()?.starts_with(link.parent()?).then_some(fault)
 }
 
-/// A full disk still takes a write over bytes that it has.
+/// A full disk still takes a write over bytes that it has, unless its file system copies on write.
 fn needs_no_room(file: c_int, end: u64) -> bool {
-    fault(file).as_deref() == Some("28")
+    fault(file).is_some_and(|fault| fault.starts_with('+'))
         && std::fs::metadata(format!("/proc/self/fd/{file}")).is_ok_and(|file| end <= file.len())
 }
 
