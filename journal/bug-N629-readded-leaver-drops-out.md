@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A device repeats a leave only if its owner gave up the latest seat that they had. An admin gives a new seat to whoever had got one in the lost records.
 
-**Test.** `vouching::somebody_who_left_and_was_added_again_stays_when_both_are_lost` in the simulator's tests of groups. On real processes: `groups/readded_leaver_drops_out`.
+**Test.** `vouching::somebody_who_left_and_was_added_again_stays_when_both_are_lost` in the simulator's tests of groups, seen to fail without the fix. On real processes: `groups/readded_leaver_drops_out`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Such an admin works that list out from the fork's and the lost steps. A step names 200 people, so the rest of a larger change is not made again by them.
 
-**Test.** `vouching::an_admin_who_had_stepped_down_makes_their_lost_changes_again` in the simulator's tests of groups. On real processes: `groups/handover_lost_in_fork`.
+**Test.** `vouching::an_admin_who_had_stepped_down_makes_their_lost_changes_again` in the simulator's tests of groups, seen to fail without the fix. On real processes: `groups/handover_lost_in_fork`.

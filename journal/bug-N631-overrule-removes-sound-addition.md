@@ -12,5 +12,5 @@ Status: partly fixed
 **Left, and why it cannot be fixed.** The person is out until then. A step's author is their own word, under a key that the former admin has too, so keeping the seat
 would let that one seat anybody.
 
-**Test.** `vouching::an_admin_who_overrules_a_sound_admins_addition_is_asked_to_make_it_again` in the simulator's tests of groups. On real processes:
+**Test.** `vouching::an_admin_who_overrules_a_sound_admins_addition_is_asked_to_make_it_again` in the simulator's tests of groups, seen to fail without the fix. On real processes:
 `groups/overrule_removes_sound_addition`, which now gives that answer.
