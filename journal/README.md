@@ -119,15 +119,13 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
-- [The page's secret stays in the browser's history](bug-K43-page-secret-in-history.md)
-- [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
-- [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
 - [A lying middle can deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
 - [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
 
 ### Partly fixed
 
+- [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
@@ -143,7 +141,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
-- [N76: small faults of the chat page](bug-N76-small-faults-of-the-page.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
 - [N421: a message that another device sent again under its printed ID was shown twice](bug-N421-printed-id-on-another-device.md)
@@ -177,6 +174,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [Idle subscriptions kept every other reader out](bug-K32-subscriptions-crowd-out-readers.md)
 - [Mail that posed as a later release's kept an owner from emptying their mailbox](bug-K33-posing-mail-stops-drop.md)
 - [A guard could withhold maps for good](bug-K38-withheld-maps.md)
+- [The page's secret stays in the browser's history](bug-K43-page-secret-in-history.md)
 - [A node that was admitted again ran under its old number](bug-N1-renumbered-nodes.md)
 - [`start-over` went back to an earlier retention](bug-N2-start-over-forgets-settings.md)
 - [An upload that took more than a day never ended](bug-N3-upload-over-days.md)
@@ -266,6 +264,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N74: a group's details kept old names, and its "Waiting" lines multiplied](bug-N74-details-go-stale.md)
 - [N74: a rename that is given up still renames another group](bug-N74-queued-rename-takes-the-name.md)
 - [N75: on a second device, one's own posts showed as a stranger's, and unread](bug-N75-own-posts-as-a-strangers.md)
+- [N76: small faults of the chat page](bug-N76-small-faults-of-the-page.md)
 - [A loop of drops held up other workers' sends](bug-N77-drop-loop-slows-others.md)
 - [After a swarm's short outage, an upload stood still for minutes](bug-N78-upload-stands-still.md)
 - [A map update started again after each cut](bug-N79-map-starts-again.md)
@@ -344,10 +343,12 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N262: a passphrase or an invite could not come through a pipe](bug-N262-pipe-refused.md)
 - [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
 - [N264: usual spellings of a proxy's address were refused](bug-N264-proxy-spellings.md)
+- [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
 - [`evict --host` and `retire --host` were not safe to repeat](bug-N270-by-host-not-repeatable.md)
 - [N300: part of a name still led to a message for somebody else](bug-N300-partial-name-still-opens.md)
 - [N301: a PNG's colour profile could take a gigabyte](bug-N301-colour-profile-takes-a-gigabyte.md)
 - [N302: a page whose store had been replaced said "Connected", and showed nothing new](bug-N302-replaced-store-page-deaf.md)
+- [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
 - [N320: a name that a group gave up for a look-alike went to another group](bug-N320-look-alike-frees-a-name.md)
 - [N350: an admin's lost leave stopped everybody's posts](bug-N350-admins-lost-leave.md)
 - [N351: a spare device from before the upgrade still vouches for a lost removal](bug-N351-spare-of-last-release-vouches.md)
@@ -358,6 +359,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [One later disk that had been through `accept-loss` undid a restore](bug-N400-later-history-undoes-restore.md)
 - [One later disk with a compacted log was elected, and overwrote the others](bug-N401-compacted-later-disk-wins.md)
 - [N404: a resent file was called saved, though `accept-loss` had given up one of its parts](bug-N404-resent-file-saved-without-part.md)
+- [A list of groups that had lost a record was never mended](bug-N405-blanked-list-of-groups.md)
 - [N420: on a second device, a group's old name led to another's group](bug-N420-old-name-on-second-device.md)
 - [N424: `group remove` said that a member was not in the group](bug-N424-member-called-absent.md)
 - [N442: somebody who was removed before their 0.1.0 group had moved was never told](bug-N442-removed-before-the-move.md)
@@ -369,13 +371,35 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
 - [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
 - [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
+- [N603: a file that a restore took was said to have expired or been dropped](bug-N603-lost-file-called-expired.md)
 - [N620: after `repair`, a post that waited behind a removal reached that person](bug-N620-repair-forgets-a-removal.md)
 - [N621: after `repair`, a group's name led to another group](bug-N621-repair-swaps-names.md)
 - [N622: a queued post that `repair` had kept was thrown away by the next `sync`](bug-N622-repair-fails-an-intact-post.md)
 - [N623: `repair` said that nothing was lost, and had lost a queued leave](bug-N623-repair-forgets-a-leave.md)
+- [After a loss, an addition undid a removal that its author had not seen](bug-N624-addition-undoes-lost-removal.md)
+- [A name led to one group on the phone, and to another on the laptop](bug-N625-renamed-groups-swap.md)
+- [After a restore, a member whose inviter had left was not invited again](bug-N626-invitation-lost-in-handover.md)
+- [A member's posts waited for a lost removal that had been taken back](bug-N627-waiting-for-an-undone-removal.md)
+- [N633: `group join --wait` exited 0 for somebody who had been removed](bug-N633-join-succeeds-when-removed.md)
 - [N650: a backup from before `replace-key` could not be restored at other addresses](bug-N650-restore-elsewhere-before-a-new-key.md)
 - [N652: the runbook for a low disk asked for too few nodes](bug-N652-five-newcomers-take-nothing.md)
 - [N653: in the upgrade from 0.1.0, `declare-lost --host` denied that the dead host existed](bug-N653-first-release-hosts-have-no-names.md)
+- [N654: backups unpacked over the nodes' folders left a shard dead, and no command helped](bug-N654-backup-unpacked-over-the-folder.md)
+- [N655: the status missed a whole restore, though the folder held a later map](bug-N655-restore-outruns-the-seen-map.md)
+- [N656: two dead hosts and one reboot locked a swarm's mail away](bug-N656-two-shared-hosts-gone.md)
+- [N657: after nine replacements of the operator's key, `new-history` did not bring workers over](bug-N657-ninth-key-loses-workers.md)
+- [N658: the runbook for a blind monitor left out its restart](bug-N658-monitor-runbook-lacks-restart.md)
+- [N659: after the loss of whole disks, `start-over` went back to the first retention](bug-N659-start-over-on-new-disks.md)
+- [N660: a network on new disks could not be started over after `replace-key`](bug-N660-admit-and-start-over-wait-for-each-other.md)
+- [N661: an admin's `group join --wait` exited 0 before their word had left the device](bug-N661-admins-join-waits-for-nothing.md)
+- [N662: the upgrade's step for a network that has had a loss asked too little](bug-N662-upgrade-step-asks-too-little.md)
+- [N663: a second restore's history could start before the first's](bug-N663-second-history-starts-earlier.md)
 - [N700: a `repair` that was killed never said what it had lost](bug-N700-killed-repair-gives-no-account.md)
 - [N701: a home whose making was cut short was taken for one that had lost its key](bug-N701-killed-restore-is-reclaimed.md)
 - [N702: mail that was missed after a swarm's loss was not counted](bug-N702-missed-after-a-loss-not-counted.md)
+- [A follower kept asking a member that the middles could not reach](bug-N760-follower-sticks-to-a-cut-off-member.md)
+- [A clean restart of its guards left a follower deaf for 20 s](bug-N761-stopping-guards-passed-over.md)
+- [A guard that restarted in mid-handshake held a follower for 12 s](bug-N762-guard-restarts-in-a-handshake.md)
+- [A swarm that woke from a stall said that it had no quorum](bug-N763-no-quorum-after-a-stall.md)
+- [N780: the page called a text not sent that the program had stored](bug-N780-stored-text-called-not-sent.md)
+- [N781: the page offered a change to one who cannot make it, and counted a refused invitation as queued](bug-N781-answer-that-cannot-work.md)

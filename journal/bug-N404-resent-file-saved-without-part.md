@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of the core (a model).
+**Found by** the tester of the core (a model), and by another as N600.
 
 **How it showed.** One part of a file was damaged in the only surviving copy, and a second `accept-loss` blanked it. The sender sent the file again under its `--id`, and was told `saved`. Nobody could read it.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of groups (a model).
+**Found by** the tester of groups (a model), and by another as N632.
 
 **How it showed.** Somebody had been added from another device. `group remove --wait` exited 2 without connecting, and she read on. `group leave` likewise told
 somebody who had been added again that they were out.

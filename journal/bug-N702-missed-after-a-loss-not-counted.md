@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It comes down to the cursor when the mailbox's end is reached. A gap in one's own mailbox has the list of groups fetched even if it is not counted, since it may have held an invitation.
 
-**Test.** `new_mail_that_is_missed_after_a_loss_is_counted_though_its_numbers_were_used_before`. The fetch of the list has none.
+**Test.** `new_mail_that_is_missed_after_a_loss_is_counted_though_its_numbers_were_used_before`. `regressions/known/missed_mail_uncounted_after_loss` is by the tester of the core, who found it again as N602. The fetch of the list has none.

@@ -8,6 +8,8 @@ use crate::{Network, Signers};
 const PURPOSE: &str = "swarmpost map history 1";
 /// Far more versions than a directory can make in a millisecond, or skip in a restart.
 const VERSIONS_PER_MILLISECOND: u64 = 1000;
+/// Logs' histories are numbered in seconds, and lost maps may have gone on from the last that was seen.
+const MARGIN_MILLISECONDS: u64 = 2000;
 
 /// The operator's word that maps go on from `start`, under `signers`, whatever anyone has seen before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,11 @@ impl History {
         now.0.saturating_mul(VERSIONS_PER_MILLISECOND)
     }
 
+    /// `now`, or else a time at which a history starts well above the `lost` version, whose clock may have been fast.
+    pub fn time_above(lost: u64, now: WallTime) -> WallTime {
+        now.max(WallTime(lost / VERSIONS_PER_MILLISECOND + MARGIN_MILLISECONDS))
+    }
+
     /// The number for a log's history that begins when one of maps with this `start` would: the time in seconds.
     pub fn log_number(start: u64) -> u64 {
         (start / (1000 * VERSIONS_PER_MILLISECOND)).min(u32::MAX.into())
@@ -52,5 +59,18 @@ impl History {
 
     fn message(&self, salt: &[u8; 32]) -> Vec<u8> {
         codec::encode(&(salt, self.start, &self.signers))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_starts_above_a_lost_one_whose_clock_was_fast() {
+        let (now, lost) = (WallTime(1_000_000), History::start_at(WallTime(2_800_000)) + 7);
+        let start = History::start_at(History::time_above(lost, now));
+        assert!(start > lost + 100_000 && History::log_number(start) > History::log_number(lost));
+        assert_eq!(History::time_above(7, now), now);
     }
 }

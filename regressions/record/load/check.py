@@ -31,13 +31,14 @@ class Message:
     def __init__(self, sender, to, id, retention):
         self.sender, self.to, self.id, self.retention = sender, to, id, retention
         self.sends, self.saved, self.first_saved = [], NEVER, None
+        self.may_be_forgotten = retention < NEVER
 
     written = cached_property(lambda self: min(send["t0"] for send in self.sends))
     large = cached_property(lambda self: any(send["letter"]["bytes"] > 7700 for send in self.sends))
 
     # A second text may have been stored after the first expired, and is then shown too.
     is_ambiguous = cached_property(
-        lambda self: self.retention < NEVER and len({send["letter"]["tag"] for send in self.sends}) > 1
+        lambda self: self.may_be_forgotten and len({send["letter"]["tag"] for send in self.sends}) > 1
     )
 
     def __repr__(self):
@@ -60,6 +61,7 @@ class Check:
         self.groups = {event["group"]: set(event["members"]) for event in self.events["group"]}
         self.gather_sends()
         self.gather_sightings()
+        self.gather_losses()
         for name in dir(self) if judge else ():
             if name.startswith("rule_"):
                 getattr(self, name)()
@@ -157,6 +159,31 @@ class Check:
             if command["words"][0] == "drop":
                 self.drops[self.person(command["device"])].append(command)
 
+    def gather_losses(self):
+        """`at_risk` is what a loss may have taken. One that a device made after those losses has seen did survive."""
+        self.at_risk, self.survivors, self.saved_again = {}, {}, {}
+        for message in self.all:
+            for loss in self.events["loss"]:
+                is_old = message.saved < loss["since"] - 1 and message not in self.at_risk
+                if message.written < loss["stopped"] and not is_old:
+                    self.at_risk[message], message.may_be_forgotten = loss, True
+        for (_, message), states in self.states.items():
+            if loss := self.at_risk.get(message):
+                later = [(c, line) for c, line in states if c["t0"] > loss["stopped"] + 1]
+                owed = [c["t0"] for c, line in later if c["words"][0] == "send" or line["state"] != "saved"]
+                times = [line["at"] for c, line in later if line["state"] == "saved" and c["t0"] >= min(owed + [NEVER])]
+                self.saved_again[message] = min([*times, self.saved_again.get(message, NEVER)])
+        for device, seen in self.seen.items():
+            for message in seen:
+                if message in self.at_risk and self.devices[device]["habit"] == "restored":
+                    self.survivors[message] = device
+
+    def is_excused(self, message, t0):
+        """Whether a read that begins at t0 may lack it."""
+        if message not in self.at_risk or self.saved_again.get(message, NEVER) < t0:
+            return False
+        return message not in self.survivors or t0 < self.events["flushed"][0]["at"]
+
     def membership(self, group, person, t0, t1):
         """True if a member throughout, False if never, and None if that changed."""
         member = person in self.groups[group]
@@ -180,6 +207,8 @@ class Check:
         person = self.person(device)
         for mailbox in [person, *(group for group in self.groups if self.membership(group, person, t0, t1))]:
             for message in self.by_mailbox[mailbox]:
+                if self.is_excused(message, t0):
+                    continue
                 if message.saved < t0 and message not in settled and t1 < message.written + self.retention:
                     if mailbox == person or not any(send["device"] == device for send in message.sends):
                         yield message
@@ -250,6 +279,7 @@ class Check:
                         )
                         is_gone = (
                             is_out
+                            or self.is_excused(message, NEVER)
                             or self.may_be_dropped(device, message, line["at"])
                             or line["at"] > message.written + self.retention
                         )
@@ -326,7 +356,9 @@ class Check:
                     ((c, line) for c, line in sights if c["words"][0] == "fetch" and line["type"] == "message"),
                     key=lambda p: p[1]["at"],
                 )
-                excused = sum(command["code"] != -9 for command, _ in prints) <= 1
+                # Once a swarm has forgotten an ID, other words under it are shown too.
+                times = Counter(message.is_ambiguous and line["tag"] for c, line in prints if c["code"] != -9)
+                excused = max(times.values(), default=0) <= 1
                 self.expect(
                     excused,
                     "B3 C10 W10 once",
@@ -355,7 +387,7 @@ class Check:
         for device, seen in self.seen.items():
             boxes = defaultdict(list)
             for message, sights in seen.items():
-                if not message.is_ambiguous:
+                if not message.is_ambiguous and (message not in self.at_risk or len(message.sends) == 1):
                     boxes[message.to].append((sights[0][1]["row"], message))
             for mailbox, rows in boxes.items():
                 yield device, mailbox, [message for _, message in sorted(rows, key=lambda pair: pair[0])]
@@ -409,7 +441,7 @@ class Check:
         for device, seen in self.seen.items():
             last = {}
             for message, at in sorted(
-                self.printed[device].items(), key=lambda pair: (pair[1], seen[pair[0]][0][1]["row"])
+                self.printed.get(device, {}).items(), key=lambda pair: (pair[1], seen[pair[0]][0][1]["row"])
             ):
                 if at < NEVER and not message.large:
                     before = last.get(message.to)
@@ -430,7 +462,7 @@ class Check:
             for at, row, message in sorted(fetched, key=lambda sight: sight[:2]):
                 if message.large:
                     files[message.to] = max(files.get(message.to, (0, 0)), (row, at))
-                elif at == self.printed[device][message]:
+                elif at == self.printed.get(device, {})[message]:
                     before = files.get(message.to, (0, 0))
                     self.expect(
                         before[0] < row or at < before[1] + 0.2,
@@ -513,6 +545,9 @@ class Check:
                 interrupted
                 or code in CODES.get(verb, {0})
                 and "--follow" not in words
+                or code == 3
+                and verb == "drop"
+                and self.events["loss"]
                 or code == 1
                 and (self.was_frozen(command) or verb == "sync" and self.told_of_taken(command)),
                 "W1 exit code",
@@ -648,8 +683,8 @@ class Check:
     def rule_drop(self):
         for person, drops in self.drops.items():
             droppers = {drop["device"] for drop in drops}
-            for message in self.by_mailbox[person] if self.retention == NEVER else ():
-                if message.saved < self.events["flushed"][0]["at"]:
+            for message in self.by_mailbox[person] if drops and self.retention == NEVER else ():
+                if message.saved < self.events["flushed"][0]["at"] and not self.is_excused(message, NEVER):
 
                     def whole(c, line):
                         return line["type"] == "message" and (line.get("file") or {"state": "here"})["state"] == "here"
@@ -676,6 +711,8 @@ class Check:
                     and self.retention == NEVER
                 ):
                     for message in self.seen[device]:
+                        if message in self.at_risk or any(drop["t0"] < one["t1"] for one in self.events["loss"]):
+                            continue
                         if message.to == about["person"] and not (message.large and len(message.sends) > 1):
                             had = self.printed.get(drop["device"], {}).get(message, NEVER) < drop["t0"]
                             self.expect(
@@ -701,10 +738,31 @@ class Check:
                 for line in command["out"] + command["err"]
             )
             self.expect(
-                not told,
+                not told or any(loss["stopped"] < command["t1"] for loss in self.events["loss"]),
                 "C9 no false loss",
                 f"{command['device']} #{command['n']} at {command['t0']} was told of a loss",
             )
+
+    def rule_loss_is_told(self):
+        """Whoever lacks saved mail that a loss took has been told of a loss."""
+        for device, commands in self.by_device.items():
+            person, about = self.person(device), self.devices[device]
+            lacks = [
+                message
+                for message in self.by_mailbox[person]
+                if message.saved < NEVER
+                and message in self.at_risk
+                and message not in self.survivors
+                and message not in self.seen[device]
+                and not self.drops[person]
+            ]
+            if lacks and about["habit"] not in ("visitor", "restored") and self.retention == NEVER:
+                lines = [line for command in commands for line in command["out"] + command["err"]]
+                self.expect(
+                    any(line["type"] == "loss" or line.get("losses") for line in lines),
+                    "C9 a loss is told",
+                    f"{device} lacks {lacks[:3]}",
+                )
 
     def rule_end(self):
         for device, commands in self.by_device.items():
@@ -714,7 +772,10 @@ class Check:
                 continue
             taken = {line["row"] for command, line in self.failures if command["device"] == device}
             self.expect(
-                status["failed"] == len(taken) and not status["unreadable"], "W30 no damage", f"{device}: {status}"
+                status["failed"] == len(taken)
+                and (not status["unreadable"] or "wreck" in self.options.get("also", "")),
+                "W30 no damage",
+                f"{device}: {status}",
             )
             self.expect(
                 not status["expired"] or self.retention < NEVER,
@@ -729,7 +790,7 @@ class Check:
             stored = {message for seen in self.seen.values() for message in seen if message.to == person} | {
                 m for m in self.by_mailbox[person] if m.saved < NEVER
             }
-            missed = stored - set(self.seen[device])
+            missed = {m for m in stored - set(self.seen[device]) if not self.is_excused(m, NEVER)}
             if self.retention == NEVER:
                 self.expect(
                     len(missed) <= status["dropped"],
@@ -748,7 +809,7 @@ class Check:
                     f"{device} lacks {len(missed)}: {status}",
                 )
             posts = Counter(
-                (line["group"], line["from"], line["id"])
+                (line["group"], line["from"], line["id"], line["tag"] if self.events["loss"] else "")
                 for command in last
                 if command.get("whole")
                 for line in command["out"]
@@ -782,7 +843,9 @@ class Check:
                 ):
                     state = (line.get("file") or {"state": "here"})["state"]
                     self.expect(
-                        state == "here" or state == "lost" and self.may_be_dropped(device, message, NEVER),
+                        state == "here"
+                        or state == "lost"
+                        and (self.may_be_dropped(device, message, NEVER) or self.is_excused(message, NEVER)),
                         "F1 F10 file arrives",
                         f"{device}: {message} ends as {line.get('file')}",
                     )
@@ -814,7 +877,8 @@ class Check:
                     off = sum(
                         f["t1"] - f["t0"] + 5
                         for f in self.events["round"]
-                        if f["t1"] > max(ends) and {"power_cut", "below_three"} & set(sum(f["lanes"], []))
+                        if f["t1"] > max(ends)
+                        and {"power_cut", "below_three", "all_off", "loss", "restore"} & set(sum(f["lanes"], []))
                     )
                     self.expect(
                         sights[0][0]["t0"] < max(ends) + self.retention + 40 + off,
@@ -922,6 +986,18 @@ class Check:
                                 "L1 follower in 5 s",
                                 f"{device} waited {wait:.1f} s for {message} from {began}",
                             )
+                        if message in self.at_risk:
+                            continue
+                        settled = max([began] + [r["t1"] for r in self.events["round"] if r["t0"] < min(at, end)])
+                        self.expect(
+                            min(at, end) < settled + 5
+                            or any(
+                                link["device"] == device and link["t0"] < min(at, end) and began < link["t1"] + 5
+                                for link in self.events["link"]
+                            ),
+                            "B2 L1 follower in 5 s after an outage",
+                            f"{device} waited for {message} from {began} to {min(at, end)}; settled at {settled}",
+                        )
                         healed = max(
                             [r["healed"] for r in self.events["round"] if r["t0"] < min(at, end)]
                             + [

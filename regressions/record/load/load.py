@@ -35,8 +35,10 @@ from cluster import (
     now,
     one_way,
 )
+from far_link import SlowLink
 
 FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose,damage,damage,index,full,full,errors,errors,slow,files,blackout,hang,one_full,clone,directory_disk"
+ALONE = ("below_three", "loss", "restore")
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seed", type=int, default=1)
@@ -52,6 +54,16 @@ parser.add_argument("--retention", type=int, default=0, help="seconds; the defau
 parser.add_argument("--quota", type=int, default=0, help="bytes in a mailbox")
 parser.add_argument("--replace-after", default="30m")
 parser.add_argument("--copy-pace", type=int, default=3_000_000)
+parser.add_argument(
+    "--also",
+    default="",
+    help="stale: disks from before a loss may come back; wreck: one damaged disk survives it; moving: backups are from mid-move",
+)
+parser.add_argument("--long", type=float, nargs="*", default=[], help="further lengths of a fault, in seconds")
+parser.add_argument("--expect-nodes", type=int, default=24, help="480 gives the default 960 shards")
+parser.add_argument("--directory", type=int, default=3)
+parser.add_argument("--file-bytes", type=int, default=600_000, help="the largest file")
+parser.add_argument("--far", type=float, default=0, help="the share of devices behind a proxy with a long round trip")
 options = parser.parse_args()
 WITHOUT = set(options.without.split(","))
 enter_sandbox()
@@ -100,7 +112,9 @@ class Letter:
         self.text = f"{self.tag} " + "".join(
             draw.choices('abcdefghijklmnopqrstuvwxyz0123456789 "\n' + "é水" * (kind == "text"), k=length)
         )
-        size = draw.choice([1, 500, 7_900, 9_000, 32_768, 70_000, 70_000, 200_000, 200_000, draw.randrange(600_000)])
+        size = draw.choice(
+            [1, 500, 7_900, 9_000, 32_768, 70_000, 70_000, 200_000, 200_000, draw.randrange(options.file_bytes)]
+        )
         self.file = b"DATA" + draw.randbytes(size) if kind == "file" else b""
         self.flags = ["--urgent"] * (draw.random() < 0.06) + ["--no-compress"] * (
             kind == "edge" or draw.random() < 0.05
@@ -136,6 +150,9 @@ class Device:
         self.machine = machine or (new_machine() if link else ROUTER)
         if link:
             self.machine.limit(link)
+        draw, self.env = random.Random(f"{options.seed} {self.name} far"), None
+        if not link and habit != "restored" and draw.random() < options.far:
+            self.env, link = {**os.environ, **SlowLink(draw.choice([0.05, 0.15, 0.3]), 1_000_000).env}, 1_000_000
         self.rows, self.mine, self.running = [], {}, set()
         made = self("restore" if person.phrase else "init", "--invite", cluster.invite, stdin=person.phrase)
         assert made["code"] == 0, made
@@ -171,6 +188,7 @@ class Device:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
+            env=self.env,
         )
         done = threading.Event()
         self.running.add(process)
@@ -457,6 +475,14 @@ def visit(machine, draw):
     shutil.rmtree(device.home)
 
 
+def vouch():
+    """After a loss, posts wait for this."""
+    for name, group in groups.items():
+        group["admin"]("sync", "--timeout", 5)
+        group["admin"]("group", "join", name)
+        group["admin"]("sync", "--timeout", 5)
+
+
 def tidy(draw):
     for path in ROOT.glob("homes/*/downloads/*"):
         with suppress(OSError):
@@ -524,7 +550,7 @@ class Faults:
                 self.busy -= set(taken)
 
     def hold(self):
-        time.sleep(self.draw.choice([0.2, 1, 2, 4, 7, 12]))
+        time.sleep(self.draw.choice([0.2, 1, 2, 4, 7, 12, *options.long]))
 
     def some(self, what, bad=False):
         return self.taking(what, self.target, self.draw.choice([1, 2, 2]), bad)
@@ -844,6 +870,139 @@ class Faults:
                 [node.signal(SIGSTOP) for node in nodes]
             self.bounce(nodes, reboot=True, meanwhile=forget)
 
+    def snapshot(self):
+        """Backs every node up as `whole`, one after another or all in one instant."""
+        if "moving" in options.also:
+            self.moves = threading.Thread(target=guarded, args=(self.draw.choice([self.grow, self.shrink]),))
+            self.moves.start()
+            time.sleep(self.draw.uniform(3, 7))
+        nodes, began, together = self.keepers(), now(), self.draw.random() < 0.5
+        [node.signal(SIGSTOP) for node in nodes if together]
+        for node in nodes:
+            shutil.rmtree(node.folder / "whole", ignore_errors=True)
+            node.signal(SIGSTOP)
+            subprocess.run(["cp", "-a", "data", "whole"], cwd=node.folder, check=True)
+            node.signal(SIGSTOP if together else SIGCONT)
+        [node.signal(SIGCONT) for node in nodes]
+        time.sleep(self.draw.uniform(3, 12))
+        self.moves.join() if "moving" in options.also else None
+        return began
+
+    def keepers(self):
+        return [node for node in cluster.nodes if node.process]
+
+    def set_back(self, node, empty=False):
+        shutil.rmtree(node.folder / "data", ignore_errors=True)
+        shutil.rmtree(node.folder / "old", ignore_errors=True)
+        shutil.rmtree(node.runtime, ignore_errors=True)
+        if not empty and (node.folder / "whole").exists():
+            (node.folder / "whole").rename(node.folder / "data")
+
+    def accept_losses(self):
+        for row in cluster.operate("swarm", "list", keep=False)[1]:
+            cluster.operate("network", "accept-loss", f"swarm{row['swarm']}", "--yes")
+
+    def is_healthy(self):
+        status = cluster.operate("network", "status", "--timeout", "4s", keep=False)[1]
+        return any(row.get("verdict") in ("healthy", "degraded") for row in status)
+
+    def loss(self):
+        """Runs alone. Three or more of a swarm's disks are old or empty, and the operator accepts what is stranded."""
+        since = self.snapshot()
+        with self.taking("loss", self.target, 7) as nodes:
+            count = self.draw.choice([3, len(nodes) - 1, len(nodes), len(nodes), len(nodes)])
+            empty = [node for node in nodes[:count] if self.draw.random() < self.draw.choice([0, 0.4, 1])]
+            is_wreck = "wreck" in options.also
+            count, empty = (len(nodes) - 1, nodes[:-1]) if is_wreck else (count, empty)
+            each(lambda node: node.stop(), nodes, 40)
+            stopped = now()
+            [self.set_back(node, node in empty) for node in nodes[:count]]
+            self.flip_entries(nodes[-1]) if is_wreck else None
+            self.hold()
+            [node.start() for node in nodes]
+            for _ in range(25):
+                time.sleep(3)
+                self.accept_losses()
+                if self.is_healthy():
+                    break
+            record(
+                "loss",
+                since=0 if len(empty) >= 3 else since,
+                stopped=stopped,
+                t1=now(),
+                bad=count,
+                empty=len(empty),
+                of=len(nodes),
+            )
+        self.forget_backups()
+
+    def flip_entries(self, node):
+        """Flips a bit in some entries of each log, of whatever size or kind."""
+        for path in node.folder.glob("data/groups/*/*.segment"):
+            content, place, share = bytearray(path.read_bytes()), 0, self.draw.choice([0, 0.01, 0.05, 0.2])
+            while place + 30 <= len(content):
+                length = int.from_bytes(content[place + 22 : place + 26], "little")
+                if content[place + 4] == ord("E") and length and self.draw.random() < share:
+                    content[place + 30 + length // 2] ^= 1
+                place += 30 + length
+            path.write_bytes(content)
+
+    def restore(self):
+        """Runs alone. Every node goes back to its backup, and the operator starts a new history."""
+        since = self.snapshot()
+        with self.taking("restore", self.keepers(), 99) as nodes:
+            each(lambda node: node.stop(), nodes, 40)
+            stopped = now()
+            [self.set_back(node) for node in nodes]
+            [node.start() for node in nodes]
+            self.hold()
+            for _ in range(8):
+                if cluster.operate("network", "new-history", "--yes")[0] == 0:
+                    break
+                time.sleep(2)
+            for _ in range(10):
+                if self.is_healthy():
+                    break
+                time.sleep(3)
+                self.accept_losses()
+            record("loss", since=since, stopped=stopped, t1=now(), whole=True)
+        self.forget_backups()
+
+    def forget_backups(self):
+        threading.Timer(8, vouch).start()
+        for node in cluster.nodes:
+            shutil.rmtree(node.folder / "whole", ignore_errors=True)
+            if "stale" not in options.also:
+                shutil.rmtree(node.folder / "old", ignore_errors=True)
+
+    def all_off(self):
+        """Every node of every role loses power, and they come back one by one."""
+        with self.taking("all_off", cluster.nodes, 99) as nodes:
+            how = self.draw.choice([SIGKILL, SIGKILL, SIGTERM])
+            each(lambda node: node.stop(how), nodes, 40)
+            gap = self.draw.choice([0, 0.1, 0.4])
+            for node in nodes:
+                shutil.rmtree(node.runtime, ignore_errors=True)
+                node.start()
+                time.sleep(gap)
+
+    def evict(self):
+        """A member is evicted, running or not, and another is admitted."""
+        with self.taking("evict", [node for node in self.target if not node.leaving], 1, bad=True) as nodes:
+            cluster.enrol([Node(cluster, "storage")], "admit")
+            for node in nodes:
+                node.stop() if self.draw.random() < 0.4 else None
+                for _ in range(20):
+                    if cluster.operate("node", "evict", node.id, "--yes")[0] == 0:
+                        break
+                    time.sleep(2)
+                self.hold()
+                node.process and (node.process.kill(), node.process.wait())
+                node.process = None
+                cluster.nodes.remove(node)
+                cluster.gone.append(node)
+                shutil.rmtree(node.folder / "data", ignore_errors=True)
+
     def back_up(self):
         for node in self.draw.sample(cluster.of("storage"), 4) + [self.draw.choice(cluster.of("directory"))]:
             shutil.rmtree(node.folder / "old", ignore_errors=True)
@@ -861,9 +1020,7 @@ class Faults:
             for _ in range(self.draw.randint(1, options.at_once))
         ]
         lanes = (
-            [["below_three"]]
-            if lanes[0][0] == "below_three"
-            else [[kind for kind in lane if kind != "below_three"] for lane in lanes]
+            [lanes[0][:1]] if lanes[0][0] in ALONE else [[kind for kind in lane if kind not in ALONE] for lane in lanes]
         )
 
         def run(lane):
@@ -900,7 +1057,7 @@ class Faults:
 def main():
     settings = [
         "--expect-nodes",
-        24,
+        options.expect_nodes,
         "--replace-after",
         options.replace_after,
         "--copy-bytes-per-second",
@@ -910,7 +1067,7 @@ def main():
         "--mailbox-bytes",
         options.quota,
     ] * bool(options.quota)
-    cluster.found(3, options.relays, options.storage, *settings)
+    cluster.found(options.directory, options.relays, options.storage, *settings)
     record("options", **{key: str(value) if key == "folder" else value for key, value in vars(options).items()})
     draw = random.Random(options.seed)
     for number in range(options.people):
@@ -958,6 +1115,8 @@ def main():
     for thread in threads:
         thread.join()
     record("ending")
+    if {"loss", "restore"} & set(options.faults.split(",")):
+        vouch()
     for _ in range(2):
         each(lambda device: any(device("sync", "--timeout", 20, last=True)["code"] == 0 for _ in range(3)), devices)
     record("flushed")

@@ -107,8 +107,8 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     }
     monitor::set_key_again(session).await?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
-    let history =
-        History::new(&session.network().await?, WallTime(0) + now, keys.iter().take(History::KEYS_MAX));
+    let now = History::time_above(lost.last().map_or(0, |lost| lost.version), WallTime(0) + now);
+    let history = History::new(&session.network().await?, now, keys.iter().take(History::KEYS_MAX));
     let start = history.start;
     session.ask(Request::NewHistory(history)).await?;
     if answered > 0 {
