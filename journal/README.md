@@ -108,7 +108,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 ### Open
 
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
-- [A backup carries out old changes, and only one device repeats an invitation](bug-K17-old-changes-and-invitations.md)
 - [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
 - [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
@@ -121,7 +120,14 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
 - [A lying middle can deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
+- [An admin's `group join` left their posts waiting](bug-N628-admins-join-leaves-post-waiting.md)
 - [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
+- [N740: on a full disk that refuses overwrites, a killed member's log does not open](bug-N740-full-copying-disk-does-not-open.md)
+- [A new worker whose first dial is cut waits over five seconds](bug-N764-first-dial-cut-silently.md)
+- [After a spell of restarting guards, a follower on TCP once waited 17 s](bug-N765-tcp-follower-late-after-restarts.md)
+- [N782: behind a proxy with a deep buffer, new mail waits for a file](bug-N782-new-mail-waits-in-a-proxy.md)
+- [N824: `ok-to-stop` counts a copy whose segment has just been deleted](bug-N824-deleted-segment-counts.md)
+- [N840: with one middle dead, a send to a swarm without a quorum is `unknown`, not `refused`](bug-N840-unknown-with-a-dead-middle.md)
 
 ### Partly fixed
 
@@ -129,6 +135,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
+- [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
 - [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
@@ -145,6 +152,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
 - [N421: a message that another device sent again under its printed ID was shown twice](bug-N421-printed-id-on-another-device.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
+- [An overrule undid a sound admin's addition, and nobody was asked](bug-N631-overrule-removes-sound-addition.md)
+- [N800: Ctrl-Z froze a command for good where no shell could resume it](bug-N800-ctrl-z-without-a-shell.md)
 
 ### Fixed
 
@@ -371,6 +380,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
 - [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
 - [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
+- [N601: a message that its swarm had acknowledged was called `refused`](bug-N601-saved-head-called-refused.md)
 - [N603: a file that a restore took was said to have expired or been dropped](bug-N603-lost-file-called-expired.md)
 - [N620: after `repair`, a post that waited behind a removal reached that person](bug-N620-repair-forgets-a-removal.md)
 - [N621: after `repair`, a group's name led to another group](bug-N621-repair-swaps-names.md)
@@ -380,7 +390,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A name led to one group on the phone, and to another on the laptop](bug-N625-renamed-groups-swap.md)
 - [After a restore, a member whose inviter had left was not invited again](bug-N626-invitation-lost-in-handover.md)
 - [A member's posts waited for a lost removal that had been taken back](bug-N627-waiting-for-an-undone-removal.md)
+- [After a loss, somebody who had left and been added again left by themselves](bug-N629-readded-leaver-drops-out.md)
+- [An admin who had stepped down made none of their lost changes again](bug-N630-handover-lost-in-fork.md)
 - [N633: `group join --wait` exited 0 for somebody who had been removed](bug-N633-join-succeeds-when-removed.md)
+- [After a loss, an admin could go without vouching, and their lost removal with them](bug-N634-admin-goes-without-vouching.md)
 - [N650: a backup from before `replace-key` could not be restored at other addresses](bug-N650-restore-elsewhere-before-a-new-key.md)
 - [N652: the runbook for a low disk asked for too few nodes](bug-N652-five-newcomers-take-nothing.md)
 - [N653: in the upgrade from 0.1.0, `declare-lost --host` denied that the dead host existed](bug-N653-first-release-hosts-have-no-names.md)
@@ -403,3 +416,11 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A swarm that woke from a stall said that it had no quorum](bug-N763-no-quorum-after-a-stall.md)
 - [N780: the page called a text not sent that the program had stored](bug-N780-stored-text-called-not-sent.md)
 - [N781: the page offered a change to one who cannot make it, and counted a refused invitation as queued](bug-N781-answer-that-cannot-work.md)
+- [N801: posts that a member had missed were not counted](bug-N801-missed-posts-uncounted.md)
+- [N802: `group join --wait` exited 0 for a group that had been closed](bug-N802-join-succeeds-when-closed.md)
+- [N803: two sentences of the manual were untrue after fixes](bug-N803-two-outdated-sentences.md)
+- [N804: a store behind a symbolic link was taken for a replaced one](bug-N804-linked-store-never-opens.md)
+- [N820: a status beside a change said for good that every node had gone back to a backup](bug-N820-status-beside-a-change-cries-restore.md)
+- [N821: a monitor's alarm for a restore never cleared](bug-N821-restore-alarm-never-clears.md)
+- [N822: `new-history` undid settings that were made after the restore](bug-N822-new-history-undoes-later-settings.md)
+- [N823: a `declare-lost` that was refused still told the storage nodes](bug-N823-refused-declaration-tells-storage.md)

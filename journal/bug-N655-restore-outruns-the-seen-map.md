@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** [K4's fix](bug-K4-whole-restore-unnoticed.md) compared numbers, and a restored network goes on counting. One that has restarted skips 10,000.
 
 **Fix.** The status keeps the last map that it found, and asks of each kept map whether the present one can have come from it. It cannot if it has skipped that number, shuts out less, or is not what its own patch makes of the kept one.
-Once a restore has been seen, the folder notes a number that only a new history reaches.
+Once a restore has been seen, the kept map is not replaced until a new history has begun.
 
 **Cost.** Each status downloads the map.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** N2's fix relied on the map in `keys/`. The operator's folder put back only what was shut out, and `network set` did not note its map there.
 
-**Fix.** It does now. A new history puts back the settings of the folder's newest map, if the network's does not follow from that. It never shortens the retention. A map with lost settings stays in the folder until then.
+**Fix.** It does now. A new history puts back the retention, the mailboxes' size and the DNS name of the folder's newest map, if the network's does not follow from that. It [takes nothing away](bug-N822-new-history-undoes-later-settings.md). A map with lost settings stays in the folder until then.
 
 **Tests.** `a_network_that_starts_over_on_new_disks_keeps_its_settings_…`, and `regressions/operator/start_over_on_new_disks`.

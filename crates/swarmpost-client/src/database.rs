@@ -49,6 +49,8 @@ struct Folder {
     copied: Cell<Option<(SystemTime, u64)>>,
     /// The store's files, and which each was when it was opened.
     files: [(PathBuf, Option<FileId>); 3],
+    /// SQLite follows a link to the main file, and keeps its log beside that.
+    log: PathBuf,
     /// Only for a store that others may use.
     overwriting: Option<Overwriting>,
     _machine: Option<File>,
@@ -72,7 +74,7 @@ impl Disk for Folder {
     }
 
     fn has_empty_log(&self) -> bool {
-        self.is_durable() && self.files[1].0.metadata().is_ok_and(|facts| facts.len() == 0)
+        self.is_durable() && self.log.metadata().is_ok_and(|facts| facts.len() == 0)
     }
 
     fn free_bytes(&self) -> u64 {
@@ -147,7 +149,10 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Scratch => None,
     };
     let overwriting = (mode == StoreMode::Shared).then(|| Overwriting::watch(whole_path));
+    let mut log = path.canonicalize().map_err(at(path))?;
+    log.as_mut_os_string().push(STORE_SUFFIXES[1]);
     let folder = Folder {
+        log,
         overwriting,
         open: folder,
         path: path.with_file_name(""),

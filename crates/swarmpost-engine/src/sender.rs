@@ -78,6 +78,8 @@ struct Attempt {
     late: bool,
     /// For heads that can still be called refused: the route that the guard holds in reserve.
     spare: Option<Box<Sealed>>,
+    /// How many items at the start of the onion its first route has saved. They are no longer among the parcels.
+    saved_before: usize,
 }
 
 impl Sender {
@@ -371,7 +373,7 @@ impl Sender {
         }
         (job.routes, job.just_probed) = (job.routes + 1, false);
         tx.outgoing().count_route(&parcels, job.routes)?;
-        job.attempts.push(Attempt { stream, parcels, probe, late: false, spare });
+        job.attempts.push(Attempt { stream, parcels, probe, late: false, spare, saved_before: 0 });
         self.flying.insert(id);
         Ok(())
     }
@@ -435,7 +437,7 @@ impl Sender {
                 (saved, failure, certain)
             }
         };
-        let attempt = job.attempts.remove(place);
+        let mut attempt = job.attempts.remove(place);
         if !job.is_in_flight() {
             self.flying.remove(&id);
         }
@@ -445,6 +447,11 @@ impl Sender {
             if let Some(failure @ (Failure::Busy(_) | Failure::Declined(Refusal::Busy { .. }))) = &failure {
                 network.fail(now, &mut job.retry, failure, report.hops);
             }
+            attempt.saved_before = saved.iter().take_while(|is_saved| **is_saved).count();
+            attempt
+                .parcels
+                .drain(..attempt.saved_before)
+                .try_for_each(|parcel| tx.outgoing().mark_saved(&parcel))?;
             job.half_refused = Some(attempt);
             return Ok(());
         }
@@ -453,7 +460,7 @@ impl Sender {
         let mut unsaved = Vec::new();
         let bytes = attempt.parcels.iter().map(|parcel| parcel.item.body.len()).sum();
         for (index, parcel) in attempt.parcels.into_iter().enumerate() {
-            match saved.get(index) {
+            match saved.get(attempt.saved_before + index) {
                 Some(true) => tx.outgoing().mark_saved(&parcel)?,
                 _ => unsaved.push(parcel),
             }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use swarmpost_base::WallTime;
 use swarmpost_store::{Keys, Mailbox};
 
-use crate::settings::LAST_SYNC;
 use crate::{Result, Tx};
 
 /// When the invitation expires to each group that has not been read yet, by the device's clock.
@@ -29,10 +28,7 @@ impl Tx<'_> {
         take()?;
         let Some(group) = groups()?.into_iter().find(|group| !known.contains(group)) else { return Ok(()) };
         // An invitation is repeated if the first expired unread, and then posts may have since.
-        let was_away = self
-            .setting::<WallTime>(LAST_SYNC)?
-            .is_none_or(|at| self.wall() - at >= expires_at - self.wall());
-        if mailbox.expired > 0 && was_away {
+        if mailbox.expired > 0 {
             return Ok(());
         }
         let mut invited: Invited = self.setting(INVITED)?.unwrap_or_default();

@@ -12,7 +12,7 @@ use crate::{Error, Result, Tx};
 const DEVICE: &str = "device";
 const INVITE: &str = "invite";
 const USAGE: &str = "usage";
-pub(crate) const LAST_SYNC: &str = "last sync";
+const LAST_SYNC: &str = "last sync";
 
 /// Bytes that have crossed the device's link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

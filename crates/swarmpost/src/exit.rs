@@ -35,6 +35,11 @@ impl Exit {
     pub fn because(self, message: impl Display) -> anyhow::Error {
         Coded { exit: self, message: format!("{message:#}") }.into()
     }
+
+    /// The code with which `error` ends the program.
+    pub fn of(error: &anyhow::Error) -> Self {
+        error.downcast_ref::<Coded>().map_or(Self::Failed, |coded| coded.exit)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,7 +52,7 @@ struct Coded {
 /// Prints the error, if there is one, and picks the exit code.
 pub fn report(result: anyhow::Result<()>, output: Output) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    let exit = error.downcast_ref::<Coded>().map_or(Exit::Failed, |coded| coded.exit);
+    let exit = Exit::of(&error);
     // A reader such as `head` has gone away on purpose, and wants no complaint.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         let message = format!("{error:#}");

@@ -63,6 +63,28 @@ fn a_spare_route_that_a_guard_has_kept_stores_nothing_after_a_refusal() {
 }
 
 #[test]
+fn the_saved_start_of_a_batch_is_not_refused_when_its_spare_route_is() {
+    let mut was_saved = false;
+    for delay in (0..1200).step_by(100).map(Duration::from_millis) {
+        let policy = Policy { mailbox_bytes_max: 3000, ..Policy::default() };
+        let mut world = world_of(42, Layout { policy, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+        world.set_online(alice, false);
+        let first = text(&mut world, alice, bob);
+        file(&mut world, alice, bob, 4000);
+        world.set_online(alice, true);
+        wait(&mut world, "three copies", MINUTE, |world| world.holders(first).len() >= 3);
+        world.run(delay);
+        world.nodes(NodeRole::Storage)[..3].iter().for_each(|&node| world.kill(node));
+        world.run(20 * SECOND);
+        let told = outcomes(&world, alice, first);
+        assert!(!told.iter().any(|state| matches!(state, State::Refused(_))), "{told:?} after {delay:?}");
+        was_saved |= told.contains(&State::Saved);
+    }
+    assert!(was_saved);
+}
+
+#[test]
 fn an_onion_that_a_guard_says_it_has_not_sent_is_never_called_refused() {
     for why in [Breakage::NoRoute, Breakage::Busy { retry_after_ms: 250 }] {
         assert_eq!(without_a_quorum(Lie::Says(why)), (vec![State::Unknown], true));

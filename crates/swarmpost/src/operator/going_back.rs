@@ -1,20 +1,18 @@
 //! Noticing a restore of everything. Nothing inside the network can, but this folder may have seen a map that is now lost.
 
 use std::fs;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use swarmpost_base::WallTime;
 use swarmpost_directory::admin::Status;
-use swarmpost_map::{History, Network};
+use swarmpost_map::Network;
 
 use super::session::Session;
 
-/// The highest version of the map that a status has shown, or one that only a new history can reach.
+/// The highest version of the map that a status has shown.
 const VERSION_FILE: &str = "version-seen";
 /// The map that a status last found.
 const MAP_FILE: &str = "map-seen";
-/// A new history is numbered by the time, and one may have been begun while this status was being made.
-const HISTORY_UNDER_WAY: Duration = Duration::from_mins(10);
+/// One that did not follow from those. Repeating the lost changes may hide that, and brings no mail back.
+const FORK_FILE: &str = "map-forked";
 
 /// Whether the folder has seen a map from which the network's does not follow. No restart or power cut can do that.
 ///
@@ -29,22 +27,36 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     let text = fs::read_to_string(&version_file).unwrap_or_default();
     let seen = text.strip_prefix(&prefix).and_then(|version| version.trim().parse().ok()).unwrap_or(0);
     let mut maps = session.remembered().unwrap_or_default();
-    let last = fs::read(&map_file).unwrap_or_default();
-    maps.extend(genesis.updated(&Network::blank(genesis.signers()), &last).ok().flatten());
+    let read = |file| genesis.updated(&Network::blank(genesis.signers()), &fs::read(file).ok()?).ok()?;
+    let fork_file = session.folder.join(FORK_FILE);
+    let fork = read(&fork_file);
+    maps.extend(read(&map_file));
 
     // A restored network goes on counting, and soon passes the number that was seen.
     let network = session.operator.network().await.ok();
-    let has_forked = |network: &Network| maps.iter().any(|map| network.has_forked_from(map));
+    let forked = network.as_ref().filter(|network| maps.iter().any(|map| network.has_forked_from(map)));
+    if let Some(network) = forked {
+        fs::write(&fork_file, network.update_for_node(0)).ok();
+    }
+    let is_on_fork = network.as_ref().zip(fork).is_some_and(|(network, fork)| {
+        network.map.about.history_start() == fork.map.about.history_start()
+            && network.version >= fork.version
+            && !network.has_forked_from(&fork)
+    });
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
-    let has_gone_back = status.version < highest || network.as_ref().is_some_and(has_forked);
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let mark = match has_gone_back {
-        true => History::start_at(WallTime(0) + now.saturating_sub(HISTORY_UNDER_WAY)).max(highest),
-        false => status.version,
-    };
-    fs::write(version_file, format!("{prefix}{mark}\n")).ok();
-    if let Some(network) = network.filter(|network| !has_gone_back && network.version >= highest) {
-        fs::write(map_file, network.update_for_node(0)).ok();
+    let mut version = status.version;
+    if version < highest {
+        // Another command may have changed the map, and noted that, since this status was made.
+        let Ok(fresh) = session.glance().await else { return false };
+        version = fresh.version;
+    }
+    let has_gone_back = version < highest || forked.is_some() || is_on_fork;
+    // What shows the restore is kept, until a new history has left it behind.
+    if !has_gone_back {
+        fs::write(version_file, format!("{prefix}{version}\n")).ok();
+        if let Some(network) = network.filter(|network| network.version >= highest) {
+            fs::write(map_file, network.update_for_node(0)).ok();
+        }
     }
     has_gone_back
 }

@@ -253,7 +253,7 @@ pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Res
 pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open().await?;
     let answer = session.ask(Request::DeclareLost(nodes.clone())).await;
-    if answer.is_err()
+    if answer.as_ref().is_err_and(|error| Exit::of(error) == Exit::Unknown)
         && nodes.len() >= DIRECTORY_NODES_MIN
         && let Some(orphans::Told { nodes: (told, all), is_whole_directory }) =
             orphans::release(&mut session, &nodes).await?

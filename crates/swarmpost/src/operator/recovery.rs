@@ -151,22 +151,27 @@ pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow:
     Ok(true)
 }
 
-/// Puts back the settings of a map that was lost. A retention is never shortened unasked, since that deletes mail.
+/// Puts back what a lost map allowed mail and workers. Nothing is taken away, since it may have been set after the restore.
 async fn set_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
     let restored = session.network().await?;
-    if lost.version <= restored.version && !restored.has_forked_from(lost) || restored.has_settings_of(lost) {
+    if lost.version <= restored.version && !restored.has_forked_from(lost) {
         return Ok(());
     }
-    output.note("Putting the settings back as this folder last saw them.");
-    let policy = &lost.roster.policy;
-    let request = Request::SetPolicy {
-        retention: Some(policy.retention.max(restored.roster.policy.retention)),
-        replace_after: Some(policy.replace_after),
-        mailbox_bytes_max: Some(policy.mailbox_bytes_max),
-        copy_bytes_per_second: Some(policy.copy_bytes_per_second),
-    };
-    session.ask(request).await?;
-    session.ask(Request::SetDnsName(lost.map.about.dns_name.clone())).await.map(drop)
+    let (then, now) = (&lost.roster.policy, &restored.roster.policy);
+    let retention = Some(then.retention).filter(|time| *time > now.retention);
+    let mailbox_bytes_max = Some(then.mailbox_bytes_max).filter(|bytes| *bytes > now.mailbox_bytes_max);
+    if retention.is_some() || mailbox_bytes_max.is_some() {
+        output.note("Raising the retention and the mailboxes' size to what this folder last saw.");
+        let (replace_after, copy_bytes_per_second) = (None, None);
+        session
+            .ask(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second })
+            .await?;
+    }
+    if restored.map.about.dns_name.is_none() && lost.map.about.dns_name.is_some() {
+        output.note("Putting the DNS name back.");
+        session.ask(Request::SetDnsName(lost.map.about.dns_name.clone())).await?;
+    }
+    Ok(())
 }
 
 /// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.

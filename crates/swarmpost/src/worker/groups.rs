@@ -142,7 +142,7 @@ impl Goal {
                 Some(tx.look_up(name).is_ok_and(|named| named == *key)).filter(|_| is_active)
             }
             // A leaver joins to let their last posts go.
-            Self::In => Some(tx.membership(key)? != Some(Membership::Removed)),
+            Self::In => Some(!matches!(tx.membership(key)?, Some(Membership::Removed | Membership::Closed))),
             Self::Out => Some(!is_active),
         })
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use rustix::process::{getpgrp, getsid};
 use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
 use signal_hook::{flag, iterator::Signals, low_level::raise};
 use swarmpost_client::{Client, WeakClient};
@@ -27,6 +28,10 @@ pub fn is_wanted() -> bool {
 
 pub fn watch(client: &Client) -> io::Result<()> {
     if CLIENT.lock().unwrap_or_else(PoisonError::into_inner).replace(client.downgrade()).is_some() {
+        return Ok(());
+    }
+    // No shell could resume the group that leads a terminal, so there the kernel ignores Ctrl-Z.
+    if getsid(None)? == getpgrp() {
         return Ok(());
     }
     flag::register_usize(SIGCONT, WANTED.clone(), 0)?;

@@ -269,19 +269,24 @@ fn a_new_history_is_signed_by_the_present_key_however_many_came_before() {
     let mut site = Site::with_workers();
     (0..8).for_each(|_| _ = site.ok("network replace-key"));
     site.back_up(ALL);
-    site.write("invite", &site.ok("network replace-key"));
-    site.grow("directory", 2);
-    site.until("node show n16", ", signs maps");
-    site.ok("node retire n1 n2");
-    ["ann", "bob"].iter().for_each(|worker| _ = site.ok(&format!("--home {worker} rejoin --invite invite")));
-    site.passes_mail("lost");
+    site.ok("network replace-key");
+    site.grow("directory", 1);
+    site.until("node show n15", ", signs maps");
+    // A new worker knows only the present key, and signers that the restored network never had.
+    site.write("invite", &site.ok("network invite"));
+    site.ok("--home carol init --invite invite");
+    let carol = site.ok("--home carol address");
+    let send = format!("--home carol send {} word --wait", carol.trim());
+    site.ok(&send);
 
-    site.switch_off(15..=16);
+    site.switch_off([15]);
     site.restore(ALL);
+    // With new onion keys, the map that Carol has is of no use.
+    site.wipe(ALL, &["keys"]);
     site.start(ALL);
     site.ok("network new-history --yes --timeout 60s");
     site.settle();
-    site.passes_mail("second");
+    site.ok(&format!("{send} --timeout 60s"));
 }
 
 #[test]
@@ -290,7 +295,7 @@ fn a_network_that_starts_over_on_new_disks_keeps_its_settings_and_takes_nodes_fr
     site.ok("network replace-key");
     site.grow("storage", 1);
     site.ok("node retire n10");
-    let settings = site.ok("network set --retention 30d --mailbox-bytes 5000000 --dns-name localhost:443");
+    let settings = site.ok("network set --retention 30d --mailbox-bytes 5000000000 --dns-name localhost:443");
     let left = || (1..=15).filter(|node| *node != 10);
     site.wipe(left(), &["data", "keys"]);
     site.start(left());
@@ -298,4 +303,22 @@ fn a_network_that_starts_over_on_new_disks_keeps_its_settings_and_takes_nodes_fr
     site.ok("network admit h15 --timeout 60s");
     site.ok("network start-over --yes --timeout 60s");
     assert_eq!(site.ok("network set"), settings);
+}
+
+#[test]
+fn a_new_history_undoes_nothing_that_was_set_after_the_restore() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    (1..=8).for_each(|port| _ = site.ok(&format!("network set --dns-name localhost:{port}")));
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network set --dns-name localhost:443 --timeout 60s");
+    site.ok("network new-history --yes --timeout 60s");
+    assert!(site.ok("network set").contains("localhost:443"));
+}
+
+#[test]
+fn a_declaration_that_is_refused_reaches_no_storage_node() {
+    let refused = Site::with_workers().run("node declare-lost n1 n2 n10");
+    assert!(refused.code == 3 && !refused.errors.contains("have been told"), "{}", refused.errors);
 }

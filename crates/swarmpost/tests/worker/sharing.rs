@@ -124,6 +124,8 @@ fn ctrl_z_waits_until_a_command_holds_up_no_other() {
     alice.ok(&["sync"]);
     let start = |arguments: &[&str]| {
         let mut command = Command::new(PROGRAM);
+        // As a shell with job control starts it.
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
         command
             .arg("--home")
             .arg(&bob.home)

@@ -1,0 +1,13 @@
+# N800: Ctrl-Z froze a command for good where no shell could resume it
+
+Status: partly fixed
+
+**Found by** a tester (a model), who was asked to break K23's fix.
+
+**How it showed.** `fetch --follow` was the terminal's own program, as under `ssh -t`. The kernel ignores Ctrl-Z there, but the command now stopped itself with SIGSTOP.
+
+**Fix.** A command in the group that leads its terminal leaves the signal alone.
+
+**Left.** One that was started with the signal ignored still stops. Raising SIGTSTP itself, with its default action, would mend both, and was not tried.
+
+**Test.** `regressions/device/ctrl_z_without_a_shell` tries both, and is expected to fail.
