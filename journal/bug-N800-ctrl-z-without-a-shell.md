@@ -10,4 +10,4 @@ Status: partly fixed
 
 **Left.** One that was started with the signal ignored still stops. Raising SIGTSTP itself, with its default action, would mend both, and was not tried.
 
-**Test.** `regressions/device/ctrl_z_without_a_shell` tries both, and is expected to fail.
+**Tests.** `regressions/device/ctrl_z_without_a_shell`. `ctrl_z_though_ignored` beside it is expected to fail.
