@@ -128,6 +128,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N782: behind a proxy with a deep buffer, new mail waits for a file](bug-N782-new-mail-waits-in-a-proxy.md)
 - [N824: `ok-to-stop` counts a copy whose segment has just been deleted](bug-N824-deleted-segment-counts.md)
 - [N840: with one middle dead, a send to a swarm without a quorum is `unknown`, not `refused`](bug-N840-unknown-with-a-dead-middle.md)
+- [N841: after repeated hangs of its guards, a follower behind a proxy waits 45 s](bug-N841-repeated-hangs-deafen-a-tcp-follower.md)
+- [N842: the row that `fetch` prints for a note to oneself is not in `history`](bug-N842-note-to-oneself-has-another-row.md)
 
 ### Partly fixed
 

@@ -6,7 +6,7 @@ Status: partly fixed
 
 **How it showed.** `fetch --follow` was the terminal's own program, as under `ssh -t`. The kernel ignores Ctrl-Z there, but the command now stopped itself with SIGSTOP.
 
-**Fix.** A command in the group that leads its terminal leaves the signal alone.
+**Fix.** A command in the group that leads its terminal leaves the signal alone. A first version asked rustix for the two numbers, and every command panicked in the audit's namespaces, where they are 0.
 
 **Left.** One that was started with the signal ignored still stops. Raising SIGTSTP itself, with its default action, would mend both, and was not tried.
 

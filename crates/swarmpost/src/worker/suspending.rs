@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use rustix::process::{getpgrp, getsid};
 use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
 use signal_hook::{flag, iterator::Signals, low_level::raise};
 use swarmpost_client::{Client, WeakClient};
@@ -30,8 +29,7 @@ pub fn watch(client: &Client) -> io::Result<()> {
     if CLIENT.lock().unwrap_or_else(PoisonError::into_inner).replace(client.downgrade()).is_some() {
         return Ok(());
     }
-    // No shell could resume the group that leads a terminal, so there the kernel ignores Ctrl-Z.
-    if getsid(None)? == getpgrp() {
+    if leads_terminal() {
         return Ok(());
     }
     flag::register_usize(SIGCONT, WANTED.clone(), 0)?;
@@ -39,6 +37,15 @@ pub fn watch(client: &Client) -> io::Result<()> {
     let mut requests = Signals::new([SIGTSTP])?;
     // Not a task: the runtime's threads may all be waiting for the client.
     thread::Builder::new().spawn(move || requests.forever().for_each(|_| suspend())).map(drop)
+}
+
+/// Whether the process is in the group that leads its terminal. No shell could resume that, so the kernel ignores Ctrl-Z.
+///
+/// In a container both numbers can be 0, at which rustix's calls panic.
+fn leads_terminal() -> bool {
+    let facts = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let mut group_and_session = facts.rsplit(") ").next().unwrap_or_default().split(' ').skip(2);
+    group_and_session.next() == group_and_session.next()
 }
 
 fn suspend() {
