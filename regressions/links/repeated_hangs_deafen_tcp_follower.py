@@ -1,6 +1,9 @@
 """L1, L3: after all read guards hang for about 10 s, five times, followers behind a proxy still have mail within 5 s. No control yet."""
 
-import os, random, signal, time
+import os
+import random
+import signal
+import time
 
 from link_tools import Follower, groups, load, network, proxy
 from local_network import ROOT, Worker, each, need, run, verdict
