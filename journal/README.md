@@ -418,6 +418,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A swarm that woke from a stall said that it had no quorum](bug-N763-no-quorum-after-a-stall.md)
 - [N780: the page called a text not sent that the program had stored](bug-N780-stored-text-called-not-sent.md)
 - [N781: the page offered a change to one who cannot make it, and counted a refused invitation as queued](bug-N781-answer-that-cannot-work.md)
+- [N783: a failed redraw could hide "Perhaps not sent"](bug-N783-redraw-hides-perhaps-not-sent.md)
 - [N801: posts that a member had missed were not counted](bug-N801-missed-posts-uncounted.md)
 - [N802: `group join --wait` exited 0 for a group that had been closed](bug-N802-join-succeeds-when-closed.md)
 - [N803: two sentences of the manual were untrue after fixes](bug-N803-two-outdated-sentences.md)

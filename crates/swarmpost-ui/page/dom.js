@@ -53,7 +53,7 @@ export function showAll(list, items, draw) {
 
 /**
  * The work whose failure is on show. Each failure is a new object.
- * @type {{work: unknown} | undefined}
+ * @type {{work: unknown, isAsked: boolean} | undefined}
  */
 let failure;
 
@@ -68,12 +68,15 @@ export function attempt(work) {
     if (event instanceof MouseEvent && event.detail > 1) return;
     if (event?.type === "submit") event.preventDefault();
     const [problem, before] = [find("p", "problem"), failure];
-    const isRetry = before?.work === work || ["submit", "click", "change"].includes(event?.type ?? "");
+    const isAsked = ["submit", "click", "change"].includes(event?.type ?? "");
+    const isRetry = before?.work === work || isAsked;
     try {
       await work();
       if (isRetry && failure === before) problem.togglePopover(false);
     } catch (error) {
-      failure = { work };
+      // A redraw that fails for the same reason must not hide what became of the worker's own action.
+      if (!isAsked && failure?.isAsked && problem.matches(":popover-open")) return;
+      failure = { work, isAsked };
       // Outside an open dialog, it would be hidden from a screen reader.
       (document.querySelector("dialog[open]") ?? document.body).append(problem);
       problem.textContent = error instanceof Error ? error.message : String(error);
