@@ -22,7 +22,7 @@ pub(crate) struct Layout {
 }
 
 pub(crate) const CURRENT: Layout = Layout {
-    version: 5,
+    version: 6,
     schema: include_str!("schema.sql"),
     tallied: &[
         "messages",

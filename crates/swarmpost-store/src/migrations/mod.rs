@@ -22,7 +22,7 @@ const TALLIED_IN_3_AND_4: &[&str] =
     &["messages", "outbox", "unopened", "conversations", "groups", "group_archives", "epochs", "members"];
 
 /// Oldest first.
-pub(crate) const MIGRATIONS: [Migration; 4] = [
+pub(crate) const MIGRATIONS: [Migration; 5] = [
     Migration {
         to: Layout {
             version: 2,
@@ -40,7 +40,9 @@ pub(crate) const MIGRATIONS: [Migration; 4] = [
         to: Layout { version: 4, schema: include_str!("schema_4.sql"), tallied: TALLIED_IN_3_AND_4 },
         convert: to_4::convert,
     },
-    Migration { to: CURRENT, convert: to_5::convert },
+    Migration { to: Layout { version: 5, ..CURRENT }, convert: to_5::convert },
+    // Its tables are the same, but they may hold values and settings that a program of version 5 would misread.
+    Migration { to: CURRENT, convert: |_| Ok(()) },
 ];
 
 impl Database {

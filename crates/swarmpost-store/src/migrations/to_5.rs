@@ -1,7 +1,7 @@
 //! From version 4, which release 0.3.0 wrote.
 //!
-//! A repair comes this way too, so any row may be missing. It does so even for a store of version 5, if it finds no row
-//! of a table that is new or changed.
+//! A repair comes this way too, so any row may be missing. It does so even for a later store, if it finds no row of a
+//! table that is new or changed.
 
 use super::TALLIED_IN_3_AND_4;
 use crate::layout::CURRENT;
@@ -27,6 +27,11 @@ mod tests {
 
     #[test]
     fn queued_mail_and_settings_outlive_the_upgrade() {
+        upgrade_from(4);
+        upgrade_from(5);
+    }
+
+    fn upgrade_from(version: u32) {
         let connection = rusqlite::Connection::open_in_memory().unwrap();
         let database =
             Database::new(connection, Vault::new(&[0; 32]), &mut Random::seed_from_u64(1)).unwrap();
@@ -42,21 +47,22 @@ mod tests {
             to: Some(To::Person),
         };
         let tx = database.write().unwrap();
-        MIGRATIONS[2].to.create(tx.sql()).unwrap();
+        MIGRATIONS[version as usize - 2].to.create(tx.sql()).unwrap();
         let values = ([1; 32], tx.seal(&record));
         tx.run("INSERT INTO messages VALUES (7, ?, 1, x'', 0, NULL, 0, 0, 0, ?, 0)", values.clone()).unwrap();
         tx.run("INSERT INTO outbox VALUES (1, 7, ?1, 0, 0, 1, NULL, 0, 0, 0, ?2, ?1, 0)", values).unwrap();
+        assert_eq!(tx.version().unwrap(), version);
         tx.set_setting("name", "Ada").and_then(|()| tx.commit()).unwrap();
 
         database.migrate().unwrap();
 
         let tx = database.read().unwrap();
         tx.check_integrity().unwrap();
-        assert_eq!(tx.version().unwrap(), 5);
+        assert_eq!(tx.version().unwrap(), 6);
         assert_eq!(tx.messages().get(Row(7)).unwrap().unwrap().record.id, record.id);
         assert_eq!(tx.outbox().get(Row(7)).unwrap().unwrap().stage, Stage::Unknown);
         assert_eq!(tx.messages().next_row().unwrap(), Row(8));
-        assert_eq!([7, 8].map(|row| tx.copies().is_unlisted(Row(row)).unwrap()), [true, false]);
+        assert_eq!([7, 8].map(|row| tx.copies().is_unlisted(Row(row)).unwrap()), [version == 4, false]);
         assert_eq!(tx.setting::<String>("name").unwrap().as_deref(), Some("Ada"));
     }
 }
