@@ -1,19 +1,20 @@
-# A lying middle can deliver a send that was called refused
+# A lying middle could deliver a send that was called refused
 
-Status: open
+Status: fixed
 
-**Found** by a developer (a model) who was fixing [the same for guards](bug-K19-lying-guard-delivers-refused.md). In the simulator a middle says that the member dropped an onion unopened, and keeps it.
-The next try meets a full mailbox, the send is called `refused` and cancelled, and the middle delivers it once there is room.
+**Found** by a developer (a model) who was fixing [the same for guards](bug-K19-lying-guard-delivers-refused.md). In the simulator a middle said that the member had dropped an onion unopened, and kept it.
+The next try met a full mailbox, the send was called `refused` and cancelled, and the middle delivered it once there was room.
 
 **Cause.** When a member is down, only the middle can say that the onion went no further, and the middle then holds the member's layer.
 
-**Why it stays.** The worker sees the same from a dead member as from a middle that lies about one. The swarm cannot void the onion, since it may have no quorum. That leaves two ways:
+**Fix.** No relay's word counts for a head any longer. So that an outage is still `refused`, a new head goes only to a member that has answered in the last 2 s. If none has, a probe goes first and meets the outage in its place.
+A busy outbox renews that with each answer, so it probes each swarm once. No node or format changed.
 
-- Not believing middles. That was tried: with three of five members dead, an ordinary send is then `unknown`, and `without_a_quorum_a_send_is_refused_…` fails. It ends promise 4 for every outage, to guard against an admitted node that lies.
-- Sending no head until a member has answered a probe. That was built, in ten lines: a new head is first asked after, goes to the member that answered, and is `unknown` if a middle then blames that member.
-  It stops the lie, and an outage is still `refused`. But every send then takes two round trips of the worker's link and two onions. In the simulator an urgent text behind a long outbox missed its 5 s,
-  both tests of sends behind 25 groups' backlogs failed, and three more that take the first onion for the head need rewriting. It was not tried on real processes, and is not in the code. It is the fix that is left.
+**Why the ordinary send could not stay as it was.** A head that is saved in one round trip gives its middle all that a member needs. If that member is down, nobody can void it: the three that are down may be the next quorum,
+and a deadline would trust clocks. The guard could keep the payload until a member calls for it, but it would learn who writes to a dead member's swarm, and every kind of node would need new frames.
 
-Having the guard keep the payload until the middle says that the member is up would cost only a round trip inside the fleet. But it tells a send guard which sender writes to a dead member's swarm, and so was not built.
+**Cost.** A lone text takes two round trips of the worker's link and two onions, where it took one. A send guard can guess that two sends within 2 s are for one swarm.
+A send is `unknown`, where it was `refused` or `queued`, if its member dies or is pushed back between the probe and the head, or between two tries at a full mailbox.
+The changed timing put two more figures past [their targets](bug-N521-targets-hidden-by-tests.md) on the tests' seeds, though neither is a send's.
 
-**Test**, expected to fail: `liars::open_n540_…` in the simulator.
+**Tests.** `liars::no_lie_about_any_onion_…` and `a_head_that_a_relay_says_…` in the simulator. The second has the case that was expected to fail before.

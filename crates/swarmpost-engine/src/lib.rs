@@ -4,6 +4,7 @@
 //! other method, and at the moment that it returns. No onion leaves before the transaction that made it commits, and a
 //! flush with nothing but links to see to opens none.
 
+mod alive;
 mod budget;
 mod context;
 mod cuts;

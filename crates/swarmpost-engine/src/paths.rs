@@ -17,6 +17,8 @@ pub(crate) enum Aim {
     Leader,
     /// Any member, which spreads a group's readers over the swarm.
     Any,
+    /// This one, by every route.
+    Only(NodeId),
 }
 
 #[derive(Default)]
@@ -79,6 +81,11 @@ impl Paths {
 
     /// Best first.
     fn members(&self, now: Moment, trip: &Trip, retry: &mut Retry, random: &mut Random) -> Vec<Hop> {
+        if let Aim::Only(node) = trip.aim
+            && let Some(hop) = Hop::from_map(trip.map, node)
+        {
+            return vec![hop];
+        }
         let shard = trip.map.shard_of(trip.mailbox);
         let leader = trip.map.placement(shard).leader;
         let known = retry

@@ -60,9 +60,8 @@ pub(crate) enum News {
     Scrap { id: MessageId, index: u16, body: Vec<u8> },
     /// The timer has run out. An answer may still come.
     Late,
-    /// The stream is over, and its owner had not closed it. `harmless` says that the middle, under its seal, passed the request
-    /// to no member, and that it was `alone`.
-    Ended { failure: Failure, harmless: bool },
+    /// The stream is over, and its owner had not closed it. Whatever a relay says, it may yet deliver the request.
+    Ended { failure: Failure },
 }
 
 pub(crate) struct Request {
@@ -291,8 +290,7 @@ impl Requests {
                     Breakage::Lost => link.note_middles_lost(now, &routes[flight.route..=flight.route]),
                     Breakage::Busy { .. } => {}
                 }
-                // Whatever the guard says, it has the onion, and could still send it.
-                self.end(stream, failure, false);
+                self.end(stream, failure);
                 return None;
             }
         };
@@ -317,19 +315,20 @@ impl Requests {
                 if !last {
                     out.push(Output::Cancel { link: link.id, stream });
                 }
-                let (failure, harmless) = match error {
+                let failure = match error {
                     ReadError::Middle(_)
                         if flight.request.is_read && flight.request.reader.is_swarm_out() =>
                     {
-                        (Failure::Swarm, first)
+                        Failure::Swarm
                     }
-                    ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
-                    ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
-                    ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(SLACK), first),
-                    ReadError::Middle(MiddleFailure::MemberBusy) => (Failure::Busy(FLEET_TRIP), first),
-                    ReadError::Damaged => (Failure::Middle, false),
+                    ReadError::Middle(
+                        MiddleFailure::Unreachable | MiddleFailure::Lost | MiddleFailure::Reset,
+                    ) => Failure::Member,
+                    ReadError::Middle(MiddleFailure::Busy) => Failure::Busy(SLACK),
+                    ReadError::Middle(MiddleFailure::MemberBusy) => Failure::Busy(FLEET_TRIP),
+                    ReadError::Damaged => Failure::Middle,
                 };
-                self.end(stream, failure, harmless);
+                self.end(stream, failure);
                 return None;
             }
         };
@@ -359,7 +358,7 @@ impl Requests {
         }
         let is_pushed = flight.has_rested;
         if last {
-            self.end(stream, Failure::Unsettled, false);
+            self.end(stream, Failure::Unsettled);
         }
         if sealed.len() > PASSING_BYTES {
             self.note_overtaking(now, priority, stream);
@@ -399,7 +398,7 @@ impl Requests {
 
     pub(crate) fn on_link_lost(&mut self) {
         while let Some((&stream, _)) = self.flights.first_key_value() {
-            self.end(stream, Failure::LinkLost, false);
+            self.end(stream, Failure::LinkLost);
         }
     }
 
@@ -410,7 +409,7 @@ impl Requests {
             let Some(flight) = self.flights.get_mut(&stream) else { continue };
             if flight.stage == Stage::Late {
                 out.push(Output::Cancel { link: link.id, stream });
-                self.end(stream, Failure::Silence, false);
+                self.end(stream, Failure::Silence);
             } else {
                 flight.stage = Stage::Late;
                 if !flight.has_word {
@@ -434,10 +433,9 @@ impl Requests {
         })
     }
 
-    fn end(&mut self, stream: StreamId, failure: Failure, harmless: bool) {
+    fn end(&mut self, stream: StreamId, failure: Failure) {
         if let Some(flight) = self.flights.remove(&stream) {
-            let harmless = harmless && flight.spares == 0;
-            self.reports.push_back(flight.report(stream, News::Ended { failure, harmless }));
+            self.reports.push_back(flight.report(stream, News::Ended { failure }));
         }
     }
 }

@@ -4,16 +4,17 @@
 //! their order. Parts go in jobs of their own, behind all text, enough at once to keep the link full.
 //! A mailbox with urgent mail goes before all others.
 //!
-//! A guard could deliver a head by any route that it has been given, until that route has been used. So an attempt has
-//! certainly stored nothing only once each of its routes has brought a sealed answer which says so.
+//! A relay could deliver a head by any route that it has been given, until that route has been used. So an attempt has
+//! certainly stored nothing only once each of its routes has brought a member's answer which says so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, Moment};
+use swarmpost_base::{MailboxId, Moment, NodeId};
 use swarmpost_wire::link::{Priority, StreamId};
 use swarmpost_wire::mail::{ItemId, ItemKind, NotSaved, Op, Refusal, Reply};
 
+use crate::alive::Alive;
 use crate::network::{Ask, Network, Sealed};
 use crate::paths::Aim;
 use crate::reader::Reader;
@@ -45,6 +46,7 @@ pub(crate) struct Sender {
     parts_taken: BTreeMap<MailboxId, usize>,
     /// Groups whose posts are held, unless the mail that is being read says otherwise.
     held: BTreeSet<MailboxId>,
+    alive: Alive,
     started: bool,
     /// Whether the whole outbox needs another look.
     pub stale: bool,
@@ -65,6 +67,8 @@ struct Job {
     retry: Retry,
     routes: u32,
     just_probed: bool,
+    /// The member that answered its last probe, or had no room for it. The budget may not stretch to asking again first.
+    answerer: Option<NodeId>,
     /// Whether the swarm has turned it down for want of room or members.
     refused: bool,
     /// Whether the budget has put it off. It then asks first, and goes in small pieces.
@@ -74,7 +78,11 @@ struct Job {
 struct Attempt {
     stream: StreamId,
     parcels: Vec<Parcel>,
+    /// Where the request goes. A queue of posts keeps its name when its group moves.
+    mailbox: MailboxId,
     probe: bool,
+    /// Whether it is a probe that only looks for a member that is up. Unless it fails, it counts as no try of the mail.
+    is_opener: bool,
     late: bool,
     /// For heads that can still be called refused: the route that the guard holds in reserve.
     spare: Option<Box<Sealed>>,
@@ -93,6 +101,7 @@ impl Sender {
             parts: Turns::default(),
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
+            alive: Alive::default(),
             started: false,
             stale: true,
         }
@@ -134,6 +143,7 @@ impl Sender {
             for job in self.jobs.values_mut() {
                 if tx.outgoing().is_retry_wanted(&job.mailbox)? {
                     job.retry.restart(now);
+                    job.answerer.take_if(|_| !job.just_probed);
                 }
             }
         }
@@ -266,6 +276,7 @@ impl Sender {
             retry: Retry::default(),
             routes: 0,
             just_probed: false,
+            answerer: None,
             refused: false,
             is_thrifty: false,
         };
@@ -321,7 +332,7 @@ impl Sender {
         {
             network.hurry();
         }
-        let parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
+        let mut parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
         if parcels.is_empty() {
             return self.end_job(tx, network, id);
         }
@@ -337,7 +348,19 @@ impl Sender {
         let is_large = bytes > network.round_trip_bytes().clamp(PROBE_ABOVE_BYTES / 4, worth_asking);
         let is_head_refused = job.parts.is_none() && job.retry.is_short_of_room();
         let probe = !job.just_probed && !is_head_refused && (is_large || job.is_thrifty);
-        let (mut request, key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
+        let (mut request, mut key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
+        let (mailbox, map) = (request.mailbox, network.map().map());
+        let is_new = !probe
+            && job.parts.is_none()
+            && job.attempts.iter().all(|attempt| attempt.probe)
+            && parcels.iter().any(|parcel| !parcel.tried);
+        let member = job.answerer.or_else(|| self.alive.member(now, map?, &mailbox)).filter(|_| is_new);
+        let is_opener = is_new && member.is_none();
+        if is_opener {
+            parcels.truncate(1);
+            (request, key) = tx.outgoing().request(&job.mailbox, &parcels, true)?;
+        }
+        let probe = probe || is_opener;
         // A swarm judges the room by the parts that come before the last one named.
         if let (Op::Probe(items), Some(last)) = (&mut request.op, parcels.last())
             && let ItemKind::Part { index } = last.item.kind
@@ -351,7 +374,7 @@ impl Sender {
             request,
             key: key.as_ref(),
             priority: if job.parts.is_some() && !probe { Priority::Part } else { Priority::Text },
-            aim: Aim::Leader,
+            aim: member.map_or(Aim::Leader, Aim::Only),
             spare: true,
         };
         let Some(mut sealed) = network.seal(now, ask, &mut job.retry) else {
@@ -371,9 +394,20 @@ impl Sender {
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
         }
-        (job.routes, job.just_probed) = (job.routes + 1, false);
-        tx.outgoing().count_route(&parcels, job.routes)?;
-        job.attempts.push(Attempt { stream, parcels, probe, late: false, spare, saved_before: 0 });
+        (job.routes, job.just_probed, job.answerer) = (job.routes + 1, false, None);
+        if !is_opener {
+            tx.outgoing().count_route(&parcels, job.routes)?;
+        }
+        job.attempts.push(Attempt {
+            stream,
+            parcels,
+            mailbox,
+            probe,
+            is_opener,
+            late: false,
+            spare,
+            saved_before: 0,
+        });
         self.flying.insert(id);
         Ok(())
     }
@@ -430,7 +464,7 @@ impl Sender {
                 network.fail(now, &mut job.retry, &Failure::Silence, report.hops);
                 return Ok(());
             }
-            News::Ended { failure, harmless } => (Vec::new(), Some(failure), harmless),
+            News::Ended { failure } => (Vec::new(), Some(failure), false),
             News::Reply { reply, alone } => {
                 let (saved, failure) = job.attempts[place].interpret(reply);
                 let certain = alone && matches!(failure, Some(Failure::Declined(_)));
@@ -442,6 +476,16 @@ impl Sender {
             self.flying.remove(&id);
         }
         network.close(attempt.stream);
+        if attempt.is_opener && (failure.is_some() || saved.contains(&true)) {
+            tx.outgoing().count_route(&attempt.parcels, job.routes)?;
+        }
+        let ([_, member], is_served) = (report.hops, failure.as_ref().is_none_or(Failure::is_want_of_room));
+        job.answerer = is_served.then_some(member);
+        if is_served || saved.contains(&true) {
+            self.alive.note(now, member);
+        } else if let Some(map) = network.map().map() {
+            self.alive.forget(map, &attempt.mailbox);
+        }
         if certain && attempt.spare.is_some() && !attempt.late && job.attempts.is_empty() {
             // The spare will bring the same answer, which is counted then. Only push-back must be obeyed now.
             if let Some(failure @ (Failure::Busy(_) | Failure::Declined(Refusal::Busy { .. }))) = &failure {
@@ -566,7 +610,7 @@ impl Job {
                 .take(if is_failing { 1 } else { usize::MAX })
                 .collect();
         }
-        let heads = match self.attempts.last() {
+        let heads = match self.attempts.iter().rfind(|open| !open.is_opener) {
             Some(open) => open.parcels.iter().map(|parcel| parcel.place).collect(),
             // The rest would only be refused with the first.
             None if self.retry.is_short_of_room() => tx.outgoing().ready_heads(&self.mailbox, 1)?,

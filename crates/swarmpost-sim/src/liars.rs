@@ -22,6 +22,8 @@ pub enum Lie {
 #[derive(Default)]
 pub(crate) struct Liars {
     next: Option<Lie>,
+    /// How many chances to tell it are let pass first.
+    truths: usize,
     /// Each liar, its next hop, and what it can send there.
     kept: Vec<(NodeId, NodeId, Forward)>,
     circuits_made: u64,
@@ -29,15 +31,23 @@ pub(crate) struct Liars {
 }
 
 impl Liars {
+    fn takes_chance(&mut self) -> bool {
+        match self.truths.checked_sub(1) {
+            Some(left) => self.truths = left,
+            None => self.next = None,
+        }
+        self.next.is_none()
+    }
+
     pub fn withholds(&self, guard: NodeId, action: &LinkAction) -> bool {
         self.map_withholder == Some(guard) && matches!(action, LinkAction::Notice(Notice::Map(_)))
     }
 }
 
 impl World {
-    /// Has the next relay that can tell `lie` about a send do so.
-    pub fn lie_once(&mut self, lie: Lie) {
-        self.liars.next = Some(lie);
+    /// Has a relay tell `lie` about an onion on a send link, after so many have passed truthfully.
+    pub fn lie_once(&mut self, lie: Lie, truths: usize) {
+        (self.liars.next, self.liars.truths) = (Some(lie), truths);
     }
 
     /// Has `guard` pass no map on from now on.
@@ -60,8 +70,7 @@ impl World {
             (
                 Some(lie @ (Lie::KeepsSpare | Lie::Says(_))),
                 Event::Link(link, LinkEvent::Onion(stream, onion)),
-            ) if self.network.roster.duty(node) == Some(Duty::Send) => {
-                self.liars.next = None;
+            ) if self.network.roster.duty(node) == Some(Duty::Send) && self.liars.takes_chance() => {
                 self.liars.kept.extend(onion.routes.iter().map(|route| {
                     let (header, payload) = (route.header.clone(), onion.payload.clone());
                     (node, route.middle, Forward::Open { header, payload, is_hedge: false })
@@ -74,8 +83,7 @@ impl World {
             (
                 Some(Lie::BlamesMember),
                 Event::Peer(middle, PeerFrame::Forward(circuit, open @ Forward::OpenSend { .. })),
-            ) => {
-                self.liars.next = None;
+            ) if self.liars.takes_chance() => {
                 self.liars.kept.push((*middle, node, open.clone()));
                 self.inject(*middle, Event::Peer(node, PeerFrame::Back(*circuit, Back::Busy)));
                 None

@@ -7,15 +7,20 @@ use swarmpost_wire::mail::Refusal;
 
 use super::*;
 
+/// The onions that go before a lone text's head: its probe.
+const HEAD: usize = 1;
+const EXCUSES: [Lie; 3] =
+    [Lie::Says(Breakage::NoRoute), Lie::Says(Breakage::Busy { retry_after_ms: 250 }), Lie::BlamesMember];
+
 /// Has a relay tell `lie` about a text that cannot be saved until `mend`. Its sender cancels it, and the relay then sends
 /// all that it has kept. Returns what the sender was told, and whether the text is stored.
 fn cancel_after(
     world: &mut World,
     (alice, bob): (Worker, Worker),
-    lie: Lie,
+    (lie, truths): (Lie, usize),
     mend: impl FnOnce(&mut World),
 ) -> (Vec<State>, bool) {
-    world.lie_once(lie);
+    world.lie_once(lie, truths);
     let id = text(world, alice, bob);
     world.run(20 * SECOND);
     let told = outcomes(world, alice, id);
@@ -27,7 +32,7 @@ fn cancel_after(
     (told, !world.holders(id).is_empty())
 }
 
-fn without_a_quorum(lie: Lie) -> (Vec<State>, bool) {
+fn without_a_quorum(lie: (Lie, usize)) -> (Vec<State>, bool) {
     let mut world = world_of(40, Layout::default());
     let people = (writer(&mut world), writer(&mut world));
     let down = world.nodes(NodeRole::Storage)[..3].to_vec();
@@ -36,11 +41,11 @@ fn without_a_quorum(lie: Lie) -> (Vec<State>, bool) {
     cancel_after(&mut world, people, lie, |world| down.iter().for_each(|&node| world.start(node)))
 }
 
-fn to_a_full_mailbox(lie: Lie) -> (Vec<State>, bool) {
+fn to_a_full_mailbox(lie: (Lie, usize)) -> (Vec<State>, bool) {
     to_a_full_mailbox_then(lie, |_| {})
 }
 
-fn to_a_full_mailbox_then(lie: Lie, fault: impl FnOnce(&mut World)) -> (Vec<State>, bool) {
+fn to_a_full_mailbox_then(lie: (Lie, usize), fault: impl FnOnce(&mut World)) -> (Vec<State>, bool) {
     let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
     let mut world = world_of(41, Layout { policy, ..Layout::default() });
     let [alice, bob, carol] = [(); 3].map(|()| writer(&mut world));
@@ -58,8 +63,11 @@ fn to_a_full_mailbox_then(lie: Lie, fault: impl FnOnce(&mut World)) -> (Vec<Stat
 
 #[test]
 fn a_spare_route_that_a_guard_has_kept_stores_nothing_after_a_refusal() {
-    assert_eq!(without_a_quorum(Lie::KeepsSpare), (vec![State::Refused(Refusal::NoQuorum)], false));
-    assert_eq!(to_a_full_mailbox(Lie::KeepsSpare), (vec![State::Refused(Refusal::MailboxFull)], false));
+    assert_eq!(without_a_quorum((Lie::KeepsSpare, 0)), (vec![State::Refused(Refusal::NoQuorum)], false));
+    assert_eq!(
+        to_a_full_mailbox((Lie::KeepsSpare, HEAD)),
+        (vec![State::Refused(Refusal::MailboxFull)], false)
+    );
 }
 
 #[test]
@@ -85,22 +93,34 @@ fn the_saved_start_of_a_batch_is_not_refused_when_its_spare_route_is() {
 }
 
 #[test]
-fn an_onion_that_a_guard_says_it_has_not_sent_is_never_called_refused() {
-    for why in [Breakage::NoRoute, Breakage::Busy { retry_after_ms: 250 }] {
-        assert_eq!(without_a_quorum(Lie::Says(why)), (vec![State::Unknown], true));
-        assert_eq!(to_a_full_mailbox(Lie::Says(why)), (vec![State::Unknown], true));
+fn a_head_that_a_relay_says_it_has_not_passed_on_is_never_called_refused() {
+    for lie in EXCUSES {
+        assert_eq!(to_a_full_mailbox((lie, HEAD)), (vec![State::Unknown], true), "{lie:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a middle has delivered what was refused")]
-fn open_n540_a_middle_that_blames_the_member_cannot_deliver_what_was_refused() {
-    let refused_and_stored = (vec![State::Refused(Refusal::MailboxFull)], true);
-    assert_ne!(
-        to_a_full_mailbox(Lie::BlamesMember),
-        refused_and_stored,
-        "a middle has delivered what was refused"
-    );
+fn no_lie_about_any_onion_lets_a_relay_deliver_what_was_refused() {
+    for lie in EXCUSES.into_iter().chain([Lie::KeepsSpare]).flat_map(|lie| (0..4).map(move |at| (lie, at))) {
+        let (told, is_stored) = to_a_full_mailbox(lie);
+        assert!(!is_stored || told.last() == Some(&State::Unknown), "{lie:?} delivered what was {told:?}");
+        assert_eq!(without_a_quorum(lie), (vec![State::Refused(Refusal::NoQuorum)], false), "{lie:?}");
+    }
+}
+
+#[test]
+fn a_send_to_a_swarm_without_a_quorum_is_refused_though_a_middle_is_dead() {
+    for seed in 0..4 {
+        let mut world = world_of(seed, Layout::default());
+        let (alice, bob) = (writer(&mut world), writer(&mut world));
+        let relays = world.nodes(NodeRole::Relay);
+        let middle = relays.into_iter().find(|&it| world.network().roster.duty(it) == Some(Duty::Middle));
+        world.nodes(NodeRole::Storage)[..3].iter().chain(&middle).for_each(|&node| world.kill(node));
+        world.run(10 * SECOND);
+        let id = text(&mut world, alice, bob);
+        world.run(20 * SECOND);
+        assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::NoQuorum)]);
+    }
 }
 
 /// A follower whose read guard passes no more maps on.
@@ -180,7 +200,7 @@ fn a_replay_stays_refused_after_the_middles_lose_power() {
     let down = world.nodes(NodeRole::Storage);
     down.iter().for_each(|&node| world.kill(node));
     world.run(10 * SECOND);
-    world.lie_once(Lie::KeepsSpare);
+    world.lie_once(Lie::KeepsSpare, 0);
     let id = text(&mut world, alice, bob);
     world.run_until(MINUTE, |world| !outcomes(world, alice, id).is_empty());
     assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::NoQuorum)]);
@@ -214,7 +234,7 @@ fn a_member_refuses_a_replay_that_the_middles_have_forgotten() {
         }
     };
     assert_eq!(
-        to_a_full_mailbox_then(Lie::KeepsSpare, cut_power),
+        to_a_full_mailbox_then((Lie::KeepsSpare, HEAD), cut_power),
         (vec![State::Refused(Refusal::MailboxFull)], false)
     );
 }

@@ -159,8 +159,10 @@ fn without_a_quorum_a_send_is_refused_and_goes_by_itself_once_there_is_one() {
 fn a_send_in_flight_at_a_crash_is_unknown_however_often_it_is_refused_later() {
     let mut world = world_of(23, Layout::default());
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    // A head goes at once only to a member that has just answered.
+    let first = text(&mut world, alice, bob);
+    wait(&mut world, "the first", MINUTE, |world| is_saved(world, alice, first));
     world.nodes(NodeRole::Storage)[..3].iter().for_each(|&node| world.kill(node));
-    world.run(10 * SECOND);
     let id = text(&mut world, alice, bob);
     world.run(Duration::from_millis(50));
     world.crash_worker(alice);
