@@ -12,7 +12,7 @@ use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refus
 
 use super::{Desk, Verdict};
 use crate::command::{Command, Lanes, Mail};
-use crate::ledger::{Fault, Mailbox, Place};
+use crate::ledger::{Fault, Place};
 
 /// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
 const DROP_SURVEY_MAX: u64 = 100_000;
@@ -208,7 +208,7 @@ impl Desk<'_> {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
         self.rules()
             .mailbox_bytes_max
-            .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, Mailbox::bytes) + proposed)
+            .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.bytes()) + proposed)
     }
 
     pub(super) fn pay_if_new(&mut self, mailbox: &MailboxId) -> Result<(), Refusal> {

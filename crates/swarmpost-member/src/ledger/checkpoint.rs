@@ -21,7 +21,7 @@ pub struct Checkpoint {
 impl Ledger {
     /// `None` if it has had no batch. The last one must have been written.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let changed = self.mailboxes.iter().filter(|mailbox| mailbox.changed);
+        let changed = self.mailboxes.awake().map(|(_, mailbox)| mailbox).filter(|mailbox| mailbox.changed);
         let with_slots = |mailbox: &Mailbox| {
             (mailbox.counters(), Lanes::from_fn(|lane| mailbox.lanes[lane].recent.clone()))
         };
@@ -43,8 +43,8 @@ impl Ledger {
             for lane in LANES {
                 mailbox.lanes[lane].recent = std::mem::take(&mut slots[lane]);
             }
-            let place = self.place_or_new(mailbox.id);
-            self.mailboxes[place as usize] = Mailbox { changed: true, ..mailbox };
+            let place = self.mailboxes.wake(mailbox.id);
+            self.mailboxes[place] = Mailbox { changed: true, ..mailbox };
         }
         (self.header, self.recent_ids) = (checkpoint.header, checkpoint.ids.into_iter().collect());
         tally(&self.mailboxes) == self.header.tally

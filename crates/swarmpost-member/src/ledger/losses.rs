@@ -28,7 +28,7 @@ impl Ledger {
         for lane in LANES {
             self.header.expired[lane] = self.header.expired[lane].min(index - 1);
         }
-        for mailbox in &mut self.mailboxes {
+        for (_, mailbox) in self.mailboxes.awake_mut() {
             let main = &mut mailbox.lanes.main;
             (main.forgiven, mailbox.changed) = (main.forgiven.min(main.last), true);
         }
@@ -36,8 +36,8 @@ impl Ledger {
 
     /// Gives each number that is missing before `mail` to a [`stand_in`], which lives as long as `mail` does.
     pub(super) fn fill_gap_before(&mut self, index: u64, mail: &Mail<'_>) {
-        let place = self.place_or_new(mail.mailbox);
-        let sequence = &mut self.mailboxes[place as usize].lanes[mail.kind.lane()];
+        let place = self.mailboxes.wake(mail.mailbox);
+        let sequence = &mut self.mailboxes[place].lanes[mail.kind.lane()];
         for number in sequence.last + 1..mail.number {
             let tag = Tag((u64::from_le_bytes(mail.tag.0) ^ number).to_le_bytes());
             sequence.push(Slot {

@@ -14,10 +14,11 @@ mod records;
 mod released_tests;
 mod saving;
 mod snapshot;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,7 @@ pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
 pub use self::records::Lease;
 pub use self::saving::Batch;
 use self::snapshot::{Remains, Snapshot};
+use self::table::Table;
 use crate::command::{Command, LANES, Lanes, Mail, Rules};
 use crate::index::Index;
 
@@ -64,9 +66,7 @@ pub struct Ledger {
     index: Arc<dyn Index>,
     generation: Generation,
     header: Header,
-    /// Never shrinks: a cursor stays valid however long its mailbox has been empty.
-    mailboxes: Vec<Mailbox>,
-    places: BTreeMap<MailboxId, u32>,
+    mailboxes: Table,
     recent_ids: Ids,
     /// The IDs in the batch that is being written, or whose write failed.
     saving_ids: Arc<Ids>,
@@ -137,13 +137,11 @@ impl Ledger {
     }
 
     fn new(index: Arc<dyn Index>, generation: Generation, header: Header, mailboxes: Vec<Mailbox>) -> Self {
-        let places = mailboxes.iter().map(|mailbox| mailbox.id).zip(0..).collect();
         Self {
             index,
             generation,
             header,
-            mailboxes,
-            places,
+            mailboxes: Table::of(mailboxes),
             recent_ids: Ids::new(),
             saving_ids: Arc::default(),
             saved: None,
@@ -155,7 +153,7 @@ impl Ledger {
     /// What stands in for every entry up to [`Ledger::forgotten`].
     pub fn snapshot(&self) -> Vec<u8> {
         let Header { rules, expired, ref calendar, .. } = self.header;
-        let mailboxes = self.mailboxes.iter().map(Remains::of).collect();
+        let mailboxes = self.mailboxes.all().map(|mailbox| Remains::of(&mailbox)).collect();
         let records_through = self.header.records_through.max((self.applied_term(), self.applied()));
         Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes }.encode()
     }
@@ -198,8 +196,13 @@ impl Ledger {
         &self.header.calendar
     }
 
-    pub fn mailbox(&self, id: &MailboxId) -> Option<&Mailbox> {
-        self.places.get(id).map(|&place| &self.mailboxes[place as usize])
+    pub fn mailbox(&self, id: &MailboxId) -> Option<Cow<'_, Mailbox>> {
+        self.mailboxes.get(id).map(|(_, mailbox)| mailbox)
+    }
+
+    /// Any other holds no item and no record.
+    fn awake(&self, id: &MailboxId) -> Option<&Mailbox> {
+        self.mailboxes.awake_place(id).map(|place| &self.mailboxes[place])
     }
 
     pub fn mailbox_count(&self) -> usize {
@@ -218,20 +221,20 @@ impl Ledger {
 
     /// An item's slot, if it is not yet in the index.
     pub fn recent_slot(&self, mailbox: &MailboxId, lane: Lane, number: u64) -> Option<Slot> {
-        let sequence = &self.mailbox(mailbox)?.lanes[lane];
+        let sequence = &self.awake(mailbox)?.lanes[lane];
         sequence.recent.get(number.checked_sub(sequence.last_indexed() + 1)? as usize).copied()
     }
 
     /// A head that is not yet in a file of heads.
     pub fn recent_head(&self, mailbox: &MailboxId, number: u64) -> Option<&Item> {
-        let Sequence { last, heads, .. } = &self.mailbox(mailbox)?.lanes.main;
+        let Sequence { last, heads, .. } = &self.awake(mailbox)?.lanes.main;
         heads.get(heads.len().checked_sub(1 + last.checked_sub(number)? as usize)?)
     }
 
     /// About how many of the log's `bytes` are heads, which are kept a second time. It goes by the mail that is waiting.
     pub fn head_bytes_among(&self, bytes: u64) -> u64 {
         let (mut heads, mut parts) = (0, 0);
-        for Lanes { main, bulk } in self.mailboxes.iter().map(|mailbox| &mailbox.lanes) {
+        for Lanes { main, bulk } in self.mailboxes.awake().map(|(_, mailbox)| &mailbox.lanes) {
             // A head is charged for its parts too.
             heads += main.bytes.saturating_sub(bulk.bytes);
             parts += bulk.bytes;
@@ -245,17 +248,17 @@ impl Ledger {
 
     /// Where an item is, if that is not yet in the index.
     pub fn recent_place(&self, mailbox: &MailboxId, item: ItemId) -> Option<Place> {
-        let key = (*self.places.get(mailbox)?, item);
+        let key = (self.mailboxes.get(mailbox)?.0, item);
         self.recent_ids.get(&key).or_else(|| self.saving_ids.get(&key)).copied()
     }
 
     /// The rest of what is known of a mailbox.
     pub fn filed(&self, mailbox: &MailboxId) -> Option<Filed> {
-        self.places.get(mailbox).map(|&place| self.filed_at(place))
+        self.mailboxes.get(mailbox).map(|(place, mailbox)| self.filed_at(place, &mailbox))
     }
 
-    fn filed_at(&self, place: u32) -> Filed {
-        let last = Lanes::from_fn(|lane| self.mailboxes[place as usize].lanes[lane].last_indexed());
+    fn filed_at(&self, place: u32, mailbox: &Mailbox) -> Filed {
+        let last = Lanes::from_fn(|lane| mailbox.lanes[lane].last_indexed());
         Filed { index: self.index.clone(), generation: self.generation, place, last }
     }
 
@@ -276,8 +279,9 @@ impl Ledger {
         mailbox: &MailboxId,
         ids: &RangeInclusive<MessageId>,
     ) -> Result<Vec<(MessageId, Place)>, Fault> {
-        let Some(&place) = self.places.get(mailbox) else { return Ok(Vec::new()) };
-        let mut heads = self.saved.map_or(Ok(Vec::new()), |_| self.filed_at(place).heads_among(ids))?;
+        let Some((place, mailbox)) = self.mailboxes.get(mailbox) else { return Ok(Vec::new()) };
+        let mut heads =
+            self.saved.map_or(Ok(Vec::new()), |_| self.filed_at(place, &mailbox).heads_among(ids))?;
         for recent in [&self.recent_ids, &self.saving_ids] {
             heads.extend(heads_among(recent, place, ids));
         }
@@ -308,7 +312,9 @@ impl Ledger {
         after: u64,
         visit: impl FnMut(u64, Slot) -> bool,
     ) -> Result<(), Fault> {
-        self.places.get(mailbox).map_or(Ok(()), |&mailbox| self.walk_lane(mailbox, lane, after, visit))
+        self.mailboxes
+            .awake_place(mailbox)
+            .map_or(Ok(()), |mailbox| self.walk_lane(mailbox, lane, after, visit))
     }
 
     fn walk_lane(
@@ -318,10 +324,10 @@ impl Ledger {
         after: u64,
         mut visit: impl FnMut(u64, Slot) -> bool,
     ) -> Result<(), Fault> {
-        let sequence = &self.mailboxes[mailbox as usize].lanes[lane];
+        let sequence = &self.mailboxes[mailbox].lanes[lane];
         let last_indexed = sequence.last_indexed();
         let after = after.max(sequence.gone);
-        if self.filed_at(mailbox).walk(lane, after, &mut visit)? {
+        if self.filed_at(mailbox, &self.mailboxes[mailbox]).walk(lane, after, &mut visit)? {
             let skipped = usize::try_from(after.saturating_sub(last_indexed)).unwrap_or(usize::MAX);
             let mut numbered = (last_indexed + 1..).zip(&sequence.recent).skip(skipped);
             numbered.all(|(number, &slot)| visit(number, slot));
@@ -356,8 +362,8 @@ impl Ledger {
                 self.header.calendar.note_stamp(through, at, self.header.rules.as_ref())
             }
             Command::Expire(through) => self.expire(through)?,
-            Command::Drop { mailbox, through } => match self.places.get(&mailbox) {
-                Some(&mailbox) => self.drop_through(mailbox, through)?,
+            Command::Drop { mailbox, through } => match self.mailbox(&mailbox) {
+                Some(_) => self.drop_through(mailbox, through)?,
                 None if is_inherited => {}
                 None => return Err(Fault::OutOfSequence),
             },
@@ -383,17 +389,10 @@ impl Ledger {
         Ok(recipient)
     }
 
-    fn place_or_new(&mut self, mailbox: MailboxId) -> u32 {
-        *self.places.entry(mailbox).or_insert_with(|| {
-            self.mailboxes.push(Mailbox::new(mailbox));
-            self.mailboxes.len() as u32 - 1
-        })
-    }
-
     /// Returns the mailbox's place.
     fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<u32, Fault> {
-        let place = self.place_or_new(mail.mailbox);
-        let mailbox = &mut self.mailboxes[place as usize];
+        let place = self.mailboxes.wake(mail.mailbox);
+        let mailbox = &mut self.mailboxes[place];
         let sequence = &mut mailbox.lanes[mail.kind.lane()];
         let bytes = mail.body.len() as u32;
         let (first_part, part_bytes) = mail.parts.map_or((0, 0), |parts| (parts.first_number, parts.bytes));
@@ -439,25 +438,26 @@ impl Ledger {
         Ok(place)
     }
 
-    fn drop_through(&mut self, mailbox: u32, through: Lanes<u64>) -> Result<(), Fault> {
+    fn drop_through(&mut self, mailbox: MailboxId, through: Lanes<u64>) -> Result<(), Fault> {
+        let mailbox = self.mailboxes.wake(mailbox);
         for lane in LANES {
-            let sequence = &mut self.mailboxes[mailbox as usize].lanes[lane];
+            let sequence = &mut self.mailboxes[mailbox].lanes[lane];
             if through[lane] > sequence.gone {
                 sequence.dropped = through[lane].min(sequence.last);
             }
             self.release(mailbox, lane, |number, _| number <= through[lane])?;
         }
-        self.mailboxes[mailbox as usize].unclaimed = Default::default();
+        self.mailboxes[mailbox].unclaimed = Default::default();
         Ok(())
     }
 
     fn expire(&mut self, through: Lanes<u64>) -> Result<(), Fault> {
         for lane in LANES {
-            for mailbox in 0..self.mailboxes.len() {
-                let sequence = &self.mailboxes[mailbox].lanes[lane];
-                if sequence.gone < sequence.last && sequence.oldest_index <= through[lane] {
-                    self.release(mailbox as u32, lane, |_, slot| slot.index <= through[lane])?;
-                }
+            let is_due =
+                |sequence: &Sequence| sequence.gone < sequence.last && sequence.oldest_index <= through[lane];
+            let due = self.mailboxes.awake().filter(|(_, mailbox)| is_due(&mailbox.lanes[lane]));
+            for place in Vec::from_iter(due.map(|(place, _)| place)) {
+                self.release(place, lane, |_, slot| slot.index <= through[lane])?;
             }
             self.header.expired[lane] = self.header.expired[lane].max(through[lane]);
         }
@@ -469,7 +469,7 @@ impl Ledger {
     /// Counts a lane's oldest items as gone, for as long as `goes` says so.
     fn release(&mut self, mailbox: u32, lane: Lane, goes: impl Fn(u64, Slot) -> bool) -> Result<(), Fault> {
         let (mut count, mut bytes, mut oldest_index) = (0, 0, 0);
-        let forgiven = self.mailboxes[mailbox as usize].lanes[lane].forgiven;
+        let forgiven = self.mailboxes[mailbox].lanes[lane].forgiven;
         self.walk_lane(mailbox, lane, 0, |number, slot| {
             oldest_index = slot.index;
             let going = goes(number, slot);
@@ -479,7 +479,7 @@ impl Ledger {
             }
             going
         })?;
-        let mailbox = &mut self.mailboxes[mailbox as usize];
+        let mailbox = &mut self.mailboxes[mailbox];
         let sequence = &mut mailbox.lanes[lane];
         sequence.gone += count;
         sequence.keep_heads((sequence.last - sequence.gone) as usize);

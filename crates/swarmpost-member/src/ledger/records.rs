@@ -21,11 +21,11 @@ pub struct Lease {
 
 impl Ledger {
     pub fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
-        self.mailbox(mailbox)?.lease.as_deref()
+        self.awake(mailbox)?.lease.as_deref()
     }
 
     pub fn leases(&self) -> impl Iterator<Item = (MailboxId, &Lease)> {
-        self.mailboxes.iter().filter_map(|mailbox| Some((mailbox.id, mailbox.lease.as_deref()?)))
+        self.mailboxes.awake().filter_map(|(_, mailbox)| Some((mailbox.id, mailbox.lease.as_deref()?)))
     }
 
     /// A mailbox's record, which is blank if it has none.
@@ -40,8 +40,8 @@ impl Ledger {
     }
 
     pub(super) fn put(&mut self, mailbox: MailboxId, put: &Put, reserved: u64) {
-        let place = self.place_or_new(mailbox);
-        let mailbox = &mut self.mailboxes[place as usize];
+        let place = self.mailboxes.wake(mailbox);
+        let mailbox = &mut self.mailboxes[place];
         let lease = mailbox.lease.get_or_insert_default();
         let old_poster = poster(&lease.held);
         lease.held.apply(put);
@@ -55,8 +55,8 @@ impl Ledger {
     }
 
     pub(super) fn lapse(&mut self, mailbox: MailboxId) {
-        let place = self.place_or_new(mailbox);
-        let mailbox = &mut self.mailboxes[place as usize];
+        let place = self.mailboxes.wake(mailbox);
+        let mailbox = &mut self.mailboxes[place];
         self.header.reserved -= mailbox.lease.take().map_or(0, |lease| lease.reserved);
         mailbox.changed = true;
     }

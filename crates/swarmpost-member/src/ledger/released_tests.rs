@@ -44,7 +44,7 @@ fn replayed(start: u64, snapshot: &[u8]) -> Ledger {
 #[test]
 fn a_released_log_keeps_its_mail_and_cursors_and_gives_it_a_whole_life() {
     for mut ledger in [replayed(1, &[]), replayed(3, &bytes(SNAPSHOT))] {
-        let lanes = &ledger.mailbox(&MAILBOX).unwrap().lanes;
+        let lanes = ledger.mailbox(&MAILBOX).unwrap().into_owned().lanes;
         assert_eq!([lanes.main.gone, lanes.main.last, lanes.bulk.gone, lanes.bulk.last], [2, 3, 0, 1]);
         let accepts = |number| ledger.accepts(&MAILBOX, Lane::Main, Cursor::untagged(number)).unwrap();
         assert_eq!([2, 3, 4].map(accepts), [true, true, false]);

@@ -7,7 +7,7 @@ use swarmpost_wire::mail::Lane;
 
 use super::heads::{self, HeadCopy};
 use super::keys::{self, Generation};
-use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot};
+use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot, Table};
 use crate::command::LANES;
 use crate::index::{Index, Row};
 
@@ -98,12 +98,13 @@ pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator
 }
 
 /// Every change to a mailbox changes this.
-pub(super) fn tally(mailboxes: &[Mailbox]) -> u64 {
-    let counters =
-        |mailbox: &Mailbox| LANES.map(|lane| 1 + mailbox.lanes[lane].last + mailbox.lanes[lane].gone);
-    let leases = mailboxes.iter().filter_map(|mailbox| mailbox.lease.as_ref());
+pub(super) fn tally(mailboxes: &Table) -> u64 {
+    let counters = mailboxes
+        .all()
+        .flat_map(|mailbox| LANES.map(|lane| 1 + mailbox.lanes[lane].last + mailbox.lanes[lane].gone));
+    let leases = mailboxes.awake().filter_map(|(_, mailbox)| mailbox.lease.as_ref());
     let leases = leases.map(|lease| lease.renewed.0 + lease.reserved + u64::from(lease.held.id().number));
-    mailboxes.iter().flat_map(counters).chain(leases).fold(0, u64::wrapping_add)
+    counters.chain(leases).fold(0, u64::wrapping_add)
 }
 
 impl Ledger {
@@ -115,10 +116,11 @@ impl Ledger {
         index.scan(&from[..]..=&through[..], &mut |_, value| {
             codec::decode(value).map(|mailbox| mailboxes.push(mailbox)).is_ok()
         })?;
-        if tally(&mailboxes) != header.tally {
+        let mut ledger = Self::new(index, generation, header, mailboxes);
+        if tally(&ledger.mailboxes) != ledger.header.tally {
             return Err(Fault::Mismatch);
         }
-        let mut ledger = Self::new(index, generation, header, mailboxes);
+        ledger.mailboxes.rest(ledger.header.calendar.time());
         ledger.saved = Some(Saved(ledger.applied()));
         Ok(ledger)
     }
@@ -140,8 +142,9 @@ impl Ledger {
     pub fn batch(&mut self) -> (Batch, Saved) {
         Arc::make_mut(&mut self.saving_ids).append(&mut self.recent_ids);
         self.header.tally = tally(&self.mailboxes);
-        let mailboxes = (0..)
-            .zip(&mut self.mailboxes)
+        let mailboxes = self
+            .mailboxes
+            .awake_mut()
             .filter_map(|(place, mailbox)| mem::take(&mut mailbox.changed).then(|| (place, mailbox.clone())))
             .collect();
         let (generation, header, ids) = (self.generation, self.header.clone(), self.saving_ids.clone());
@@ -150,7 +153,7 @@ impl Ledger {
 
     /// Frees what the index now holds.
     pub fn batch_written(&mut self, saved: Saved) {
-        for mailbox in &mut self.mailboxes {
+        for (_, mailbox) in self.mailboxes.awake_mut() {
             for lane in LANES {
                 let recent = &mut mailbox.lanes[lane].recent;
                 *recent = recent.split_off(recent.partition_point(|slot| slot.index <= saved.0));
@@ -158,13 +161,14 @@ impl Ledger {
                 mailbox.lanes[lane].keep_heads(unsaved);
             }
         }
+        self.mailboxes.rest(self.header.calendar.time());
         self.saving_ids = Arc::default();
         self.saved = Some(saved);
     }
 
     /// Has the next batch cover for one that could not be written. Heads would soon fill memory, and the log has them.
     pub fn batch_failed(&mut self) {
-        for mailbox in &mut self.mailboxes {
+        for (_, mailbox) in self.mailboxes.awake_mut() {
             mailbox.changed = true;
             mailbox.lanes.main.keep_heads(0);
         }

@@ -221,3 +221,37 @@ fn a_head_whose_part_was_given_up_does_not_stand_in_for_a_resend() {
         assert_eq!(ledger.find(&MAILBOX, name(1)).unwrap().is_some(), blanked.is_none());
     }
 }
+
+#[test]
+fn empty_mailboxes_rest_and_keep_their_counts_ids_and_places() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut ledger = filled(folder.path());
+    let made_up = |key| MailboxId(PublicKey([key; 32]));
+    for key in (2..=200).rev() {
+        let Command::Mail(first) = mail(1) else { unreachable!() };
+        append(&mut ledger, &Command::Mail(Mail { mailbox: made_up(key), ..first })).unwrap();
+    }
+    append(&mut ledger, &Command::Drop { mailbox: MAILBOX, through: Lanes { main: 3000, bulk: 0 } }).unwrap();
+    save(&mut ledger);
+    assert_eq!(ledger.mailboxes.awake().count(), 199);
+    assert_eq!(ledger.find(&MAILBOX, name(7)).unwrap().map(|place| place.number), Some(7));
+
+    let through = ledger.applied();
+    append(&mut ledger, &Command::Stamp { through, at: ShardTime(1) }).unwrap();
+    append(&mut ledger, &Command::Expire(Lanes { main: through, bulk: through })).unwrap();
+    save(&mut ledger);
+    assert_eq!((ledger.mailboxes.awake().count(), ledger.mailbox_count()), (0, 200));
+    append(&mut ledger, &mail(3001)).unwrap();
+    save(&mut ledger);
+    let (index, snapshot) = (Arc::new(crate::MemoryIndex::default()), ledger.snapshot());
+    let rebuilt = Ledger::from_snapshot(index, GENERATION, (through, 1), &snapshot).unwrap();
+    drop(ledger);
+    let reopened = reopen(folder.path()).unwrap();
+    assert_eq!((reopened.mailboxes.awake().count(), indexes(&reopened, 0).unwrap()), (1, vec![through + 3]));
+    for ledger in [reopened, rebuilt] {
+        let counts = |id| ledger.mailbox(&id).map(|it| (it.lanes.main.gone, it.lanes.main.dropped));
+        assert_eq!(counts(MAILBOX), Some((3000, 3000)));
+        assert!((2..=200).all(|key| counts(made_up(key)) == Some((1, 0))));
+        assert_eq!(counts(made_up(201)), None);
+    }
+}

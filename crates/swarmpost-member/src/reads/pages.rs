@@ -57,7 +57,8 @@ impl Pages {
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
         // Asked first, so that the disk is read meanwhile.
         self.is_proven = self.is_proven || source.is_certain()?;
-        let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes.main);
+        let mailbox = source.ledger.mailbox(source.mailbox);
+        let sequence = mailbox.as_ref().map(|mailbox| &mailbox.lanes.main);
         let (dropped, gone, last) = sequence.map_or((0, 0, 0), |lane| (lane.dropped, lane.gone, lane.last));
         match self.generation {
             Some(generation) if generation == source.ledger.generation() => {}
