@@ -2,18 +2,18 @@
 
 Status: partly fixed
 
-**Known** from the documents' caveats. In the simulator a swarm was down, and a send was called `refused` and cancelled. The middles lost power, and the guard sent its onion again. It was stored.
+**Known** from the documents' caveats. In the simulator a send was called `refused` and cancelled. The nodes lost power, a relay sent its onion again, and it was stored.
 
 **Cause.** The replay record was never synced.
 
-**Fix.** An onion that a middle passes on is also in its member's record. One that it refuses is in no other, so that refusal now waits for an fsync of the record, in a job, for up to 50 ms.
-No single power cut then lets a guard replay anything, unless that middle's disk is slower, or full.
+**Fix.** [Only a member's refusal counts](bug-N540-lying-middle-delivers-refused.md), and the member now fsyncs its record before it gives one (`refusals.rs`). So no number of power cuts lets a relay deliver a refused send.
+This replaces a first fix, in which a middle synced before its own refusals. That covered only one power cut, and no lying middle.
 
-**Cost.** One fsync before a middle says that a member is down or busy. Onions that get through wait for nothing.
+**Cost.** One fsync before a write is refused. If that takes 2 s, the send is `unknown`. Onions that get through wait for nothing.
 
-**Tried, and not kept.** Holding every onion for that fsync, which also covers a middle and a member that lose power together. It worked, and took a local `send --wait` from 47 to 49 ms (medians of 60, dev build, a busy machine).
-But the changed timing failed three of the simulator's seeded tests, and there was no time to mend their causes. Two of them, on slow proxies and on live mail by satellite, fail on 2 and 4 of 8 other seeds without it.
+**Tried, and not kept.** Holding every onion for an fsync. It worked, and took a local `send --wait` from 47 to 49 ms, but the changed timing failed three of the simulator's seeded tests.
 
-**Left.** If both lose power within seconds of an onion, its guard can replay it. So can a middle, to a member that has lost power.
+**Left.** A read, or a write that was not refused, can be opened a second time after a power cut. It does what the worker's own retry would, and the relay cannot open the answer.
+A member whose `keys` folder is on a full disk still refuses, so that `DiskFull` stays a refusal, and forgets that onion at a restart.
 
-**Tests.** `liars::a_replay_stays_refused_after_the_middles_lose_power` in the simulator, which failed without the fix. `open_k38_…` in `swarmpost-onion` is expected to fail.
+**Tests.** `liars::a_replay_of_a_refused_send_…` in the simulator, which failed without the fix. `open_k38_…` in `swarmpost-onion` is expected to fail.

@@ -16,6 +16,7 @@ use crate::leader::refused;
 use crate::metrics::Totals;
 use crate::peer::{Message, Outcome, Ticket};
 use crate::placement;
+use crate::refusals::Refusals;
 use crate::shards::Shards;
 
 // A mailbox may have only as much of these as is left free, so a flood to one leaves room for the rest.
@@ -41,6 +42,7 @@ const PROMPT_HINTS_MAX: u32 = 2;
 pub struct Errands {
     open: BTreeMap<Ticket, Errand>,
     loads: Loads,
+    pub refusals: Refusals,
     last_ticket: u64,
     next_review: Moment,
     /// Who last carried a request out in each shard: the best first guess once this member has no copy.
@@ -111,6 +113,7 @@ impl Errands {
         Self {
             open: BTreeMap::new(),
             loads: Loads::default(),
+            refusals: Refusals::default(),
             last_ticket: first_ticket,
             next_review: Moment(0),
             last_leaders: BTreeMap::new(),
@@ -125,7 +128,7 @@ impl Errands {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.open.len() + self.refusals.len()
     }
 
     pub fn start(
@@ -150,12 +153,17 @@ impl Errands {
             unsure_until: self.unsure_until,
         };
         if !self.loads.has_room_for(&errand) {
-            return errand.give_up(cx, totals, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+            return errand.give_up(
+                cx,
+                totals,
+                &mut self.refusals,
+                Refusal::Busy { retry_after_ms: RETRY_AFTER_MS },
+            );
         }
         self.last_ticket += 1;
         let ticket = Ticket(self.last_ticket);
         if let Err(refusal) = errand.dispatch(cx, shards, totals, ticket) {
-            return errand.give_up(cx, totals, refusal);
+            return errand.give_up(cx, totals, &mut self.refusals, refusal);
         }
         if self.open.is_empty() {
             self.next_review = next_tick(arrived);
@@ -197,7 +205,7 @@ impl Errands {
                     self.last_leaders.insert(errand.shard, from);
                 }
                 if let Some(errand) = self.remove(ticket) {
-                    errand.finish(cx, totals, reply);
+                    errand.finish(cx, totals, &mut self.refusals, reply);
                 }
             }
         }
@@ -220,6 +228,7 @@ impl Errands {
 
     /// Passes on the requests whose leader has changed, oldest first, and ends those that have waited too long.
     pub fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
+        self.refusals.flush(cx);
         let is_due = mem::take(&mut shards.leader_found) || cx.now.moment >= self.next_review;
         if self.open.is_empty() || !is_due {
             return;
@@ -234,7 +243,7 @@ impl Errands {
         }
         for (ticket, refusal) in failed {
             if let Some(errand) = self.remove(ticket) {
-                errand.give_up(cx, totals, refusal);
+                errand.give_up(cx, totals, &mut self.refusals, refusal);
             }
         }
     }
@@ -244,12 +253,12 @@ impl Errands {
         self.loads = Loads::default();
         while let Some((_, errand)) = self.open.pop_first() {
             let refusal = placement::elsewhere(cx, errand.shard);
-            errand.give_up(cx, totals, refusal);
+            errand.give_up(cx, totals, &mut self.refusals, refusal);
         }
     }
 
     pub fn wake_at(&self) -> Option<Moment> {
-        (!self.open.is_empty()).then_some(self.next_review)
+        (!self.open.is_empty()).then_some(self.next_review).into_iter().chain(self.refusals.wake_at()).min()
     }
 
     fn remove(&mut self, ticket: Ticket) -> Option<Errand> {
@@ -349,13 +358,19 @@ impl Errand {
         others.get(self.guesses - 1).copied().ok_or(Refusal::Elsewhere(others))
     }
 
-    fn give_up(mut self, cx: &mut Context<'_>, totals: &mut Totals, refusal: Refusal) {
+    fn give_up(
+        mut self,
+        cx: &mut Context<'_>,
+        totals: &mut Totals,
+        refusals: &mut Refusals,
+        refusal: Refusal,
+    ) {
         self.take_back();
         let reply = refused(&self.unchecked.request.op, refusal);
-        self.finish(cx, totals, reply);
+        self.finish(cx, totals, refusals, reply);
     }
 
-    fn finish(self, cx: &mut Context<'_>, totals: &mut Totals, mut reply: Reply) {
+    fn finish(self, cx: &mut Context<'_>, totals: &mut Totals, refusals: &mut Refusals, mut reply: Reply) {
         let op = &self.unchecked.request.op;
         if cx.now.moment < self.unsure_until && reply == refused(op, Refusal::NoQuorum) {
             reply = refused(op, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
@@ -367,6 +382,9 @@ impl Errand {
             *rest = NotSaved::Unknown;
         }
         totals.count_reply(&reply);
-        self.circuit.answer(cx, &reply);
+        match op {
+            Op::Probe(_) => self.circuit.answer(cx, &reply),
+            _ => refusals.answer(cx, self.circuit, reply),
+        }
     }
 }

@@ -32,6 +32,7 @@ mod peer;
 mod placement;
 mod queue;
 mod reads;
+mod refusals;
 mod respite;
 mod shard;
 mod shards;

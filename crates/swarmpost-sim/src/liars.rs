@@ -17,6 +17,8 @@ pub enum Lie {
     Says(Breakage),
     /// A middle says that the member has dropped it unopened.
     BlamesMember,
+    /// A middle passes it on as it should.
+    KeepsCopy,
 }
 
 #[derive(Default)]
@@ -81,10 +83,11 @@ impl World {
                 None
             }
             (
-                Some(Lie::BlamesMember),
+                Some(lie @ (Lie::BlamesMember | Lie::KeepsCopy)),
                 Event::Peer(middle, PeerFrame::Forward(circuit, open @ Forward::OpenSend { .. })),
             ) if self.liars.takes_chance() => {
                 self.liars.kept.push((*middle, node, open.clone()));
+                let Lie::BlamesMember = lie else { return Some(event) };
                 self.inject(*middle, Event::Peer(node, PeerFrame::Back(*circuit, Back::Busy)));
                 None
             }

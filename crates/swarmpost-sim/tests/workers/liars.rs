@@ -238,3 +238,32 @@ fn a_member_refuses_a_replay_that_the_middles_have_forgotten() {
         (vec![State::Refused(Refusal::MailboxFull)], false)
     );
 }
+
+#[test]
+fn a_replay_of_a_refused_send_stores_nothing_after_every_node_has_lost_power() {
+    let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
+    for lie in [Lie::KeepsSpare, Lie::KeepsCopy] {
+        let mut world = world_of(46, Layout { policy: policy.clone(), ..Layout::default() });
+        let [alice, bob, carol] = [(); 3].map(|()| writer(&mut world));
+        (0..40).for_each(|_| _ = text(&mut world, carol, bob));
+        world.run(5 * SECOND);
+        world.set_online(carol, false);
+        world.lie_once(lie, HEAD);
+        let id = text(&mut world, alice, bob);
+        world.run_until(MINUTE, |world| !outcomes(world, alice, id).is_empty());
+        assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::MailboxFull)]);
+        world.command(alice, |tx| tx.cancel(tx.outbox(1)?[0].row)).unwrap();
+        world.all_nodes().into_iter().for_each(|node| world.power_cut(node));
+        world.all_nodes().into_iter().for_each(|node| world.start(node));
+        world.run(30 * SECOND);
+        world.with_engine(bob, |engine, now| engine.fetch(now.moment));
+        world.run(20 * SECOND);
+        world.with_engine(bob, |engine, _| engine.drop_fetched());
+        world.run(10 * SECOND);
+        world.send_kept_onions();
+        world.run(10 * SECOND);
+        assert_eq!(world.holders(id), [], "{lie:?}");
+        let later = text(&mut world, alice, bob);
+        wait(&mut world, "room in the mailbox", MINUTE, |world| is_saved(world, alice, later));
+    }
+}
