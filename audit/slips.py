@@ -214,7 +214,8 @@ class Slips:
         is_current = laptop.run("fetch").code == 0 and laptop.sync().code == 0
         expired = laptop.status()["expired"]
         self.send(laptop, self.compose(laptop, TEAM), online=True)
-        laptop.look()
+        # What a device learns only later to have been saved would pass for saved since.
+        at_once(*(each.look for each in self.laptops))
         let_all_expire(self.town)
         for helper in ("writer", "witness"):
             for home in self.town.fleet.root.glob(f"homes/{helper}*"):

@@ -1,6 +1,6 @@
 # K13: new mail can take a row before mail that was shown and then lost
 
-Status: open
+Status: partly fixed
 
 **Found by** reasoning, in earlier work on rows. It has not been shown on real processes.
 
@@ -9,7 +9,13 @@ In `history`, an answer by a slow clock can also stand before its question.
 
 **Cause.** The reader never had the tags of the gap, so it cannot tell which of the new history's items were in the old one. An envelope does not say what it answers.
 
-**Why it is open.** Giving the whole gap new rows would put mail that survived after its successors, which breaks the swarm's order for saved mail in order to place lost mail. A fix needs the swarm to say where
-its history forked, and the envelope to name the last message that its sender had. Neither was built. Mail that the swarm still has is always in its order, and the loss is told.
+**Fix for answers.** A head says how far its stamp lies before that of the last message that its author had received, and a reader places it by the later of the two.
 
-**Test.** `open_k13_after_a_loss_new_mail_from_anybody_follows_what_was_shown` is expected to fail.
+**Fix for rows.** Once a page proves that the swarm lacks what was shown, another sender's message follows that if it was written after the device had it. A wrong clock then moves only lost mail.
+
+**Cost.** Up to 6 bytes in a head, and only if a clock is wrong. Its reader then learns that the author had their message.
+
+**What is left.** New mail that was written earlier, or that comes before any page proves the loss, still takes a row before the lost mail. The device is given the very same bytes as for mail that survived, so no reader can tell them apart,
+and a swarm that is restored does not know where its history forked. Mail that the swarm still has is always in its order, and the loss is told. An answer from 0.3.0 carries no lag.
+
+**Tests.** `an_answer_by_a_slow_clock_follows_its_question_in_a_backlog`, `after_a_loss_new_mail_from_anybody_follows_what_was_shown` and `mail_that_outlived_a_loss_keeps_its_place`. `open_k13_…` is expected to fail.

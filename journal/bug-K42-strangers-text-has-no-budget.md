@@ -1,6 +1,6 @@
 # K42: strangers' text has no disk budget
 
-Status: open
+Status: partly fixed
 
 **Found by** reasoning from the code.
 
@@ -8,10 +8,12 @@ Status: open
 
 **Cause.** A mailbox has one cursor, so a head is either stored or passed for good. A file is unpacked only when it is read.
 
-**Fix.** None was tried. Past a budget the device could only throw a stranger's text away, which loses saved mail, or stop the cursor, which lets a stranger stop a contact's mail. A fix needs a way to leave single heads in the swarm
-and fetch them later. Unpacking before delivery would hold the store for 0.2 s for each megabyte of a JPEG, so it has to be done outside the transaction. `fetch` says that such a file cannot be unpacked, and goes on.
+**Fix for files.** One of up to 1 MiB is unpacked before it is delivered. A larger one would hold the store for seconds, so it turns lost when `fetch`, `save` or `Client::content` first fails on it. Its parts stay, since a codec may only have lacked memory, and `save` tries again.
 
-Two shorter ways were weighed, and not built. Strangers' heads could be left in the swarm as a later release's are, but that skips saved mail behind the cursor, which the brief forbids, and lets one flooder silence every newcomer.
-A file could be called lost when it first fails to unpack, but a codec that panics or lacks memory fails in the same way, so a sound file could be thrown away.
+**Fix for text.** Strangers may take 8 MiB of the disk's last 32. Then their heads stay in the swarm, no drop takes them, and the worker is warned. Contacts' mail goes on. With room again the mailbox is read anew, and what has expired meanwhile is counted.
 
-**Tests.** `open_k42_strangers_text_keeps_to_their_budget`, and `open_k42_a_file_that_its_sender_packed_wrongly_is_lost`. Both are expected to fail.
+**Cost.** Small files are unpacked twice. Mail that waited so comes after later mail from contacts.
+
+**What is left.** While the disk has room, strangers' text has no budget. Any of it may be wanted, and what waits in the swarm expires, so a budget would lose mail that the device could have kept. A wrongly packed file of over 1 MiB is delivered until it is first read.
+
+**Tests.** `a_file_that_its_sender_packed_wrongly_is_lost`, `a_sound_file_that_once_failed_to_unpack_is_not_thrown_away`, `a_file_that_cannot_be_unpacked_costs_only_itself` and `on_a_nearly_full_disk_strangers_text_waits_…`. `open_k42_…` is expected to fail.

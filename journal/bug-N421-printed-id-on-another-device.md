@@ -1,6 +1,6 @@
 # N421: a message that another device sent again under its printed ID was shown twice
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of groups (a model). Its script was lost, so this account is from the test.
 
@@ -10,6 +10,8 @@ Status: partly fixed
 
 **Fix.** A reader takes a label of 32 hexadecimal digits for the message that has that ID, if sender and content are the same, whichever comes first.
 
-**Left.** If the first was deleted before the second came, nothing is left to compare, and the second is shown. Keeping a hash of every deleted text would let a seized device test guesses at them (K43).
+**After a deletion** nothing was left to compare, and a hash of the text seemed to let a seized device test guesses (K43). But the hash covers the printed ID, which is random and goes with the row, so it is now kept.
 
-**Tests.** `a_message_that_another_device_sends_again_under_its_printed_id_is_shown_once`. `open_n421_…` is expected to fail.
+**Cost.** Where only a file is deleted the row keeps its ID, so the hash can confirm a guess at that file.
+
+**Tests.** `a_message_that_another_device_sends_again_under_its_printed_id_is_shown_once` and `it_is_shown_once_too_if_the_first_has_been_deleted`.

@@ -1,6 +1,6 @@
 # N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message
 
-Status: open
+Status: partly fixed
 
 **Found by** the tester of the operator's tools (a model).
 
@@ -9,6 +9,10 @@ from a restored device, and from 0.1.0 any file on such a device. What 0.3.0 sen
 
 **Cause.** All that is left of the first message is its scaled picture, or a digest of its compressed parts, and 0.3.0 changed both scaling and compression. An ID of 0.1.0 says nothing of a file.
 
-**Why it is open.** No fix was built. This release cannot make those bytes again without the old encoders. Taking such a message for the same would call another file saved that was never stored, which is worse than a repeat.
+**Fix.** The old encoders were nearer than had been guessed. Where this release chooses PPMd, 0.2.0 used the same zstd, so that digest is tried too, and 0.1.0's plain one. If `send --photo` finds its ID taken, it scales the picture as 0.2.0 did, and tries that.
 
-**Tests.** `open_n651_…` in the mail crate is expected to fail. `regressions/operator/resend_after_upgrade_called_different` needs a build of 0.2.0, so CI does not run it.
+**Cost.** 50 lines that keep the old scaling, and a second packing when an ID is taken.
+
+**What is left.** 0.1.0 gave a label the same ID whatever it said. A device with no record of such a message cannot tell a repeat from another file, and calling another file saved would lose it. No fix is possible. It ends when the swarm forgets the ID.
+
+**Tests.** `a_file_that_the_second_release_packed_is_known_…` and `a_photo_that_the_second_release_scaled_is_known_under_its_id`. `regressions/operator/resend_after_upgrade_called_different` checks against 0.2.0 itself. `open_n651_…` is expected to fail.

@@ -17,6 +17,6 @@ Status: fixed
 | A removed member's details listed "You" | They showed the last list that had come. A group that is no longer followed now shows no list and no count |
 | The focus was lost after an action | The button went with its message or banner. The focus moves to the conversation, or to the dialog's Done |
 
-**Cost.** `history` lists a note to oneself once, where it listed two rows. One that an earlier release stored shows twice until it has been read, and so does one whose file low-data mode has held back: the first fix hid the only row by which that can be asked for.
+**Cost.** `history` listed a note to oneself once too, which N842 undid. On the page, one that an earlier release stored shows twice until it has been read, and so does one whose file low-data mode has held back: the first fix hid the only row by which that can be asked for.
 
-**Tests.** `browser/details.test.js`, `deleting::a_note_to_oneself_is_listed_once_and_goes_whole_by_either_row`, and `regressions/device/note_to_oneself_twice`.
+**Tests.** `browser/details.test.js`, `a_note_to_oneself_is_once_in_its_thread_whichever_half_comes_first`, and `regressions/device/note_to_oneself_twice`.

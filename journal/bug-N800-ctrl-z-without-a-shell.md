@@ -1,6 +1,6 @@
 # N800: Ctrl-Z froze a command for good where no shell could resume it
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a tester (a model), who was asked to break K23's fix.
 
@@ -8,6 +8,6 @@ Status: partly fixed
 
 **Fix.** A command in the group that leads its terminal leaves the signal alone. A first version asked rustix for the two numbers, and every command panicked in the audit's namespaces, where they are 0.
 
-**Left.** One that was started with the signal ignored still stops. Raising SIGTSTP itself, with its default action, would mend both, and was not tried.
+One that was started with the signal ignored leaves it alone too.
 
-**Tests.** `regressions/device/ctrl_z_without_a_shell`. `ctrl_z_though_ignored` beside it is expected to fail.
+**Tests.** `ctrl_z_stops_no_command_that_ignores_it_or_that_no_shell_could_resume`, and `regressions/device/ctrl_z_without_a_shell` and `ctrl_z_though_ignored`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It is distrusted if any of the worker's mail has ever expired unread. Such a worker's count can include posts from before they joined, as it did before N27's fix.
 
-**Test.** `missed_posts_uncounted_after_second_invitation` in `regressions`.
+**Tests.** `posts_that_were_missed_are_counted_though_a_sync_came_before_the_second_invitation`, and `missed_posts_uncounted_after_second_invitation` in `regressions`.

@@ -6,4 +6,4 @@ Status: fixed
 
 **Cause and fix.** Only a removal counted against it. A close does too.
 
-**Test.** `regressions/groups/join_succeeds_when_closed`.
+**Tests.** `joining_is_not_called_done_for_a_group_that_has_been_closed`, and `regressions/groups/join_succeeds_when_closed`.

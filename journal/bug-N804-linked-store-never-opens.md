@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The log is looked for where SQLite keeps it.
 
-**Test.** `linked_store_never_opens` in `regressions`.
+**Tests.** `a_linked_store_opens_after_a_crash_though_an_empty_log_is_left_in_the_home`, and `linked_store_never_opens` in `regressions`.

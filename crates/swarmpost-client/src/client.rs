@@ -1,5 +1,6 @@
 //! The handle that programs use.
 
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ struct Handle {
     wake: Arc<Notify>,
     changes: watch::Receiver<()>,
     identity: Identity,
-    downloads: Option<Downloads>,
+    home: Option<PathBuf>,
     /// When the last fetch began that reached every end. It is locked while one is under way.
     last_round: tokio::sync::Mutex<Option<Moment>>,
     task: AbortHandle,
@@ -75,13 +76,12 @@ impl Client {
         let changes = driver.changes();
         let driver = Arc::new(Mutex::new(driver));
         let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
-        let downloads = home.map(|home| Downloads::of(home.path()));
         Ok(Self(Arc::new(Handle {
             driver: Some(driver),
             wake,
             changes,
             identity,
-            downloads,
+            home: home.map(|home| home.path().to_owned()),
             last_round: Default::default(),
             task,
         })))
@@ -108,9 +108,15 @@ impl Client {
         self.write(|tx| tx.queue_packed(draft, &packed))
     }
 
-    /// [`Tx::content`], but the link and the store go on while a file is unpacked.
+    /// [`Tx::content`], but the link and the store go on while a file is unpacked. See also [`Tx::note_unpacking`].
     pub fn content(&self, row: Row) -> Result<Message> {
-        self.read(|tx| tx.packed_content(row))?.unpack()
+        let (state, packed) =
+            self.read(|tx| Ok::<_, Error>((tx.entry(row)?.state, tx.packed_content(row)?)))?;
+        let unpacked = packed.unpack();
+        if matches!((state, &unpacked), (State::Delivered, Err(Error::Unpack)) | (State::Lost, Ok(_))) {
+            self.write(|tx| tx.note_unpacking(row, unpacked.is_ok()))?;
+        }
+        unpacked
     }
 
     /// Overwrites and removes the copies of these messages' files that the program wrote in the home's [`Downloads`].
@@ -118,7 +124,11 @@ impl Client {
     ///
     /// Do it before [`Tx::delete`]: once the store has forgotten a file, nothing can tell which its copies are.
     pub fn remove_copies(&self, rows: &[Row]) -> Result<()> {
-        self.0.downloads.as_ref().map_or(Ok(()), |downloads| downloads.remove_copies(self, rows).map(drop))
+        self.home().map_or(Ok(()), |home| Downloads::of(home).remove_copies(self, rows).map(drop))
+    }
+
+    pub(crate) fn home(&self) -> Option<&Path> {
+        self.0.home.as_deref()
     }
 
     /// Waits until a message has left the outbox, or for `limit`, and returns its state then.
@@ -270,6 +280,11 @@ impl Client {
     /// One of the two links.
     pub fn link_for(&self, duty: Duty) -> Option<LinkReport> {
         self.lock().engine.link_for(duty)
+    }
+
+    /// Fails while something that waiting for a link will not mend keeps mail from moving, such as a full disk.
+    pub fn check_health(&self) -> Result<()> {
+        self.lock().engine.check_health()
     }
 
     /// Why dials have failed since a guard last let this client in.

@@ -11,7 +11,7 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
-use crate::home::{STORE_SUFFIXES, at};
+use crate::home::{at, with_suffixes};
 use crate::overwriting::{Overwriting, has_foreign_log};
 use crate::wreck::PAGE_BYTES;
 use crate::{Downloads, Error, Home, Result, Store, machine};
@@ -138,9 +138,8 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         return Err(Error::Replaced);
     }
-    let files = STORE_SUFFIXES.map(|suffix| {
-        let mut file = whole_path.clone();
-        file.as_mut_os_string().push(suffix);
+    let [_, log, memory] = with_suffixes(&path.canonicalize().map_err(at(path))?);
+    let files = [whole_path.clone(), log.clone(), memory].map(|file| {
         let id = id_of(&file);
         (file, id)
     });
@@ -149,8 +148,6 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Scratch => None,
     };
     let overwriting = (mode == StoreMode::Shared).then(|| Overwriting::watch(whole_path));
-    let mut log = path.canonicalize().map_err(at(path))?;
-    log.as_mut_os_string().push(STORE_SUFFIXES[1]);
     let folder = Folder {
         log,
         overwriting,

@@ -243,7 +243,9 @@ impl Driver {
             }
             let queued = || {
                 let (downloads, _) = tx.tables().files().wanted_totals()?;
-                Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0] + downloads)
+                // Any process takes these to the outbox.
+                let unqueued = tx.unqueued()?.iter().filter(|one| one.problem.is_none()).count() as u64;
+                Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0] + downloads + unqueued)
             };
             let (before, value) = (queued()?, work(tx)?);
             if queued()? > before { Err(Error::RoundProxy.into()) } else { Ok(value) }

@@ -25,7 +25,7 @@ const LOG_FILE: &str = "mail.db-wal";
 /// A store that is being made. It is whole before the one that it replaces is touched.
 const NEXT_STORE_FILE: &str = "mail.db.next";
 /// What SQLite adds to a store's name for its files. The store goes first, since it must not be opened without its log.
-pub(crate) const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
+const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
 const LOCK_FILE: &str = "transfers.lock";
@@ -196,10 +196,34 @@ impl Home {
         let folder = File::open(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         // Another process may have had its turn first.
-        if database::is_log_foreign(&self.path.join(STORE_FILE))? {
-            self.rename_all(self.store_files(STORE_FILE).into_iter().zip(self.names_aside()).skip(1))?;
+        let [store, log, memory] = self.live_files()?;
+        if !database::is_log_foreign(&store)? {
+            return Ok(());
         }
-        Ok(())
+        let mut pairs = [log, memory].into_iter().zip(self.names_aside().into_iter().skip(1));
+        if store == self.path.join(STORE_FILE) {
+            return self.rename_all(pairs);
+        }
+        // They may be on another disk.
+        pairs.try_for_each(|(from, to)| {
+            let copy = || fs::copy(&from, &to).and_then(|_| File::open(&to)?.sync_all());
+            if from.exists() {
+                copy().and_then(|()| fs::remove_file(&from)).map_err(at(&from))
+            } else {
+                Ok(())
+            }
+        })
+    }
+
+    /// The files that SQLite uses. It follows a link to the main one, and keeps the others beside that.
+    ///
+    /// A link that leads nowhere is no damage: its disk may only be out.
+    fn live_files(&self) -> Result<[PathBuf; 3]> {
+        let mut store = self.path.join(STORE_FILE);
+        if let Ok(target) = store.read_link() {
+            store = store.canonicalize().map_err(at(&self.path.join(target)))?;
+        }
+        Ok(with_suffixes(&store))
     }
 
     fn open_store(&self, mode: StoreMode) -> Result<Store> {
@@ -212,7 +236,7 @@ impl Home {
 
     /// Takes a shared lock on the folder. Whoever is first sees that SQLite is not about to drop commits from the log.
     fn share(&self) -> Result<File> {
-        let log = self.path.join(LOG_FILE);
+        let [_, log, _] = self.live_files()?;
         // With the turn, a lock that is held can only be that of someone who has found the log sound.
         let turn = log.exists().then(|| take_turn(&self.path)).transpose()?;
         let folder = File::open(&self.path).map_err(at(&self.path))?;
@@ -237,6 +261,7 @@ impl Home {
         let folder = File::open(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         let (path, _machine) = (self.path.join(STORE_FILE), machine::claim(&self.path)?);
+        let [_, log, _] = self.live_files()?;
         if !path.exists() && self.path.join(NEXT_STORE_FILE).exists() {
             // A rebuild was cut short between its renames.
             self.swap_stores()?;
@@ -252,7 +277,7 @@ impl Home {
                 return Ok(salvage);
             }
         }
-        let wreck = Wreck::new(&path, &self.path.join(LOG_FILE)).map_err(at(&path))?;
+        let wreck = Wreck::new(&path, &log).map_err(at(&path))?;
         self.start_store(Some(&wreck), invite)
     }
 
@@ -307,7 +332,7 @@ impl Home {
     }
 
     fn store_files(&self, name: &str) -> [PathBuf; 3] {
-        STORE_SUFFIXES.map(|suffix| self.path.join(format!("{name}{suffix}")))
+        with_suffixes(&self.path.join(name))
     }
 
     fn spare_invite(&self) -> Result<Invite> {
@@ -344,8 +369,17 @@ impl Home {
 
 /// Whether a folder holds a store that has ever had a key beside it.
 fn has_store(folder: &Path) -> bool {
-    [STORE_FILE, LOG_FILE].iter().any(|name| folder.join(name).exists())
+    [STORE_FILE, LOG_FILE].iter().any(|name| folder.join(name).symlink_metadata().is_ok())
         && !folder.join(UNFINISHED_FILE).exists()
+}
+
+/// A store's files, from the path of its main one.
+pub(crate) fn with_suffixes(store: &Path) -> [PathBuf; 3] {
+    STORE_SUFFIXES.map(|suffix| {
+        let mut file = store.to_owned();
+        file.as_mut_os_string().push(suffix);
+        file
+    })
 }
 
 fn take_turn(folder: &Path) -> Result<File> {

@@ -1,33 +1,50 @@
 //! Takes what [`crate::Tx::keep_unqueued`] stored to the outbox. Any process on the home may do it.
 
+use std::fs::{File, TryLockError};
+
 use swarmpost_envelope::location;
 
+use crate::home::private;
 use crate::social::{Preparation, Problem, Unqueued};
 use crate::{Client, Error, Message, Packed, Result};
 
 /// Running out of memory ends the process, and must not end every later one too.
 const TRIES_MAX: u8 = 3;
+const LOCK_FILE: &str = "preparing.lock";
 
 impl Client {
     /// Packs and queues each message that waits for that, in the order written. It blocks for seconds on a photo.
     ///
     /// One that cannot be queued stays, with its [`Problem`]. If the store fails, it stays as it was.
     pub fn queue_unqueued(&self) -> Result<()> {
-        while let Some(next) = self.read(|tx| tx.unqueued())?.into_iter().find(|one| one.problem.is_none()) {
-            if let Err(problem) = self.prepare(&next)? {
+        let first =
+            || Ok::<_, Error>(self.read(|tx| tx.unqueued())?.into_iter().find(|one| one.problem.is_none()));
+        while first()?.is_some() {
+            // Only the holder counts tries, so every try that it finds counted was cut short. The others do not wait
+            // for it, since it may be suspended.
+            let lock = self.home().and_then(|home| private().open(home.join(LOCK_FILE)).ok());
+            let counts = !matches!(lock.as_ref().map(File::try_lock), Some(Err(TryLockError::WouldBlock)));
+            let Some(next) = first()? else { break };
+            let prepared = if counts { self.prepare_counting(&next) } else { self.prepare(&next) };
+            if let Err(problem) = prepared? {
                 self.write(|tx| tx.update_unqueued(next.id, |one| one.problem = Some(problem)))?;
             }
         }
         Ok(())
     }
 
-    fn prepare(&self, next: &Unqueued) -> Result<Result<(), Problem>> {
+    fn prepare_counting(&self, next: &Unqueued) -> Result<Result<(), Problem>> {
         if next.tries >= TRIES_MAX {
             return Ok(Err(problem(
                 "the program ended each time that it prepared this, perhaps for lack of memory.",
             )));
         }
-        self.write(|tx| tx.update_unqueued(next.id, |one| one.tries = one.tries.saturating_add(1)))?;
+        let count = |tries| self.write(|tx| tx.update_unqueued(next.id, |one| one.tries = tries));
+        count(next.tries + 1)?;
+        self.prepare(next).inspect_err(|_| _ = count(next.tries))
+    }
+
+    fn prepare(&self, next: &Unqueued) -> Result<Result<(), Problem>> {
         let packed = match self.read(|tx| tx.unqueued_message(next.id)) {
             Ok(message) => pack(message, next.preparation),
             Err(Error::NoMessage) => Err(problem("damage to this device has lost its contents")),
@@ -37,10 +54,13 @@ impl Client {
             Ok(packed) => packed,
             Err(problem) => return Ok(Err(problem)),
         };
-        // Another process may have queued it meanwhile.
-        let queued = self.write(|tx| match tx.remove_unqueued(next.id)? {
-            true => tx.post_packed(&next.conversation, packed, None).map(drop),
-            false => Ok(()),
+        let queued = self.write(|tx| {
+            // Another process may have queued it meanwhile, or told the worker that it is not sent.
+            if tx.unqueued()?.iter().any(|one| one.id == next.id && one.problem.is_none()) {
+                tx.remove_unqueued(next.id)?;
+                tx.post_packed(&next.conversation, packed, None)?;
+            }
+            Ok(())
         });
         match queued {
             Err(error @ (Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. })) => {

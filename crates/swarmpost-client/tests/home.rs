@@ -552,3 +552,57 @@ fn a_home_that_was_never_finished_is_made_again_and_not_reclaimed() {
         .check()
         .unwrap();
 }
+
+/// Moves a home's store to a folder of its own, and leaves a link.
+fn link_store(home: &Path) -> TempDir {
+    let (card, store) = (TempDir::new().unwrap(), home.join("mail.db"));
+    fs::copy(&store, card.path().join("mail.db")).and_then(|_| fs::remove_file(&store)).unwrap();
+    std::os::unix::fs::symlink(card.path().join("mail.db"), store).unwrap();
+    card
+}
+
+/// A copy of a home whose store is on a `card`, as a crash would leave both. Its link leads to the card's copy.
+fn crash_with_link(home: &Home, card: &Path) -> (Home, [TempDir; 2]) {
+    let crashed = copy_of(home);
+    let new_card = link_store(crashed.path());
+    fs::copy(card.join("mail.db-wal"), new_card.path().join("mail.db-wal")).unwrap();
+    (Home::unlock(crashed.path(), None).unwrap(), [crashed, new_card])
+}
+
+#[tokio::test]
+async fn a_linked_store_opens_after_a_crash_though_an_empty_log_is_left_in_the_home() {
+    let (_folder, home) = new_home(None);
+    let card = link_store(home.path());
+    fs::write(home.path().join("mail.db-wal"), []).unwrap();
+    let store = home.store(Default::default()).unwrap();
+    (0..3).for_each(|number| commit(&store, number));
+    let (crashed, _kept) = crash_with_link(&home, card.path());
+    assert_eq!(outbox(&crashed).unwrap(), [0, 1, 2].map(message));
+}
+
+#[tokio::test]
+async fn a_linked_stores_log_is_never_laid_over_a_backup() {
+    let (_folder, home) = new_home(None);
+    let card = link_store(home.path());
+    queue(&open(&home).unwrap(), 0);
+    let backup = copy_of(&home);
+    (1..10).for_each(|number| _ = queue(&open(&home).unwrap(), number));
+    let store = home.store(Default::default()).unwrap();
+    commit(&store, 10);
+    let (crashed, _kept) = crash_with_link(&home, card.path());
+    fs::copy(backup.path().join("mail.db"), crashed.path().join("mail.db")).unwrap();
+    assert_eq!(outbox(&crashed).unwrap(), [message(0)]);
+    assert!(Home::set_aside(crashed.path()).iter().any(|file| file.ends_with("damaged-1-mail.db-wal")));
+}
+
+#[tokio::test]
+async fn a_link_whose_disk_is_out_is_not_repaired_away() {
+    let (folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    let (card, out) = (link_store(home.path()), folder.path().join("out"));
+    fs::rename(card.path(), &out).unwrap();
+    assert!(matches!(home.check(), Err(Error::File { .. })));
+    assert!(matches!(home.rebuild(None), Err(Error::File { .. })));
+    fs::rename(out, card.path()).unwrap();
+    assert_eq!(outbox(&home).unwrap(), [message(0)]);
+}

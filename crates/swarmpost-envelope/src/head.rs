@@ -45,6 +45,8 @@ pub struct Opened {
     pub stamp: Stamp,
     /// For a post, the number of the group's record that its author had, if they say. Otherwise 0.
     pub record: u32,
+    /// How far its stamp lies before that of the last message that its author had received in the conversation.
+    pub lag_seconds: u32,
     /// What it says.
     pub content: Content,
 }
@@ -74,14 +76,14 @@ pub fn seal_head(
     stamp: Stamp,
     content: &Content,
 ) -> Result<Item, SealError> {
-    seal_post(sender, to, 0, id, stamp, content)
+    seal_post(sender, to, (0, 0), id, stamp, content)
 }
 
-/// The same, with an [`Opened::record`].
+/// The same, with an [`Opened::record`] and an [`Opened::lag_seconds`].
 pub fn seal_post(
     sender: &Identity,
     to: &Destination,
-    record: u32,
+    (record, lag_seconds): (u32, u32),
     id: MessageId,
     stamp: Stamp,
     content: &Content,
@@ -93,7 +95,7 @@ pub fn seal_post(
         Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
-    let mut letter = letter::encode(&sender.address(), stamp, record, content, overhead);
+    let mut letter = letter::encode(&sender.address(), stamp, [record, lag_seconds], content, overhead);
     let context = context(&clear, &to.mailbox(), id);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));

@@ -86,7 +86,7 @@ struct FirstVersion {
 pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
-    record: u32,
+    [record, lag_seconds]: [u32; 2],
     content: &Content,
     overhead: usize,
 ) -> Vec<u8> {
@@ -96,9 +96,6 @@ pub(crate) fn encode(
         sequence: stamp.sequence,
         written_at_seconds: stamp.written_at.0 / 1000,
     });
-    // Padding reads as 0, so that need not be written.
-    let record = if record > 0 { codec::encode(&record) } else { Vec::new() };
-    let around = overhead + heading.len() + record.len();
     let (mut said, urgent) = match content.clone() {
         Content::Chat {
             message: Message { label, text, file_name, data, urgent },
@@ -119,11 +116,18 @@ pub(crate) fn encode(
         }
         Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
+    // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
+    let (around, both) = (overhead + heading.len() + said.len(), codec::encode(&(record, lag_seconds)));
+    let end = match (record, lag_seconds) {
+        (_, 1..) if around + both.len() <= HEAD_BYTES_MAX => both,
+        (1.., _) => codec::encode(&record),
+        _ => Vec::new(),
+    };
     // The finer steps would show more of a text that is not compressed.
-    let stored = if said[0] >= PLAIN_KINDS { stored_len } else { padded_len }(around + said.len());
+    let stored = if said[0] >= PLAIN_KINDS { stored_len } else { padded_len }(around + end.len());
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
     said[0] |= if urgent { IS_URGENT } else { 0 };
-    let mut letter = [heading, said, record].concat();
+    let mut letter = [heading, said, end].concat();
     letter.resize(stored - overhead, 0);
     letter
 }
@@ -139,11 +143,12 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
     let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
     let bytes = [&[kind], fields].concat();
     let (said, rest) = Said::decode(&bytes)?;
-    let (mut content, record) = (said.content(false)?, decode_prefix(rest).map_or(0, |(record, _)| record));
+    let (mut content, (record, rest)) = (said.content(false)?, decode_prefix(rest).unwrap_or_default());
+    let (lag_seconds, _) = decode_prefix(rest).unwrap_or_default();
     if let Content::Chat { message, .. } = &mut content {
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
-    Ok(Opened { record, ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content) })
+    Ok(Opened { record, lag_seconds, ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content) })
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -244,6 +249,6 @@ impl Heading {
             written_at,
             has_checked_address,
         };
-        Opened { from: Address(self.from), stamp, record: 0, content }
+        Opened { from: Address(self.from), stamp, record: 0, lag_seconds: 0, content }
     }
 }

@@ -41,9 +41,18 @@ impl Message {
     pub fn photo(name: &str, picture: &[u8]) -> Result<Self, PhotoError> {
         let photo = swarmpost_pack::photo(picture)?;
         let Some(extension) = photo.extension else { return Ok(Self::file(name, photo.bytes)) };
+        Ok(Self::renamed(name, extension, photo.bytes))
+    }
+
+    /// What release 0.2.0 made of a picture that [`Message::photo`] accepts, to tell whether that release has sent it.
+    pub fn former_photo(name: &str, picture: &[u8]) -> Option<Self> {
+        Some(Self::renamed(name, "jpg", swarmpost_pack::former_photo(picture)?))
+    }
+
+    fn renamed(name: &str, extension: &str, bytes: Vec<u8>) -> Self {
         let stem = Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or("photo");
         let stem = &stem[..stem.floor_char_boundary(FILE_NAME_BYTES_MAX - 1 - extension.len())];
-        Ok(Self::file(format!("{stem}.{extension}"), photo.bytes))
+        Self::file(format!("{stem}.{extension}"), bytes)
     }
 
     /// What its parts hold before they are packed.

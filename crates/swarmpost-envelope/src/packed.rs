@@ -55,6 +55,18 @@ impl Packed {
         self.rest.as_ref().map(|rest| rest.digest)
     }
 
+    /// Whether `is_it` holds for [`Packed::parts_digest`], as this or an earlier release would have had it.
+    pub fn has_had_digest(&self, is_it: impl Fn(Option<[u8; 32]>) -> bool) -> bool {
+        let Some(Rest { digest, text_bytes, packing, .. }) = self.rest else { return is_it(None) };
+        let is_of = |parts: &[u8]| is_it(Some(blake3::hash(parts).into()));
+        let is_by_zstd =
+            || Codec::Zstd.pack(&self.message.for_parts(text_bytes > 0)).is_some_and(|parts| is_of(&parts));
+        is_it(Some(digest))
+            || packing.is_some_and(|packing| {
+                is_it(Some(packing.digest)) || (packing.has_forerunner() && is_by_zstd())
+            })
+    }
+
     /// Returns what the head will say, and the sealed parts. They hold for any mailbox and keys of the `conversation`.
     pub fn seal_parts(
         &self,
@@ -77,6 +89,13 @@ impl Packed {
         let key = *secret.first_chunk().expect("a secret has 32 bytes");
         let manifest = Manifest { bytes: plaintext.len() as u32, text_bytes, digest, key, packing };
         (Content::Chat { message, manifest: Some(manifest), preview, compress }, manifest.seal(&plaintext))
+    }
+}
+
+impl Packing {
+    /// Whether 0.2.0, which had no PPMd, packed the same bytes with zstd.
+    pub fn has_forerunner(&self) -> bool {
+        self.codec == Codec::Ppmd as u8
     }
 }
 

@@ -79,9 +79,10 @@ fn a_post_names_its_groups_record_even_in_the_fullest_head() {
     for message in (0..300).map(|bytes| Message::text("x".repeat(bytes))).chain([fullest]) {
         let (content, _) =
             Packed::with_compression(&message, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
-        for record in [0, 1, u32::MAX] {
-            let head = seal_post(&alice(), &to, record, ID, stamp, &content).unwrap();
-            assert!(head.body.len() <= HEAD_BYTES_MAX && open(&keys, &head).unwrap().record == record);
+        for end in [(0, 0), (1, 0), (u32::MAX, 0), (0, 1), (u32::MAX, u32::MAX)] {
+            let head = seal_post(&alice(), &to, end, ID, stamp, &content).unwrap();
+            let opened = open(&keys, &head).unwrap();
+            assert!(head.body.len() <= HEAD_BYTES_MAX && (opened.record, opened.lag_seconds) == end);
         }
     }
 }

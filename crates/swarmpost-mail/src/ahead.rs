@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
-use swarmpost_store::{Keys, Mailbox, Phase, Record};
+use swarmpost_store::{Body, Keys, Mailbox, Phase, Record};
 use swarmpost_wire::mail::{Cursor, Item, Page, Range};
 
 use crate::display::Timing;
@@ -36,8 +36,12 @@ pub struct Ahead {
 pub(crate) struct Awaited {
     /// Whether anything does.
     pub any: bool,
+    /// See [`Tx::is_crowded`].
+    pub is_crowded: bool,
     /// For each sender's device, the texts shown, if the mailbox is known to have gone back since.
     shown: BTreeMap<(PublicKey, u32), Shown>,
+    /// If the swarm has certainly lost all that was shown: its last row, and when the device had all of it.
+    lost: Option<(Row, WallTime)>,
     /// Set if the page shows a loss that nothing else will.
     pub has_lost: Cell<bool>,
 }
@@ -51,6 +55,17 @@ impl Shown {
     fn is_followed_by(self, row: Row, record: &Record) -> bool {
         let Self(last_row, sequence, written_at) = self;
         row < last_row && record.sequence > sequence && record.written_at >= written_at
+    }
+}
+
+impl Awaited {
+    /// Whether a message that would take `row` is later than something that was shown in a higher one.
+    fn comes_too_early(&self, row: Row, record: &Record) -> bool {
+        match self.shown.get(&(record.from, record.device)) {
+            Some(shown) => shown.is_followed_by(row, record),
+            // Two clocks prove nothing, but either order is right for the mail that the swarm still has.
+            None => self.lost.is_some_and(|(last_row, at)| row < last_row && record.written_at >= at),
+        }
     }
 }
 
@@ -90,10 +105,13 @@ impl Incoming<'_> {
         mailbox.waiting = mailbox.waiting.saturating_add(passed_over).saturating_sub(filled);
         tx.db.mailboxes().put(&mailbox)?;
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(tx, page, self.1)?);
-        let awaited = &Awaited { any: true, ..Awaited::default() };
+        let awaited = &Awaited { any: true, is_crowded: tx.is_crowded()?, ..Awaited::default() };
         for (number, item) in (page.after + page.gone() + 1..).zip(&page.items) {
             let Some(row) = ahead.row_for(name, number)? else { continue };
             let Ok(opened) = open_with_any(&keys, item) else { continue };
+            if awaited.is_crowded && tx.is_crowding(&mailbox, &opened)? {
+                continue;
+            }
             let (mailbox, id, timing, reserved) = (*name, item.id, &timing, Some(row));
             let (passed, repeated) = (false, false);
             let arrival =
@@ -146,21 +164,41 @@ impl Incoming<'_> {
         if self.1 == Source::Backlog || is_of_it { Ok(()) } else { Ok(ahead.doubt(name)?) }
     }
 
-    pub(crate) fn awaited(&self, name: &MailboxId) -> Result<Awaited> {
-        let mut awaited = Awaited { any: self.0.db.ahead().is_awaited(name)?, ..Awaited::default() };
+    pub(crate) fn awaited(&self, name: &MailboxId, page: Option<&Page>) -> Result<Awaited> {
+        let (any, is_crowded) = (self.0.db.ahead().is_awaited(name)?, self.0.is_crowded()?);
+        let mut awaited = Awaited { any, is_crowded, ..Awaited::default() };
         // A resend keeps its number, so numbers are never proof of another history. They only help to place what is lost.
         if !awaited.any || self.1 == Source::Backlog || !self.0.db.ahead().is_doubted(name)? {
             return Ok(awaited);
         }
-        for row in self.0.db.ahead().early(name, AFTER_ALL)? {
+        let early = self.0.db.ahead().early(name, AFTER_ALL)?;
+        let is_lost =
+            page.zip(early.first()).map_or(Ok(false), |(page, row)| self.lacks(name, page, *row))?;
+        for row in early {
+            let Some(record) = self.0.intact(row)? else { continue };
+            let had_at = awaited.lost.map_or(record.stored_at, |(_, at)| at.max(record.stored_at));
+            awaited.lost = is_lost.then_some((row, had_at));
             // A file may have been overtaken, so its number proves nothing.
-            if let Some(record) = self.0.intact(row)?.filter(|record| stored::parts(record) == 0) {
+            if stored::parts(&record) == 0 {
                 let Record { from, device, sequence, written_at, .. } = record;
                 let shown = awaited.shown.entry((from, device)).or_insert(Shown(row, sequence, written_at));
                 *shown = Shown(row, shown.1.max(sequence), shown.2.max(written_at));
             }
         }
         Ok(awaited)
+    }
+
+    /// Whether a page shows that its history ends before the place of a message that was shown, or has another there.
+    fn lacks(&self, name: &MailboxId, page: &Page, shown: Row) -> Result<bool> {
+        let (ahead, id) = (self.0.db.ahead(), self.0.db.messages().id(shown)?);
+        for (number, item) in (page.after.saturating_add(page.gone())..u64::MAX).zip(&page.items) {
+            if ahead.row_for(name, number + 1)? == Some(shown) {
+                return Ok(id.is_some_and(|id| id != item.id));
+            }
+        }
+        let past_end = page.next().saturating_add(page.remaining).saturating_add(1);
+        let is_last_known = page.end || page.remaining > 0;
+        Ok(is_last_known && ahead.row_for(name, past_end)?.is_some_and(|row| row <= shown))
     }
 
     /// Once the cursor has moved, gives up the rows behind it, and delivers what was shown there and not met again.
@@ -224,6 +262,13 @@ impl Tx<'_> {
     /// Passes an item that was shown in another place, since the swarm lost it and has it again. Returns whether it was.
     pub(crate) fn pass_if_resent(&self, arrival: &Arrival) -> Result<bool> {
         let Some(row) = self.db.ahead().find_early(&arrival.mailbox, arrival.id)? else { return Ok(false) };
+        // One history can hold a file twice, if it was sent again after a part was given up. Then it keeps its place.
+        let is_file = self.intact(row)?.is_none_or(|record| {
+            stored::parts(&record) > 0 || matches!(record.body, Body::FileDeleted { .. })
+        });
+        if is_file && arrival.awaited.lost.is_none() {
+            return Ok(true);
+        }
         self.pass_unmet(&arrival.mailbox, row)?;
         self.pass_early(row, Some(arrival))?;
         self.history_differs(&arrival.mailbox, arrival.awaited).map(|()| true)
@@ -231,12 +276,8 @@ impl Tx<'_> {
 
     /// The row for a new message at the cursor: the one set aside, unless the message follows what was shown.
     pub(crate) fn row_for(&self, arrival: &Arrival, record: &Record) -> Result<Row> {
-        let shown = arrival.awaited.shown.get(&(record.from, record.device));
         match arrival.reserved {
-            Some(row)
-                if self.db.ahead().is_free(row)?
-                    && !shown.is_some_and(|shown| shown.is_followed_by(row, record)) =>
-            {
+            Some(row) if self.db.ahead().is_free(row)? && !arrival.awaited.comes_too_early(row, record) => {
                 return Ok(row);
             }
             // What is read again, or opened late, has no place in the order.

@@ -26,9 +26,9 @@ impl Tx<'_> {
     fn delete_row(&self, row: Row) -> Result<()> {
         match self.listed(row) {
             Ok(Listed { conversation, record, .. }) => {
-                match record.to {
-                    None => self.remember_deleted(row, &conversation, &record)?,
-                    Some(_) => self.remember_before_deleting(row, &conversation, &record)?,
+                self.remember_before_deleting(row, &conversation, &record)?;
+                if record.to.is_none() {
+                    self.remember_deleted(row, &conversation, &record)?;
                 }
                 self.blank_ahead(&conversation, &record)?;
             }

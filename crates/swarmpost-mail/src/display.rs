@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_envelope::Opened;
 use swarmpost_store::{Record, Time};
 use swarmpost_wire::mail::Page;
 
@@ -23,6 +24,24 @@ const AGE_ERROR_MIN: Duration = Duration::from_secs(30);
 const AGE_ERRORS_IN_RETENTION: u32 = 512;
 /// Mail that was waiting is not taken for the answer to a message that has only just been saved.
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(10);
+/// How far back in its conversation a message looks for what it may answer. Those that follow it keep their order.
+const ANSWERED_WITHIN: u32 = 8;
+
+/// What a head says that its author had seen.
+#[derive(Clone, Copy)]
+pub(crate) struct Follows {
+    /// See [`Opened::record`].
+    pub record: u32,
+    /// Its stamp, or that of the last message that they had received, if that is later.
+    pub time: WallTime,
+}
+
+impl Follows {
+    pub(crate) fn of(opened: &Opened) -> Self {
+        let time = opened.stamp.written_at.0.saturating_add(u64::from(opened.lag_seconds) * 1000);
+        Self { record: opened.record, time: WallTime(time) }
+    }
+}
 
 /// What a page says of when its items reached the swarm.
 pub(crate) struct Timing {
@@ -65,16 +84,24 @@ impl Tx<'_> {
         Ok(self.db.display().note_saved(row, self.db.display().now(self.wall())?, ANSWER_TIME_MIN)?)
     }
 
+    /// One of this device's messages' [`Opened::lag_seconds`]. It is 0 unless some clock is wrong.
+    pub(crate) fn lag_seconds(&self, row: Row, record: &Record) -> Result<u32> {
+        let last = self.db.messages().received_before(row, ANSWERED_WITHIN)?;
+        let last = last.map_or(Ok(None), |last| self.intact(last))?;
+        let lag = last.map(|last| last.written_at - record.written_at).unwrap_or_default();
+        Ok(lag.as_secs().try_into().unwrap_or(u32::MAX))
+    }
+
     /// When a received message is to stand.
     pub(crate) fn time_for(
         &self,
         arrival: &Arrival,
         row: Row,
         conversation: &PublicKey,
-        record: &Record,
+        written_at: WallTime,
     ) -> Result<Time> {
         let Timing { now, first, age, error, is_live, unanswered_from } = *arrival.timing;
-        let ago = match (self.wall() - record.written_at).saturating_sub(STAMP_ROUNDING) {
+        let ago = match (self.wall() - written_at).saturating_sub(STAMP_ROUNDING) {
             _ if is_live => Duration::ZERO,
             claimed if claimed > age + error => age,
             claimed if arrival.number == first => claimed.max(age),
@@ -104,8 +131,7 @@ impl Tx<'_> {
             return Ok(());
         }
         let source = |record: &Record| (record.from, record.mailbox, record.device);
-        let own = self.identity().address().0;
-        let mut recent = match self.db.messages().before(conversation, &own, Some(row), OVERTAKERS_MAX.into())
+        let mut recent = match self.db.messages().before(conversation, None, Some(row), OVERTAKERS_MAX.into())
         {
             // A damaged neighbour must not stop the mailbox.
             Err(swarmpost_store::Error::Damaged(_)) => return Ok(()),

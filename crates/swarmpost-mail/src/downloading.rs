@@ -2,13 +2,15 @@
 
 use swarmpost_base::{MailboxId, MessageId, WallTime};
 use swarmpost_envelope::{Manifest, Message};
-use swarmpost_store::{Loss, Record};
+use swarmpost_store::{Listed, Loss, Phase, Record};
 
 use crate::{Error, Result, Row, Tx, stored};
 
 /// The files that a person has asked for, the last first.
 const REQUESTED: &str = "requested files";
 const REQUESTED_MAX: usize = 16;
+/// A file up to this size is unpacked before it is delivered. That holds the store, for 0.2 s at most.
+const TRIED_BYTES_MAX: u32 = 1 << 20;
 
 /// A file whose parts are to be fetched.
 #[derive(Clone, Copy)]
@@ -144,9 +146,11 @@ impl Downloading<'_> {
 
     fn finish(&self, row: Row, record: &Record, manifest: &Manifest) -> Result<()> {
         let (tx, files) = (self.0, self.0.db.files());
-        // One part at a time, so that memory does not grow with the attachment, which is unpacked only when it is read.
+        // One part at a time, so that memory does not grow with a large file, which is unpacked only when it is read.
         // A long text is listed with its conversation, so it must be known to unpack.
-        let (mut hasher, mut with_text) = (blake3::Hasher::new(), (manifest.text_bytes > 0).then(Vec::new));
+        let is_tried = manifest.text_bytes > 0
+            || manifest.packing.is_some_and(|packing| packing.bytes <= TRIED_BYTES_MAX);
+        let (mut hasher, mut whole) = (blake3::Hasher::new(), is_tried.then(Vec::new));
         for index in 0..manifest.parts() {
             let Ok(plaintext) = manifest.open_part(index, &files.part(row, index)?) else {
                 // It was right when it arrived, so the device damaged it: fetch it again.
@@ -154,16 +158,21 @@ impl Downloading<'_> {
                 return Ok(files.remove_part(row, index)?);
             };
             hasher.update(&plaintext);
-            if let Some(kept) = &mut with_text {
+            if let Some(kept) = &mut whole {
                 kept.extend_from_slice(&plaintext);
             }
         }
-        let is_nonsense = |kept: Vec<u8>| manifest.complete(&mut Message::default(), kept.into()).is_err();
-        if hasher.finalize() != manifest.digest || with_text.is_some_and(is_nonsense) {
+        let unpacks =
+            whole.is_none_or(|kept| manifest.complete(&mut Message::default(), kept.into()).is_ok());
+        if hasher.finalize() != manifest.digest || (!unpacks && manifest.text_bytes > 0) {
             return tx.lose(row, Loss::Wrong);
         }
         files.remove_download(row)?;
-        tx.deliver(row, record, manifest.unpacked_digest())
+        if unpacks {
+            tx.deliver(row, record, manifest.unpacked_digest())
+        } else {
+            tx.note_unpacking(row, false)
+        }
     }
 }
 
@@ -184,6 +193,20 @@ impl Tx<'_> {
         let bytes = stored::manifest(record).map_or(0, |manifest| manifest.sealed_bytes() as u64);
         self.db.files().add_download(row, &record.mailbox, number, bytes, expires_at)?;
         self.want_if_it_fits(row)
+    }
+
+    /// Hears whether a received file unpacks. One that does not is lost. Its parts stay, in case the device only lacked
+    /// memory, and it is delivered after all if they ever unpack.
+    pub fn note_unpacking(&self, row: Row, unpacks: bool) -> Result<()> {
+        let Some(Listed { phase, record, .. }) = self.db.messages().get(row)? else { return Ok(()) };
+        let Some(manifest) = stored::manifest(&record).filter(|_| record.to.is_none()) else { return Ok(()) };
+        if !unpacks {
+            self.db.messages().lose(row, Loss::Wrong)?;
+        } else if phase == Phase::Failed && !self.lacks_parts(row, &record)? {
+            self.db.messages().set_phase(row, Phase::UnderWay)?;
+            self.deliver(row, &record, manifest.unpacked_digest())?;
+        }
+        Ok(())
     }
 
     pub(crate) fn lose(&self, row: Row, loss: Loss) -> Result<()> {

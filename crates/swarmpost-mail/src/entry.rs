@@ -125,13 +125,17 @@ impl Tx<'_> {
     ///
     /// They are in the order of display, which is that of writing, as far as a sender's clock can be believed.
     pub fn history(&self, conversation: &PublicKey, before: Option<Row>, limit: u32) -> Result<Vec<Entry>> {
-        self.db
-            .messages()
-            .before(conversation, &self.identity().address().0, before, limit)?
-            .into_iter()
-            .rev()
-            .map(|one| self.describe(one))
-            .collect()
+        self.oldest_first(self.db.messages().before(conversation, None, before, limit)?)
+    }
+
+    /// The same for a person to read. A note to oneself has a sent row and a received one, and this lists only one.
+    pub fn thread(&self, conversation: &PublicKey, before: Option<Row>, limit: u32) -> Result<Vec<Entry>> {
+        let own = self.identity().address().0;
+        self.oldest_first(self.db.messages().before(conversation, Some(&own), before, limit)?)
+    }
+
+    fn oldest_first(&self, latest_first: Vec<Listed>) -> Result<Vec<Entry>> {
+        latest_first.into_iter().rev().map(|one| self.describe(one)).collect()
     }
 
     /// The first `limit` delivered messages that are not yet marked as shown, whichever process received them.

@@ -46,7 +46,10 @@ impl Incoming<'_> {
             mailboxes.put(&mailbox)?;
         }
         let (cursor, file) = (cursor_of(&mailbox), mailboxes.first_without_parts(name, gone)?);
-        let needed = file.into_iter().chain(mailbox.left.map(|left| left.first));
+        let needed = file
+            .into_iter()
+            .chain(mailbox.left.map(|left| left.first))
+            .chain(self.0.first_crowded_out(name)?);
         let through = needed.map(|number| number.saturating_sub(1)).fold(cursor.number, u64::min);
         let stop = file.filter(|number| through < cursor.number && number.saturating_sub(1) == through);
         let outcome = Dropped {

@@ -108,7 +108,7 @@ impl Incoming<'_> {
             self.note_loss(&mut mailbox)?;
             self.doubt_ahead(name, page)?;
         }
-        let awaited = self.awaited(name)?;
+        let awaited = self.awaited(name, Some(page))?;
         let digests = self.take_items(&mut mailbox, page, &awaited)?;
         let is_end = page.end && page.next() >= mailbox.cursor.number;
         if page.next() >= mailbox.cursor.number {
@@ -118,6 +118,9 @@ impl Incoming<'_> {
         if is_end {
             // A history that has gone back gives the later numbers to new mail.
             mailbox.counted_through = mailbox.counted_through.min(mailbox.cursor.number);
+        }
+        if is_end && awaited.is_crowded {
+            tx.settle_crowding(&mut mailbox)?;
         }
         if awaited.any {
             self.leave_behind(&mailbox, &awaited, is_end)?;
@@ -150,6 +153,7 @@ impl Incoming<'_> {
             self.note_loss(&mut mailbox)?;
             self.0.changes.borrow_mut().mailboxes = true;
             self.0.db.ahead().doubt(name)?;
+            self.0.forget_crowding(name)?;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
         }
@@ -170,13 +174,15 @@ impl Incoming<'_> {
     }
 
     /// If another release has had the store, tries the heads that it kept, and reads again those that it left.
+    /// Likewise, if the disk has room again, those that were left for want of it.
     pub fn open_kept(&self) -> Result<()> {
         let (tx, mailboxes) = (self.0, self.0.db.mailboxes());
+        tx.end_crowding()?;
         if tx.db.setting(FORMATS_TRIED)? == Some(KNOWN_FORMATS) {
             return Ok(());
         }
         for mut mailbox in mailboxes.all()? {
-            let (keys, awaited) = (self.opening_keys(&mailbox.keys)?, self.awaited(&mailbox.name)?);
+            let (keys, awaited) = (self.opening_keys(&mailbox.keys)?, self.awaited(&mailbox.name, None)?);
             let timing = Timing::of(tx, &Page::default(), Source::Live)?;
             for Unopened { number, id, parts, expires_at, head, .. } in mailboxes.take_kept(&mailbox.name)? {
                 let item = Item { id, kind: ItemKind::Head { parts }, body: head };
@@ -239,6 +245,9 @@ impl Incoming<'_> {
         }
         let Arrival { number, expires_at, passed, .. } = *arrival;
         match (open_with_any(keys, item), item.kind) {
+            (Ok(opened), _)
+                if arrival.awaited.is_crowded
+                    && self.0.crowd_out(mailbox, arrival, &opened, item.body.len())? => {}
             (Ok(opened), _) => {
                 let (digest, is_notice) =
                     (opened.content.digest(), matches!(opened.content, Content::Group(_)));

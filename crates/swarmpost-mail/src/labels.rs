@@ -50,7 +50,7 @@ impl Tx<'_> {
         match self.db.seen().labelled(name)? {
             Some(first) if self.is_used(conversation, first)? => return Ok(first),
             // An earlier release deleted its message and all else that it stood for.
-            Some(first) if first != self.released_id(name, packed.parts_digest()) => {
+            Some(first) if !self.is_released_as(first, name, packed) => {
                 return Err(InputError::IdRetired.into());
             }
             None if self.is_used(conversation, name)? => return Ok(name),
@@ -100,6 +100,9 @@ impl Tx<'_> {
         {
             return Ok(first);
         }
+        let name =
+            packed.message().label.as_ref().map(|label| self.identity().message_id(conversation, label));
+        let is_released = |first| name.is_some_and(|name| self.is_released_as(first, name, packed));
         let id = match self.others_copy(conversation, id.under_same_label())? {
             Some((row, record)) => {
                 let is_same = stored::content(&record).map(|content| content.is(packed.message()));
@@ -109,7 +112,7 @@ impl Tx<'_> {
                 // A post is sent again as it went. A note to oneself gets parts of its own.
                 if record.mailbox == self.identity().mailbox() { own } else { record.id }
             }
-            None if first.is_some_and(|first| !says_same(first, own)) => {
+            None if first.is_some_and(|first| !says_same(first, own) && !is_released(first)) => {
                 return Err(InputError::IdRetired.into());
             }
             None => own,
@@ -163,11 +166,17 @@ impl Tx<'_> {
         if is_of(Some(parts.digest)) || is_of(Some(parts.unpacked_digest())) {
             return Ok(true);
         }
-        // It may have been compressed, where this is not.
-        let whole = parts.packing.is_none().then(|| self.content(row).ok()).flatten();
+        // It may have been compressed where this is not, or by another codec.
+        let may_differ = parts.packing.is_none_or(|packing| packing.has_forerunner());
+        let whole = may_differ.then(|| self.content(row).ok()).flatten();
         Ok(whole
             .and_then(|message| Packed::new(&message).ok())
-            .is_some_and(|packed| is_of(packed.parts_digest())))
+            .is_some_and(|packed| self.is_released_as(other, name, &packed)))
+    }
+
+    /// Whether a release up to 0.3.0 would have sent a message as `id`, under the label with this `name`.
+    fn is_released_as(&self, id: MessageId, name: MessageId, packed: &Packed) -> bool {
+        packed.has_had_digest(|digest| self.released_id(name, digest) == id)
     }
 
     /// This device's ID for a post that has come back as `id`.

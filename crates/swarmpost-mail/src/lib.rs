@@ -7,6 +7,7 @@
 mod ahead;
 mod budget;
 mod compose;
+mod crowding;
 mod delete;
 mod display;
 mod downloading;

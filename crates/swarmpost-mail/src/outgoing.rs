@@ -175,7 +175,10 @@ impl Outgoing<'_> {
             None => None,
         };
         let item = self.unless_damaged(queued.row, |record| {
-            Ok(self.seal(record, group, has_checked_address).filter(|_| record.mailbox == *mailbox))
+            let lag_seconds = self.0.lag_seconds(queued.row, record)?;
+            Ok(self
+                .seal(record, group, has_checked_address, lag_seconds)
+                .filter(|_| record.mailbox == *mailbox))
         })?;
         let Some(item) = item else { return Ok(None) };
         let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
@@ -206,13 +209,22 @@ impl Outgoing<'_> {
         record: &Record,
         group: Option<(Destination, u32)>,
         has_checked_address: bool,
+        lag_seconds: u32,
     ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
         let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
-        swarmpost_envelope::seal_post(self.0.identity(), &to, group_record, record.id, stamp, &content).ok()
+        swarmpost_envelope::seal_post(
+            self.0.identity(),
+            &to,
+            (group_record, lag_seconds),
+            record.id,
+            stamp,
+            &content,
+        )
+        .ok()
     }
 
     fn unless_damaged(

@@ -28,13 +28,14 @@ impl Tx<'_> {
         Ok(self.db.sent().put(&short_hash(&conversation.0, &record.id.0), &meaning)?)
     }
 
-    /// Before any of an outgoing message is deleted. One with a random ID, or of an earlier release, is not yet remembered.
+    /// Before any of a message is deleted. An outgoing one with a random ID, or of an earlier release, is not yet remembered.
     pub(crate) fn remember_before_deleting(
         &self,
         row: Row,
         conversation: &PublicKey,
         record: &Record,
     ) -> Result<()> {
+        self.remember_content(row, conversation, record)?;
         let is_labelled = matches!(record.body, Body::Chat { label: Some(_), .. });
         match self.meaning(conversation, record.id)? {
             None if record.to.is_some() => self.remember_sent(row, conversation, record, is_labelled),

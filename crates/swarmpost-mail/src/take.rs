@@ -3,11 +3,11 @@
 use data_encoding::HEXLOWER;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
-use swarmpost_store::{Body, Phase, Record};
+use swarmpost_store::{Body, Phase, Record, To};
 
 use crate::ahead::Awaited;
-use crate::display::Timing;
-use crate::{Error, Event, Result, Row, Tx, sent, social, stored};
+use crate::display::{Follows, Timing};
+use crate::{Error, Event, Result, Row, State, Tx, sent, social, stored};
 
 /// Where a head was found.
 pub(crate) struct Arrival<'a> {
@@ -39,7 +39,7 @@ impl Tx<'_> {
         if mailbox == self.identity().mailbox() && opened.from == self.identity().address() {
             self.db.sent().echoed(&mailbox.0, id, None)?;
         }
-        let (is_new, group_record) = (self.first_sight(&mailbox, id)?, opened.record);
+        let (is_new, follows) = (self.first_sight(&mailbox, id)?, Follows::of(&opened));
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
@@ -60,7 +60,7 @@ impl Tx<'_> {
         let Some((conversation, row)) = conversation.zip(row) else {
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
         };
-        self.add_received(arrival, row, &conversation, &record, group_record, false)?;
+        self.add_received(arrival, row, &conversation, &record, follows, false)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
@@ -75,10 +75,10 @@ impl Tx<'_> {
         {
             return Ok(());
         }
-        let (digest, group_record) = (opened.content.digest(), opened.record);
+        let (digest, follows) = (opened.content.digest(), Follows::of(&opened));
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
-        self.add_received(arrival, row, &conversation, &record, group_record, true)?;
+        self.add_received(arrival, row, &conversation, &record, follows, true)?;
         Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
     }
 
@@ -129,20 +129,34 @@ impl Tx<'_> {
         Ok(self.db.seen().add(&name(&record.mailbox, record.id), None)?)
     }
 
+    /// Keeps what is being deleted from coming back: under its printed ID, or as the received half of a note to oneself.
+    ///
+    /// A printed ID is random, and goes with the message's row. Without it, this name cannot test a guess at the text.
+    pub(crate) fn remember_content(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let is_note = record.to.is_some() && *conversation == self.identity().address().0;
+        if is_note && matches!(self.entry(row)?.state, State::Queued | State::Refused(_) | State::Cancelled) {
+            return Ok(());
+        }
+        let can_come = is_note || !matches!(record.to, Some(To::Person));
+        let label = label_name(conversation, record).filter(|_| is_note);
+        let mut names = printed_name(conversation, record).filter(|_| can_come).into_iter().chain(label);
+        Ok(names.try_for_each(|name| self.db.seen().add(&name, None))?)
+    }
+
     fn add_received(
         &self,
         arrival: &Arrival,
         row: Row,
         conversation: &PublicKey,
         record: &Record,
-        group_record: u32,
+        follows: Follows,
         is_early: bool,
     ) -> Result<()> {
         let (time, has_parts) =
-            (self.time_for(arrival, row, conversation, record)?, stored::parts(record) > 0);
+            (self.time_for(arrival, row, conversation, follows.time)?, stored::parts(record) > 0);
         self.db.messages().add(row, time, conversation, record)?;
         if arrival.mailbox != self.identity().mailbox() {
-            self.db.display().sort_events(conversation, group_record, row, time)?;
+            self.db.display().sort_events(conversation, follows.record, row, time)?;
             // The worker wrote it, on another device.
             if record.from == self.identity().address().0 {
                 self.db.messages().mark_one_read(row)?;
@@ -201,7 +215,7 @@ impl Tx<'_> {
     }
 
     /// The safeguard behind "once": whether this ID is new to this mailbox.
-    fn first_sight(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
+    pub(crate) fn first_sight(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
         Ok(!self.db.seen().contains(&name(mailbox, id))?)
     }
 
@@ -297,7 +311,7 @@ fn labelled_as(record: &Record) -> Option<MessageId> {
     Some(MessageId(HEXLOWER.decode(label.as_bytes()).ok()?.try_into().ok()?))
 }
 
-/// What `seen` knows a message by that has no label, or such a one. Only the latter is remembered so.
+/// What `seen` knows a message by that has no label, or such a one. The former is remembered so only once it is deleted.
 fn printed_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     let has_label = matches!(record.body, Body::Chat { label: Some(_), .. });
     let id = if has_label { labelled_as(record)? } else { record.id };

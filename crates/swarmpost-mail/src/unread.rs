@@ -18,7 +18,7 @@ impl Tx<'_> {
         Ok(self.db.display().unread_from(conversation, from, limit)?)
     }
 
-    /// [`Tx::history`], going forward: a row, unless it is deleted, and the messages after it.
+    /// [`Tx::thread`], going forward: a row, unless it is deleted, and the messages after it.
     pub fn history_from(&self, conversation: &PublicKey, from: Row, limit: u32) -> Result<Vec<Entry>> {
         self.db
             .display()

@@ -7,6 +7,7 @@ mod codec;
 mod dictionary;
 mod exif_fields;
 mod formats;
+mod former_photo;
 mod guard;
 mod jpeg;
 mod lepton;
@@ -21,6 +22,7 @@ pub mod testing;
 
 pub use codec::{Codec, RATIO_MAX};
 pub use dictionary::Dictionary;
+pub use former_photo::former_photo;
 pub use guard::abort_on_other_panics;
 pub use location::{Location, holds_location, location, without_metadata};
 pub use photo::{PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, Photo, photo};

@@ -16,7 +16,7 @@ pub(crate) const TABLES_BY_ROW: [&str; 9] =
     ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost"];
 
 /// Leaves out the received half of a note to oneself, once it is read, unless its file must be asked for.
-/// `?1` is the worker's key.
+/// `?1` is the worker's key, or NULL to leave out nothing.
 pub(crate) const IS_SHOWN: &str = "(conversation IS NOT ?1 OR outgoing OR unread
     OR row IN (SELECT row FROM downloads WHERE NOT wanted) OR NOT EXISTS (
     SELECT 1 FROM messages AS sent INDEXED BY messages_by_id
@@ -128,11 +128,11 @@ impl Messages<'_> {
     }
 
     /// The last `limit` messages of a conversation that are shown before a row, latest first.
-    /// In the worker's `own` conversation a note is listed once.
+    /// Given the worker's `own` key, it lists a note to oneself once.
     pub fn before(
         &self,
         conversation: &PublicKey,
-        own: &PublicKey,
+        own: Option<&PublicKey>,
         row: Option<Row>,
         limit: u32,
     ) -> Result<Vec<Listed>> {
@@ -140,7 +140,17 @@ impl Messages<'_> {
         let filter = format!(
             "{IS_SHOWN} AND conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?"
         );
-        self.list(&filter, (own.0, conversation.0, display, row.unwrap_or(Row(0)), limit))
+        self.list(&filter, (own.map(|own| own.0), conversation.0, display, row.unwrap_or(Row(0)), limit))
+    }
+
+    /// The last received message among the `limit` that are shown before a row.
+    pub fn received_before(&self, row: Row, limit: u32) -> Result<Option<Row>> {
+        let sql = "SELECT row FROM (
+                       SELECT other.row, other.outgoing, other.display FROM messages AS own CROSS JOIN messages AS other
+                       WHERE own.row = ? AND other.conversation = own.conversation AND other.display < own.display
+                       ORDER BY other.display DESC LIMIT ?
+                   ) WHERE NOT outgoing ORDER BY display DESC LIMIT 1";
+        Ok(self.0.column(sql, (row, limit))?.pop())
     }
 
     /// The first `limit` that are delivered and not yet handed to a program.

@@ -173,3 +173,32 @@ test("a stranger's group cannot pass for a contact by a look-alike letter or a b
   await page.locator("nav li", { hasText: "group" }).nth(1).waitFor();
   for (const name of await page.locator("nav li:has(.tag) .name bdi").allTextContents()) assert.match(name, /-\d$/);
 });
+
+test("no field lets the browser keep what is typed in it", async (context) => {
+  const { page } = await start(context);
+  const fields = page.locator(":is(textarea, input):not([type=checkbox], [autocomplete=off])");
+  assert.deepEqual(await fields.evaluateAll((found) => found.map(({ id }) => id)), []);
+});
+
+test("the page works where sites may save nothing", async (context) => {
+  const [me, tabs] = [newWorker(), await browser.newContext()];
+  context.after(() => tabs.close());
+  me.run("contact", "add", "Amina", newWorker().address);
+  await tabs.addInitScript(() => {
+    navigator.locks.request = () => Promise.reject(new DOMException("Denied", "SecurityError"));
+  });
+  const page = await tabs.newPage();
+  await page.goto(await world.serve(me.home));
+  await page.locator("nav li", { hasText: "Amina" }).waitFor();
+});
+
+test("an urgent long text is not read by its placeholder", async (context) => {
+  const { me, amina, page, message, open } = await start(context);
+  me.run("low-data", "on");
+  await open("Amina");
+  amina.run("send", "Me", "Evacuate. ".repeat(1200), "--urgent", "--wait");
+  amina.run("send", "Me", "Did you see?", "--wait");
+  await message("Did you see?").waitFor();
+  await page.waitForTimeout(2000);
+  assert.equal(me.run("history")[0].urgent, true);
+});

@@ -24,6 +24,7 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {Attachment | null} file
  * @property {boolean} [unread]
  * @property {boolean} [ahead] Whether it has come ahead of a backlog.
+ * @property {boolean} [textless] Whether its text is still in the swarm.
  * @property {boolean} [onward] Whether it is the row that was asked for, or after it.
  *
  * @typedef {object} Unread A conversation's, oldest first.
@@ -101,6 +102,7 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {number} change
  * @property {string} address
  * @property {boolean} online
+ * @property {string | null} obstacle What keeps mail from moving, besides the link.
  * @property {Progress} progress
  * @property {Conversation[]} conversations
  */

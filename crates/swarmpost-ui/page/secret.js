@@ -2,16 +2,19 @@
 
 const SECRET_BYTES = 16;
 
-/** The same in every tab of this browser, for as long as the link is. */
-const secret = await navigator.locks.request("secret", () => {
-  const kept = localStorage.getItem(location.pathname);
-  if (kept) return kept;
-  const bytes = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
-  const chosen = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-  localStorage.clear();
-  localStorage.setItem(location.pathname, chosen);
-  return chosen;
-});
+const bytes = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
+const chosen = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** The same in every tab of this browser, for as long as the link is. If sites may save nothing, it lasts for this page. */
+const secret = await navigator.locks
+  .request("secret", () => {
+    const kept = localStorage.getItem(location.pathname);
+    if (kept) return kept;
+    localStorage.clear();
+    localStorage.setItem(location.pathname, chosen);
+    return chosen;
+  })
+  .catch(() => chosen);
 
 /** What the path of everything but the page's own files starts with. */
 export const ROOT = `/${secret}/`;

@@ -12,10 +12,11 @@ let backlogBytes = 0;
  * @param {State} state
  * @param {string} [trouble] Why it may be out of date.
  */
-export function showStatus({ online, progress }, trouble) {
+export function showStatus({ online, obstacle, progress }, trouble) {
   const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
     progress;
-  showLink(online && !trouble, trouble ?? (online ? "Connected" : "Offline: messages wait on this device"));
+  const problem = trouble ?? obstacle;
+  showLink(online && !problem, problem ?? (online ? "Connected" : "Offline: messages wait on this device"));
 
   const leftBytes = progress.fetch_bytes_left;
   backlogBytes = leftBytes && Math.max(backlogBytes, leftBytes);

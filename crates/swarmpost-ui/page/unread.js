@@ -35,7 +35,7 @@ const seen = new Set();
  * @param {(row: number) => Promise<void>} goTo
  */
 export function showUnread(open, shown, { urgent, first }, goTo) {
-  unseen = shown.filter(({ unread }) => unread).map(({ row }) => row);
+  unseen = shown.filter(({ unread, urgent, textless }) => unread && !(urgent && textless)).map(({ row }) => row);
   const alarms = urgent.filter((row) => !isInView(row));
   find("div", "unseen").hidden = alarms.length === 0;
   find("span", "unseen-text").textContent = `${count(alarms.length, "urgent message")} that you have not seen`;

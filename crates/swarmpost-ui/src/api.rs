@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
+use swarmpost_client::State as Stage;
 use swarmpost_client::social::{
     Conversation, GroupEvent, Line, Owed, Preparation, Progress, Unqueued, parse_key,
 };
@@ -30,6 +31,7 @@ const TEXT_BYTES_MAX: usize = 64 * 1024;
 const FORM_OVERHEAD_BYTES: usize = 64 * 1024;
 /// What may be shown in the page. Nothing that can hold a script is here, SVG least of all.
 const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/webp"];
+const CROWDED: &str = "The disk is nearly full: strangers’ messages wait in the network until you make room";
 const UNKNOWN_TYPE: &str = "application/octet-stream";
 
 struct App {
@@ -85,6 +87,8 @@ struct PageState {
     change: u64,
     address: String,
     online: bool,
+    /// What keeps mail from moving, besides the link.
+    obstacle: Option<String>,
     progress: Progress,
     conversations: Vec<Conversation>,
     unqueued: Vec<Keyed>,
@@ -109,6 +113,10 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Opti
         return Ok(Json(None));
     }
     let (change, online) = (*change.borrow(), app.client.link().is_some());
+    let obstacle = app.client.check_health().err().map(|error| match error {
+        Error::BadPass => format!("Mail has stopped: {error}, and give it to “swarmpost rejoin”"),
+        error => format!("Mail has stopped: {error}"),
+    });
     app.client.read(|tx| {
         let keyed = |message: Unqueued| {
             let (key, person) =
@@ -119,6 +127,7 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Opti
             change,
             address: tx.own_address_text()?,
             online,
+            obstacle: obstacle.or((tx.crowded_out()? > 0).then(|| CROWDED.to_owned())),
             progress: tx.progress()?,
             conversations: tx.conversations()?,
             unqueued: tx.unqueued()?.into_iter().map(keyed).collect::<Result<_, _>>()?,
@@ -144,6 +153,8 @@ struct Shown {
     ahead: bool,
     /// Whether it is the view's row, or after it.
     onward: bool,
+    /// Whether its text is still in the swarm.
+    textless: bool,
 }
 
 async fn history(
@@ -153,7 +164,7 @@ async fn history(
 ) -> Result<Json<Vec<Shown>>, Failure> {
     let (key, before) = (parse_key(&key)?, view.limit.min(HISTORY_MESSAGES_MAX));
     let (entries, earlier, unread) = app.client.read(|tx| {
-        let mut entries = tx.history(&key, view.at, before)?;
+        let mut entries = tx.thread(&key, view.at, before)?;
         let earlier = entries.len();
         if let Some(at) = view.at {
             entries.extend(tx.history_from(&key, at, view.from.min(HISTORY_MESSAGES_MAX - before))?);
@@ -162,13 +173,14 @@ async fn history(
         Ok::<_, Error>((entries, earlier, unread))
     })?;
     let lines = entries.into_iter().enumerate().map(|(place, entry)| {
+        let textless = entry.text_bytes > 0 && matches!(entry.state, Stage::Held { .. } | Stage::Downloading);
         let (ahead, mut line) =
             app.client.read(|tx| Ok::<_, Error>((tx.is_ahead_of_backlog(entry.row)?, tx.line(entry)?)))?;
         if line.text.len() > TEXT_BYTES_MAX {
             let start = &line.text[..line.text.floor_char_boundary(TEXT_BYTES_MAX)];
             line.text = format!("{start}…\n(Cut short. “swarmpost history” shows it all.)");
         }
-        Ok(Shown { unread: unread.contains(&line.row), ahead, onward: place >= earlier, line })
+        Ok(Shown { unread: unread.contains(&line.row), ahead, onward: place >= earlier, textless, line })
     });
     lines.collect::<Result<_, _>>().map(Json)
 }
@@ -330,7 +342,21 @@ enum Action {
 
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
-    let made = blocking(move || Ok(app.client.write(|tx| perform(tx, action))?)).await?;
+    let made = blocking(move || {
+        // These change who posts or reads, so what the worker wrote before them is queued first.
+        if matches!(
+            action,
+            Action::LeaveGroup { .. }
+                | Action::CloseGroup { .. }
+                | Action::SetAdmin { admin: false, .. }
+                | Action::RemoveMember { .. }
+                | Action::MovePosts { .. }
+        ) {
+            app.client.queue_unqueued()?;
+        }
+        Ok(app.client.write(|tx| perform(tx, action))?)
+    })
+    .await?;
     Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
 }
 

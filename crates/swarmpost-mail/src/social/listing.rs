@@ -209,7 +209,7 @@ impl Tx<'_> {
 
     fn conversation(&self, key: PublicKey, about: About) -> Result<Conversation> {
         let unread = self.db.messages().unread_count(&key, UNREAD_MAX)?;
-        let last = self.history(&key, None, 1)?.pop().map(|mut entry| {
+        let last = self.thread(&key, None, 1)?.pop().map(|mut entry| {
             entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
             self.line_of_head(entry)
         });

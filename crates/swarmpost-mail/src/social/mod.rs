@@ -78,6 +78,11 @@ pub(crate) fn is_request(tx: &Tx, conversation: &PublicKey) -> Result<bool> {
     tx.about(conversation)?.map_or(Ok(false), |about| tx.is_request(conversation, &about))
 }
 
+/// Whether a person's mail is a request, or would start one.
+pub(crate) fn is_stranger(tx: &Tx, person: &Address) -> Result<bool> {
+    tx.is_request(&person.0, &tx.about(&person.0)?.unwrap_or_default())
+}
+
 /// Forgets a conversation whose messages are deleted, unless it has a name or a block.
 pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()> {
     if tx.about(conversation)?.is_some_and(|about| about.name.is_none() && !about.blocked) {

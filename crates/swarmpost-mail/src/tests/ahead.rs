@@ -266,3 +266,15 @@ fn what_was_shown_is_not_counted_as_missed() {
     let summary = device.with(|tx| tx.summary());
     assert_eq!((device.shown().len(), summary.dropped, summary.expired), (5, 2, 2));
 }
+
+#[test]
+fn a_file_that_one_history_holds_twice_does_not_reorder_the_backlog() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &photo());
+    let head = parts.pop().unwrap();
+    device.keep(3, vec![device.text(4), head.clone()]);
+    device.download(device.wanted().unwrap(), &parts);
+    device.fill(Page { items: [vec![head], device.texts(2..=3)].concat(), ..Page::default() });
+    assert_eq!(device.shown(), ["2", "3", "4", "photo"]);
+    assert_eq!(device.with(|tx| tx.summary()).losses, 0);
+}

@@ -54,3 +54,18 @@ fn an_owner_can_empty_a_mailbox_of_mail_that_poses_as_a_later_releases() {
         );
     }
 }
+
+#[test]
+fn a_note_to_oneself_is_once_in_its_thread_whichever_half_comes_first() {
+    let (first, second) = (Device::new(), Device::new());
+    let own = first.mailbox();
+    let write = |device: &Device| device.with(|tx| tx.post(&own.0, Message::text("note"), Some("n")));
+    write(&first);
+    let head = first.with(|tx| tx.outgoing().head_parcel(&own, 1)).unwrap().item;
+    for device in [&first, &second] {
+        device.receive(0, std::slice::from_ref(&head));
+        write(device);
+        assert_eq!(device.with(|tx| tx.thread(&own.0, None, 9)).len(), 1);
+        assert_eq!(device.with(|tx| tx.history(&own.0, None, 9)).len(), 2);
+    }
+}

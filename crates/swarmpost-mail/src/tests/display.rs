@@ -77,3 +77,20 @@ fn conversations_are_listed_by_their_last_message_and_not_as_fetched() {
     let listed = device.with(|tx| tx.conversations()).into_iter().map(|one| one.last.unwrap().text);
     assert_eq!(Vec::from_iter(listed), ["offline", "old"]);
 }
+
+#[test]
+fn an_answer_by_a_slow_clock_follows_its_question_in_a_backlog() {
+    let (asker, mut other) = (Device::new(), Device::new());
+    let invite = TestNetwork::new(4, 1, 5, 1).invite;
+    other.store = Store::in_memory(peer(), &invite, &mut Random::seed_from_u64(2)).unwrap();
+    asker.say("question", MONDAY + DAY);
+    let question = asker.ready().remove(0).item;
+    asker.save_all();
+
+    other.fetch(MONDAY + DAY / 2, 0, vec![question]);
+    other.with(|tx| tx.post(&asker.mailbox().0, Message::text("answer"), None));
+    let answer = other.with(|tx| tx.outgoing().head_parcel(&asker.mailbox(), 1)).unwrap().item;
+
+    asker.fetch(MONDAY + 2 * DAY, 2 * DAY, vec![asker.said("old", MONDAY), answer]);
+    assert_eq!(asker.thread_texts(), ["old", "question", "answer"]);
+}

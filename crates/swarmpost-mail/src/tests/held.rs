@@ -53,6 +53,7 @@ fn somebody_written_to_by_a_draft_is_no_stranger() {
     assert!(device.wanted().is_some());
 }
 
+/// While the disk has room, no text is held back, since any may be wanted.
 #[test]
 #[should_panic(expected = "past the strangers' budget")]
 fn open_k42_strangers_text_keeps_to_their_budget() {

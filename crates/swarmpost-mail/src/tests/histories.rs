@@ -136,15 +136,38 @@ fn a_late_page_does_not_bring_what_was_counted_as_dropped_unless_the_history_has
     }
 }
 
-#[test]
-#[should_panic(expected = "new mail took a row before")]
-fn open_k13_after_a_loss_new_mail_from_anybody_follows_what_was_shown() {
+/// The third message is shown at noon, and the swarm then goes back. Its second is now another sender's.
+fn after_going_back(written_at: u64, has_third: bool) -> Vec<String> {
     let device = Device::new();
+    device.wall.set(WallTime(NOON));
     device.keep(2, device.texts(3..=3));
     device.with(|tx| tx.incoming().diverged(&device.mailbox(), Cursor::default()));
     let (other, to) = (Identity::from_seed([3; 32]), Destination::Person(device.store.identity().address()));
-    let new =
-        swarmpost_envelope::seal(&other, &to, MessageId([9; 16]), Stamp::default(), &Message::text("new"));
-    device.receive(0, &[device.texts(1..=1), new.unwrap()].concat());
-    assert_eq!(device.shown(), ["1", "3", "new"], "new mail took a row before mail that was shown");
+    let stamp = Stamp { written_at: WallTime(written_at), ..Stamp::default() };
+    let second = swarmpost_envelope::seal(&other, &to, MessageId([9; 16]), stamp, &Message::text("other"));
+    let third = if has_third { device.texts(3..=3) } else { Vec::new() };
+    device.receive(0, &[device.texts(1..=1), second.unwrap(), third].concat());
+    device.shown()
+}
+
+const NOON: u64 = 12 * 3_600_000;
+
+#[test]
+fn after_a_loss_new_mail_from_anybody_follows_what_was_shown() {
+    assert_eq!(after_going_back(NOON + 1000, false), ["1", "3", "other"]);
+}
+
+#[test]
+fn mail_that_outlived_a_loss_keeps_its_place() {
+    assert_eq!(after_going_back(NOON - 1000, false), ["1", "other", "3"]);
+    // A fast clock moves nothing among mail that the swarm has.
+    assert_eq!(after_going_back(2 * NOON, true), ["1", "other", "3"]);
+}
+
+/// The device is given the very same as in the test above, so only the swarm could tell the two apart.
+#[test]
+#[should_panic(expected = "new mail took a row before")]
+fn open_k13_after_a_loss_so_does_new_mail_that_was_written_earlier() {
+    let shown = after_going_back(NOON - 1000, false);
+    assert_eq!(shown, ["1", "3", "other"], "new mail took a row before mail that was shown");
 }

@@ -138,3 +138,34 @@ fn a_held_files_expiry_is_corrected_once_the_clock_has_been_set_right() {
     let held = [40_000, 60_000].map(|at| State::Held { expires_at: WallTime(at) });
     assert_eq!([2, 3].map(|row| device.state(Row(row))), held);
 }
+
+#[test]
+fn on_a_nearly_full_disk_strangers_text_waits_in_the_swarm_and_a_contacts_comes() {
+    for expired in [0, 1100] {
+        let (free, mut device) = (Arc::new(AtomicU64::new(FREE_BYTES_MIN - 1)), Device::new());
+        device.store.disk = Some(Box::new(FreeBytes(free.clone())));
+        let (contact, to) =
+            (Identity::from_seed([3; 32]), Destination::Person(device.store.identity().address()));
+        device.with(|tx| tx.post(&contact.address().0, Message::text("hello"), None));
+        let letter = |from: &Identity, number: u128| {
+            let (id, text) = (MessageId(number.to_le_bytes()), Message::text(format!("{number:8000}")));
+            swarmpost_envelope::seal(from, &to, id, Stamp::default(), &text).unwrap().remove(0)
+        };
+        let all =
+            Vec::from_iter((1..=1100).map(|number| letter(&peer(), number)).chain([letter(&contact, 0)]));
+        let held = |from: &Identity| device.with(|tx| tx.rows_of(&from.address().0)).len() as u64;
+        (0..2).for_each(|_| assert!(device.receive(0, &all)));
+        let taken = held(&peer());
+        assert!(taken * 8000 <= FREE_BYTES_MIN / 4 && taken > 800, "{taken}");
+        assert_eq!((held(&contact), device.with(|tx| tx.crowded_out())), (2, 1100 - taken));
+        assert_eq!(device.droppable(0), taken);
+
+        free.store(2 * FREE_BYTES_MIN, Ordering::Relaxed);
+        device.with(|tx| tx.incoming().open_kept());
+        assert_eq!(device.cursor(), 0);
+        device.with(|tx| device.page(tx, 0, expired, &all[expired as usize..]));
+        assert_eq!(held(&peer()) + device.with(|tx| tx.summary()).expired, 1100);
+        assert_eq!(held(&peer()), if expired == 0 { 1100 } else { taken });
+        assert_eq!((held(&contact), device.with(|tx| tx.crowded_out()), device.droppable(0)), (2, 0, 1101));
+    }
+}

@@ -101,13 +101,14 @@ fn a_message_that_another_device_sends_again_under_its_printed_id_is_shown_once(
 }
 
 #[test]
-#[should_panic(expected = "it has come back")]
-fn open_n421_it_is_shown_once_too_if_the_first_has_been_deleted() {
+fn it_is_shown_once_too_if_the_first_has_been_deleted() {
     let (device, printed) = (Device::new(), data_encoding::HEXLOWER.encode(&[1; 16]));
     device.receive(0, &[device.text(1)]);
     device.with(|tx| tx.delete(Row(1)));
     device.receive(1, &device.letter(2, &Message::text("1").with_label(&printed)));
     assert!(device.shown().is_empty(), "it has come back");
+    device.receive(2, &device.letter(3, &Message::text("other words").with_label(&printed)));
+    assert_eq!(device.shown(), ["other words"]);
 }
 
 #[test]
@@ -134,6 +135,33 @@ fn a_message_that_was_cancelled_too_late_is_announced_when_it_proves_saved() {
     assert!(matches!(last, Some(Event::Outcome { row: of, state: State::Saved, .. }) if of == row));
 }
 
+#[test]
+fn a_file_that_the_second_release_packed_is_known_on_another_device_or_once_it_is_deleted() {
+    let to = peer().address().0;
+    let id_then = |device: &Device, message: &Message| {
+        let digest = blake3::hash(&swarmpost_pack::Codec::Zstd.pack(&message.data).unwrap());
+        device.with(|tx| Ok(tx.released_id(tx.identity().message_id(&to, "x"), Some(digest.into()))))
+    };
+    let lines =
+        |seed: u64| (0..9000u64).map(move |line| format!("line {} of {line}\n", (line * line + seed) % 997));
+    let [survey, other] = [1, 2].map(|seed| Message::file("survey.txt", String::from_iter(lines(seed))));
+    for (sent_then, state) in [(&survey, State::Saved), (&other, State::Failed)] {
+        let restored = Device::new();
+        let (then, row) =
+            (id_then(&restored, sent_then), restored.with(|tx| tx.post(&to, survey.clone(), Some("x"))));
+        restored.with(|tx| {
+            tx.outgoing().mark_taken(&tx.outgoing().head_parcel(&peer().mailbox(), 1)?.unwrap(), then)
+        });
+        assert_eq!(restored.state(row), state);
+
+        let upgraded = Device::new();
+        upgraded.with(|tx| Ok(tx.db.seen().add_label(tx.identity().message_id(&to, "x"), then)?));
+        let again = upgraded.store.write(WallTime(0), |tx| tx.post(&to, survey.clone(), Some("x")));
+        assert_eq!(again.is_ok(), state == State::Saved);
+    }
+}
+
+/// That release's ID is the same for every content, so nothing can tell a repeat from another file.
 #[test]
 #[should_panic(expected = "called another message")]
 fn open_n651_a_file_that_the_first_release_sent_is_known_on_another_device() {

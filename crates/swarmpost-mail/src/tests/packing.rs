@@ -41,8 +41,7 @@ fn a_packed_file_counts_in_the_budget_as_what_it_unpacks_to() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as delivered")]
-fn open_k42_a_file_that_its_sender_packed_wrongly_is_lost() {
+fn a_file_that_its_sender_packed_wrongly_is_lost() {
     let (device, id) = (Device::new(), MessageId([1; 16]));
     let to = Destination::Person(device.store.identity().address());
     let packed = Draft::new(to.clone(), report()).pack().unwrap();
@@ -54,5 +53,20 @@ fn open_k42_a_file_that_its_sender_packed_wrongly_is_lost() {
     for (index, part) in (0..).zip(&parts) {
         device.with(|tx| tx.downloading().store_part(Row(1), index, Some(part), false));
     }
-    assert_ne!(device.state(Row(1)), State::Delivered, "it counts as delivered");
+    assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
+}
+
+#[test]
+fn a_sound_file_that_once_failed_to_unpack_is_not_thrown_away() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &photo());
+    device.receive(0, &[parts.pop().unwrap()]);
+    for (index, part) in (0..).zip(&parts) {
+        device.with(|tx| tx.downloading().store_part(Row(1), index, Some(&part.body), false));
+    }
+    device.with(|tx| tx.note_unpacking(Row(1), false));
+    assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
+    assert!(device.with(|tx| tx.content(Row(1))) == photo());
+    device.with(|tx| tx.note_unpacking(Row(1), true));
+    assert_eq!((device.state(Row(1)), device.shown()), (State::Delivered, vec!["photo".into()]));
 }

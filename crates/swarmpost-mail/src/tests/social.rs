@@ -122,3 +122,17 @@ fn posts_that_expired_before_one_joined_are_not_counted() {
         assert_eq!([expired(0, 5), expired(5, 2)], [counted, counted + 2]);
     }
 }
+
+#[test]
+fn posts_that_were_missed_are_counted_though_a_sync_came_before_the_second_invitation() {
+    let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
+    device.with(|tx| device.page(tx, 0, 1, &[]));
+    let invitation = device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)));
+    device.receive(1, &[invitation]);
+    let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
+    device.with(|tx| {
+        tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
+        tx.incoming().take_page(&name, &Page { expired: 3, ..Page::default() })
+    });
+    assert_eq!(device.with(|tx| tx.summary()).expired, 4);
+}

@@ -48,6 +48,12 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         let arrival = link::until(&client, |tx| Ok(tx.entry(row)?.state != State::Downloading));
         save.patience.run(&client, link::progress_bar(session.output), arrival).await?;
     }
+    // Its parts may be here, and unpack now.
+    if entry.state == State::Lost
+        && let Err(error @ Error::Unpack) = client.content(row)
+    {
+        return Err(error.into());
+    }
     let line = client.read(|tx| tx.line(tx.entry(row)?))?;
     match &line.file {
         None => session.output.result("message", &line, words::message(&line, None))?,

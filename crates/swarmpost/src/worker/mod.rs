@@ -11,6 +11,7 @@ mod owed;
 mod people;
 mod printer;
 mod repair;
+mod rousing;
 mod secrets;
 mod send;
 mod session;

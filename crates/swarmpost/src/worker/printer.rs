@@ -19,7 +19,7 @@ use crate::output::Output;
 
 /// Each message is marked in the lock file as soon as it is printed, and in the store with this many to a commit.
 const BATCH_MESSAGES: u32 = 256;
-const LOCK_FILE: &str = "printing.lock";
+pub const LOCK_FILE: &str = "printing.lock";
 /// Enough for a batch of [`Mark`]s.
 const LOCK_FILE_BYTES: usize = 32 * BATCH_MESSAGES as usize;
 const LOCK_RETRY: Duration = Duration::from_millis(20);
@@ -228,6 +228,7 @@ impl Writer {
         let data = match packed.unpack() {
             Err(error @ Error::Unpack) => {
                 self.output.note(format!("#{row}: {error}."));
+                self.client.write(|tx| tx.note_unpacking(row, false))?;
                 return Ok(None);
             }
             message => message?.data,

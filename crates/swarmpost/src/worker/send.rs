@@ -6,10 +6,10 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
-use swarmpost_base::limits::MESSAGE_BYTES_MAX;
-use swarmpost_client::social::{Line, LineState, Unqueued};
+use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
+use swarmpost_client::social::{InputError, Line, LineState, Unqueued};
 use swarmpost_client::{
-    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx,
+    Client, Error, Loss, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx,
 };
 use swarmpost_envelope::{location, without_metadata};
 use tokio::time::Instant;
@@ -87,10 +87,45 @@ impl Delivery {
     }
 }
 
+/// A message that has been queued, and tried for as long as was asked.
+struct Tried {
+    row: Row,
+    group: Option<PublicKey>,
+    is_turned_away: bool,
+}
+
 pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     let message = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
-    let packed = Packed::with_compression(&message, !send.no_compress).map_err(Error::from)?;
+    let pack = |message: &Message| Packed::with_compression(message, !send.no_compress).map_err(Error::from);
+    let packed = pack(&message)?;
     let client = session.offline()?;
+    let mut tried = try_to_send(&client, &send, packed).await;
+    let taken = tried.as_ref().ok().map(|tried| tried.row);
+    let is_refused = match &tried {
+        Ok(tried) => client.read(|tx| tx.entry(tried.row))?.loss == Some(Loss::IdTaken),
+        Err(error) => matches!(
+            error.downcast_ref(),
+            Some(Error::Input(InputError::IdReused(_) | InputError::IdRetired))
+        ),
+    };
+    // Its ID may stand for this very picture, as an earlier release scaled it.
+    if is_refused && let Some(former) = former_photo(&send) {
+        let former = pack(&Message { text: message.text, urgent: message.urgent, ..former })?;
+        if let Ok(again) = try_to_send(&client, &send, former).await {
+            taken.map_or(Ok(()), |row| client.write(|tx| tx.delete(row)))?;
+            tried = Ok(again);
+        }
+    }
+    report(session, &client, &send, tried?)
+}
+
+fn former_photo(send: &Send) -> Option<Message> {
+    let path = send.photo.as_ref().filter(|path| path.is_file())?;
+    let picture = read_bounded(File::open(path), "", PHOTO_LIMIT).ok()?;
+    Message::former_photo(&path.file_name()?.to_string_lossy(), &picture)
+}
+
+async fn try_to_send(client: &Client, send: &Send, packed: Packed) -> anyhow::Result<Tried> {
     let (row, group) = client.write(|tx| {
         let to = tx.resolve(&send.to)?;
         Ok::<_, Error>((tx.post_packed(&to, packed, send.id.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
@@ -105,16 +140,21 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             // A post reaches nobody who has not been invited. What is left of that is named below.
             if let Some(group) = group.filter(|_| is_saved) {
                 let _ =
-                    tokio::time::timeout(limit.saturating_sub(began.elapsed()), owed::flush(&client, &group))
+                    tokio::time::timeout(limit.saturating_sub(began.elapsed()), owed::flush(client, &group))
                         .await;
             }
             let link = tokio::time::timeout(Duration::ZERO, client.connected()).await;
             is_turned_away = matches!(link, Ok(Err(Error::BadPass)));
             Ok(())
         };
-        send.delivery.attempt(&client, wait).await?;
+        send.delivery.attempt(client, wait).await?;
     }
-    let line = look()?;
+    Ok(Tried { row, group, is_turned_away })
+}
+
+fn report(session: &Session, client: &Client, send: &Send, tried: Tried) -> anyhow::Result<()> {
+    let Tried { row, group, is_turned_away } = tried;
+    let line = client.read(|tx| tx.line(tx.entry(row)?))?;
     let outcome = words::state(&line);
     let later = if line.state.is_unsent() {
         ". It stays in the outbox, and is tried whenever you connect"
@@ -127,12 +167,12 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
         line: &'a Line,
         uninvited: Vec<&'a String>,
     }
-    let owed = owed()?;
+    let owed = group.map_or(Ok(Vec::new()), |group| client.read(|tx| tx.owed(Some(&group))))?;
     let sent = Sent { line: &line, uninvited: owed::uninvited(&owed) };
     session.output.result("sent", &sent, format!("#{row} {outcome}{later}"))?;
     owed::warn_of_invitations(session.output, &owed);
     if owed.iter().any(|one| one.held) {
-        owed::ask(&client, session.output)?;
+        owed::ask(client, session.output)?;
     }
     if line.state == LineState::Failed {
         // Otherwise the next `sync` says so again.

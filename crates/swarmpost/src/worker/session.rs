@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use swarmpost_client::{Client, Error, Home, Options, Receive};
 use swarmpost_envelope::KeyFileError;
 
-use super::{secrets, suspending};
+use super::{rousing, secrets, suspending};
 use crate::output::Output;
 
 pub struct Session {
@@ -34,6 +34,7 @@ impl Session {
     }
 
     fn open(&self, options: Options) -> anyhow::Result<Client> {
+        rousing::watch(&self.folder);
         let client = Client::open(&self.unlock()?, options)?;
         suspending::watch(&client)?;
         // What the chat page was given was written first, so it is queued first. If that fails, it waits and is listed.

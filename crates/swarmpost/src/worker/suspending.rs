@@ -5,13 +5,16 @@ use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP, SIGURG};
 use signal_hook::{flag, iterator::Signals, low_level::raise};
 use swarmpost_client::{Client, WeakClient};
 
 /// How long a line that is larger than its pipe, or a file that is being written, may hold a suspension up.
 const PRINTING_WAIT: Duration = Duration::from_secs(5);
 pub const CHECK_GAP: Duration = Duration::from_millis(5);
+
+/// From another command that has woken this one; see [`super::rousing`]. Other programs ignore it.
+pub const STOP_AGAIN: i32 = SIGURG;
 
 /// 1 from a request to suspend until the next one to go on.
 static WANTED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
@@ -29,14 +32,29 @@ pub fn watch(client: &Client) -> io::Result<()> {
     if CLIENT.lock().unwrap_or_else(PoisonError::into_inner).replace(client.downgrade()).is_some() {
         return Ok(());
     }
-    if leads_terminal() {
-        return Ok(());
-    }
+    let mut requests = Signals::new([STOP_AGAIN])?;
     flag::register_usize(SIGCONT, WANTED.clone(), 0)?;
-    flag::register_usize(SIGTSTP, WANTED.clone(), 1)?;
-    let mut requests = Signals::new([SIGTSTP])?;
+    if !leads_terminal() && !has_signal("self", "SigIgn:", SIGTSTP) {
+        flag::register_usize(SIGTSTP, WANTED.clone(), 1)?;
+        requests.add_signal(SIGTSTP)?;
+    }
+    let obey = |signal| {
+        if signal == STOP_AGAIN {
+            // The signal that woke the process came with this one, and its handler must have run.
+            thread::sleep(CHECK_GAP);
+            WANTED.store(1, Ordering::SeqCst);
+        }
+        suspend();
+    };
     // Not a task: the runtime's threads may all be waiting for the client.
-    thread::Builder::new().spawn(move || requests.forever().for_each(|_| suspend())).map(drop)
+    thread::Builder::new().spawn(move || requests.forever().for_each(obey)).map(drop)
+}
+
+/// Whether a signal is in one of the sets that Linux lists for a process.
+pub fn has_signal(process: &str, set: &str, signal: i32) -> bool {
+    let facts = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let mask = facts.lines().find_map(|line| u128::from_str_radix(line.strip_prefix(set)?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 /// Whether the process is in the group that leads its terminal. No shell could resume that, so the kernel ignores Ctrl-Z.

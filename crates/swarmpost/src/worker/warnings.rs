@@ -26,6 +26,8 @@ pub struct Warnings {
     standing: (Vec<Owed>, Vec<(String, String)>),
     /// When it last warned of files that will expire, and how many have waited ever since.
     expiring: Option<(WallTime, u64)>,
+    /// Whether it has told of strangers' mail that still waits for room.
+    is_crowded: bool,
 }
 
 impl Warnings {
@@ -36,6 +38,7 @@ impl Warnings {
             failed: BTreeSet::new(),
             standing: Default::default(),
             expiring: None,
+            is_crowded: false,
         }
     }
 
@@ -48,7 +51,20 @@ impl Warnings {
     /// All but the mail that was missed, which is left for a command that fetches.
     pub fn tell_lasting(&mut self, client: &Client) -> Result<(), Error> {
         self.tell_of_groups(client)?;
+        self.tell_crowded(client)?;
         self.tell_expiring(client)
+    }
+
+    fn tell_crowded(&mut self, client: &Client) -> Result<(), Error> {
+        let number = client.read(|tx| tx.crowded_out())?;
+        if !std::mem::replace(&mut self.is_crowded, number > 0) && number > 0 {
+            let text = format!(
+                "warning: the disk is nearly full, so {} from strangers will wait in the swarm; make room before they expire",
+                count(number, "message")
+            );
+            self.output.notice("crowded", &json!({ "count": number }), text);
+        }
+        Ok(())
     }
 
     fn tell_missed(&mut self, client: &Client) -> Result<(), Error> {

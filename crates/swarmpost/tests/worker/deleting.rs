@@ -103,13 +103,14 @@ fn an_earlier_releases_copy_goes_with_the_last_message_that_it_serves() {
 }
 
 #[test]
-fn a_note_to_oneself_is_listed_once_and_goes_whole_by_either_row() {
+fn a_note_to_oneself_is_listed_under_each_printed_row_and_goes_whole_by_either_row() {
     let world = World::running();
     let (ann, form) = (world.worker("ann"), world.file("form.bin", 100).0);
     for half in 0..2 {
         let sent = ann.json(&["send", &ann.address, "--file", &form, "--wait"]).remove(0);
         let halves = [sent, ann.json(&["fetch"]).remove(0)];
-        assert_eq!(ann.json(&["history", &ann.address]).len(), 1);
+        let rows = |lines: &[Value]| Vec::from_iter(lines.iter().map(|line| line["row"].clone()));
+        assert_eq!(rows(&ann.json(&["history", &ann.address])), rows(&halves));
         assert_eq!(delete(&ann, &halves[half]), json!([true, []]));
         assert!(ann.json(&["history"]).is_empty() && !path(&halves[1]).exists());
     }
@@ -123,4 +124,15 @@ fn a_note_whose_file_waits_to_be_asked_for_can_be_found() {
     ann.ok(&["send", &ann.address, "--file", &world.file("form.bin", 200_000).0, "--wait"]);
     ann.ok(&["sync"]);
     assert!(ann.json(&["history", &ann.address]).iter().any(|line| line["file"]["state"] == "waiting"));
+}
+
+#[test]
+fn a_note_that_is_deleted_before_it_has_come_back_stays_deleted() {
+    let world = World::running();
+    let ann = world.worker("ann");
+    for label in [&[][..], &["--id", "code"]] {
+        let sent = ann.json(&[&["send", &ann.address, "safe code", "--wait"], label].concat()).remove(0);
+        delete(&ann, &sent);
+        assert!(ann.fetch().is_empty() && ann.json(&["history"]).is_empty());
+    }
 }

@@ -217,3 +217,29 @@ fn the_lists_leave_out_nobody_behind_a_thousand_strangers() {
     store.write(WallTime(0), write_and_block).unwrap();
     assert_eq!([me.json(&["contact", "list"]).len(), me.json(&["history"]).len()], [1005; 2]);
 }
+
+#[test]
+fn joining_is_not_called_done_for_a_group_that_has_been_closed() {
+    let world = World::running();
+    let [stranger, worker] = ["stranger", "worker"].map(|name| world.worker(name));
+    stranger.ok(&["group", "create", "team", &worker.address, "--wait"]);
+    worker.ok(&["sync"]);
+    stranger.ok(&["group", "leave", "team", "--close", "--wait"]);
+    worker.fails(&["group", "join", "team", "--wait"], 3, "");
+}
+
+#[test]
+fn tries_that_are_still_under_way_do_not_fail_a_photo() {
+    let world = World::stopped();
+    let me = world.worker("me");
+    let store = Home::unlock(&me.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    let keep = |tx: &Tx| {
+        let photo = Message::file("field.jpg", swarmpost_pack::testing::picture(64, 48));
+        tx.keep_unqueued(&me.key().0, &photo, Preparation::Photo)?;
+        tx.update_unqueued(1, |one| one.tries = 3)
+    };
+    store.write(WallTime(0), keep).unwrap();
+    let preparing = std::fs::File::create(me.home.join("preparing.lock")).unwrap();
+    preparing.lock().unwrap();
+    assert_eq!(me.json(&["outbox"])[0]["state"], "queued");
+}

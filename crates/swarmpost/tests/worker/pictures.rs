@@ -75,14 +75,16 @@ fn a_file_that_cannot_be_unpacked_costs_only_itself() {
     let (mallory, bob) = (world.worker("mallory"), world.worker("bob"));
     let store = Home::unlock(&mallory.home, None).unwrap().store(StoreMode::Shared).unwrap();
     // Each head claims that its parts, which are no such thing, unpack with one of the codecs.
-    for (codec, text_bytes) in [(0, 0), (1, 0), (0, 9000)] {
+    for (codec, text_bytes, bytes) in
+        [(0, 0, 1_000_000), (1, 0, 1_000_000), (0, 9000, 1_000_000), (0, 0, 1_200_000)]
+    {
         let draft = Draft::to(bob.key(), Message::file("bomb", vec![0; 20_000]));
         let lie = store.write(WallTime(0), |tx| {
             let row = tx.queue(&draft.uncompressed())?;
             tx.cancel(row)?;
             let mut record = tx.tables().messages().get(row)?.unwrap().record;
             let Body::Chat { parts: Some(parts), .. } = &mut record.body else { panic!("it has no parts") };
-            (parts.packing, parts.text_bytes) = (Some((codec, 1_000_000, [0; 32])), text_bytes);
+            (parts.packing, parts.text_bytes) = (Some((codec, bytes, [0; 32])), text_bytes);
             tx.tables().messages().put(row, &record)?;
             tx.resend(row)
         });
@@ -95,8 +97,33 @@ fn a_file_that_cannot_be_unpacked_costs_only_itself() {
     assert_eq!(fetched.code, 0, "{}", fetched.stderr);
     assert!(texts(&fetched.lines()).contains(&"after".to_owned()));
     assert!(fetched.lines().iter().all(|line| line["path"].is_null()));
+    assert_eq!(fetched.lines().iter().filter(|line| line["file"]["state"] == "lost").count(), 4);
     assert!(bob.fetch().is_empty());
-    assert_eq!(bob.json(&["history", &mallory.address]).len(), 4);
+    assert_eq!(bob.json(&["history", &mallory.address]).len(), 5);
     bob.fails(&["save", "1"], 1, "cannot be unpacked");
     bob.ok(&["delete", "1"]);
+}
+
+#[test]
+fn a_photo_that_the_second_release_scaled_is_known_under_its_id() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let [picture, other] = [1500, 1400].map(|width| swarmpost_pack::testing::picture(width, 1000));
+    let (path, then) = (world.path("pump.jpg"), swarmpost_pack::former_photo(&picture).unwrap());
+    let send = |option| ["send", &bob.address, option, &path, "--id", "pump", "--wait"];
+    std::fs::write(&path, then).unwrap();
+    ann.ok(&send("--file"));
+    let spare = world.newcomer("spare");
+    assert_eq!(
+        spare.run_with_input(&["restore", "--invite", &world.invite_file()], ann.ok(&["phrase"])).code,
+        0
+    );
+    std::fs::write(&path, picture).unwrap();
+    for device in [&ann, &spare] {
+        device.ok(&send("--photo"));
+        assert_eq!(device.json(&["history", &bob.address]).len(), 1);
+    }
+    std::fs::write(&path, other).unwrap();
+    ann.fails(&send("--photo"), 2, "");
+    assert_eq!(bob.fetch().len(), 1);
 }

@@ -88,7 +88,7 @@ fn a_store_is_not_upgraded_under_an_earlier_program() {
 
 #[test]
 #[should_panic(expected = "nothing was queued")]
-fn open_k23_mail_is_queued_past_a_process_that_is_suspended_inside_a_write() {
+fn open_k23_mail_is_queued_past_another_program_that_is_suspended_inside_a_write() {
     let world = World::stopped();
     let ann = world.worker("ann");
     let store = swarmpost_client::Home::unlock(&ann.home, None).unwrap().store(Default::default()).unwrap();
@@ -117,6 +117,19 @@ fn a_follower_that_exempts_the_guards_by_their_addresses_counts_as_having_no_pro
 
 #[test]
 fn ctrl_z_waits_until_a_command_holds_up_no_other() {
+    others_get_past_a_command_that_is_sent(Signal::TSTP);
+}
+
+#[test]
+fn a_command_that_sigstop_catches_with_a_lock_is_woken_to_give_it_up() {
+    others_get_past_a_command_that_is_sent(Signal::STOP);
+}
+
+fn is_stopped(child: &std::process::Child) -> bool {
+    fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") T ")
+}
+
+fn others_get_past_a_command_that_is_sent(signal: Signal) {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
     let written = Vec::from_iter((0..40).map(|number| format!("{number} {}", "word ".repeat(1000))));
@@ -136,8 +149,8 @@ fn ctrl_z_waits_until_a_command_holds_up_no_other() {
             .unwrap()
     };
     let suspend = |child: &std::process::Child| {
-        kill_process(Pid::from_child(child), Signal::TSTP).unwrap();
-        eventually(|| fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") T "));
+        kill_process(Pid::from_child(child), signal).unwrap();
+        eventually(|| is_stopped(child));
     };
     let is_locked = |name| File::open(bob.home.join(name)).is_ok_and(|file| file.try_lock().is_err());
 
@@ -145,8 +158,9 @@ fn ctrl_z_waits_until_a_command_holds_up_no_other() {
     let paged = start(&["fetch"]);
     eventually(|| rustix::io::ioctl_fionread(paged.stdout.as_ref().unwrap()).unwrap() > 0);
     suspend(&paged);
-    let was_locked = is_locked("printing.lock");
+    let was_locked = signal == Signal::TSTP && is_locked("printing.lock");
     let rest = if was_locked { Vec::new() } else { bob.fetch() };
+    eventually(|| is_stopped(&paged));
     kill_process(Pid::from_child(&paged), Signal::CONT).unwrap();
     let stdout = String::from_utf8(paged.wait_with_output().unwrap().stdout).unwrap();
     assert!(!was_locked && !rest.is_empty());
@@ -166,6 +180,7 @@ fn ctrl_z_waits_until_a_command_holds_up_no_other() {
     }
     suspend(&send);
     let other = bob.run(&["send", &alice.address, "past it", "--timeout", "0"]);
+    eventually(|| is_stopped(&send));
     send.kill().and_then(|()| send.wait()).unwrap();
     assert_eq!(other.code, 0, "{other:?}");
 }
@@ -178,4 +193,33 @@ fn sync_counts_a_message_whose_file_is_held() {
     alice.ok(&["send", &bob.address, "--file", &world.file("survey", 50_000).0, "--wait"]);
     assert!(bob.ok(&["sync"]).contains("received 1"));
     assert!(bob.ok(&["sync"]).contains("received 0"));
+}
+
+#[test]
+fn ctrl_z_stops_no_command_that_ignores_it_or_that_no_shell_could_resume() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    for start in [&["sh", "-c", "trap '' TSTP; exec \"$@\"", "sh"][..], &["setsid"]] {
+        let mut command = Command::new(start[0]);
+        command.args(&start[1..]).arg(PROGRAM).arg("--home").arg(&bob.home).args(["fetch", "--follow"]);
+        if start[0] == "sh" {
+            std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        }
+        let mut follower = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let is_printed = |text| {
+            alice.send(&bob.address, text);
+            let is_shown = || {
+                let has_come =
+                    texts(&bob.json(&["history", &alice.address])).pop().is_some_and(|last| last == text);
+                has_come && bob.status()["new"] == 0
+            };
+            eventually(|| is_stopped(&follower) || is_shown());
+            !is_stopped(&follower)
+        };
+        let goes_on = is_printed("before")
+            && kill_process(Pid::from_child(&follower), Signal::TSTP).is_ok()
+            && is_printed("after");
+        follower.kill().and_then(|()| follower.wait()).unwrap();
+        assert!(goes_on, "{start:?}");
+    }
 }

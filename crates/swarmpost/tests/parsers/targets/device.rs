@@ -136,6 +136,7 @@ impl Target for GroupNotices {
                     from: SENDER.address(),
                     stamp: Stamp::default(),
                     record: 0,
+                    lag_seconds: 0,
                     content: Content::Group(data),
                 };
                 social::testing::hear(tx, &mailbox, MessageId(number.to_le_bytes()), &opened)?;

@@ -1,0 +1,145 @@
+//! Keeps strangers' text from taking the last of the disk, where it would stop everybody else's mail.
+//!
+//! Until then all of it is stored, since any of it may be wanted. After that it waits in the swarm, no drop takes it,
+//! and its mailbox is read again once there is room.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::MailboxId;
+use swarmpost_envelope::{Content, Opened};
+use swarmpost_store::{Keys, Left, Mailbox};
+
+use crate::take::Arrival;
+use crate::{FREE_BYTES_MIN, Result, Tx, social};
+
+const CROWDING: &str = "crowding";
+/// What strangers may take of the [`FREE_BYTES_MIN`] that files leave for text.
+const SHARE_BYTES: u64 = FREE_BYTES_MIN / 4;
+/// What a message takes besides its head, in rows and indexes.
+const OVERHEAD_BYTES: u64 = 1024;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Crowding {
+    /// What they have taken since the disk last had room.
+    bytes: u64,
+    left: BTreeMap<MailboxId, Left>,
+    /// What had been left in each mailbox that is being read again, and has yet to be met.
+    owed: BTreeMap<MailboxId, Left>,
+}
+
+impl Tx<'_> {
+    /// How many of strangers' messages wait in the swarm until the disk has room.
+    pub fn crowded_out(&self) -> Result<u64> {
+        Ok(self.crowding()?.left.values().map(|left| left.count).sum())
+    }
+
+    /// The number of a mailbox's first.
+    pub(crate) fn first_crowded_out(&self, name: &MailboxId) -> Result<Option<u64>> {
+        let Crowding { left, owed, .. } = self.crowding()?;
+        Ok([left, owed].iter().filter_map(|of| of.get(name)).map(|left| left.first).min())
+    }
+
+    /// Whether any head may need [`Tx::crowd_out`].
+    pub(crate) fn is_crowded(&self) -> Result<bool> {
+        Ok(self.free_bytes() < FREE_BYTES_MIN || self.setting::<Crowding>(CROWDING)?.is_some())
+    }
+
+    /// Whether a head counts towards the strangers' share.
+    pub(crate) fn is_crowding(&self, mailbox: &Mailbox, opened: &Opened) -> Result<bool> {
+        Ok(self.free_bytes() < FREE_BYTES_MIN
+            && match mailbox.keys {
+                Keys::Person(_) => social::is_stranger(self, &opened.from)?,
+                Keys::Group(group) => social::is_request(self, &group)?,
+                Keys::Shared(_) => false,
+            })
+    }
+
+    /// Returns whether a head of so many `bytes` at the cursor stays in the swarm.
+    pub(crate) fn crowd_out(
+        &self,
+        mailbox: &Mailbox,
+        arrival: &Arrival,
+        opened: &Opened,
+        bytes: usize,
+    ) -> Result<bool> {
+        if !matches!(opened.content, Content::Chat { .. }) || !self.first_sight(&mailbox.name, arrival.id)? {
+            return Ok(false);
+        }
+        let (mut crowding, number) = (self.crowding()?, arrival.number);
+        let is_among = |left: &Left| (left.first..=left.last).contains(&number);
+        if arrival.passed && crowding.left.get(&mailbox.name).is_some_and(is_among) {
+            return Ok(true);
+        }
+        if let Some(owed) = crowding.owed.get_mut(&mailbox.name).filter(|owed| is_among(owed)) {
+            owed.count = owed.count.saturating_sub(1);
+        }
+        let is_crowding = self.is_crowding(mailbox, opened)?;
+        let stays = is_crowding && crowding.bytes >= SHARE_BYTES;
+        if stays {
+            let left = crowding.left.entry(mailbox.name).or_insert(Left { first: number, last: 0, count: 0 });
+            left.count += u64::from(number > left.last);
+            (left.first, left.last) = (left.first.min(number), left.last.max(number));
+        } else if is_crowding {
+            crowding.bytes += bytes as u64 + OVERHEAD_BYTES;
+        }
+        self.put_crowding(&crowding).map(|()| stays)
+    }
+
+    /// At a mailbox's end, counts as expired what was left there and has not been met again.
+    pub(crate) fn settle_crowding(&self, mailbox: &mut Mailbox) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        if let Some(owed) = crowding.owed.remove(&mailbox.name) {
+            mailbox.expired += owed.count;
+            self.put_crowding(&crowding)?;
+        }
+        self.changes.borrow_mut().mailboxes |= crowding.bytes > 0 && self.has_room_again();
+        Ok(())
+    }
+
+    /// If the disk has room again, has what was left read again.
+    pub(crate) fn end_crowding(&self) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        if crowding.bytes == 0 || !self.has_room_again() {
+            return Ok(());
+        }
+        for (name, mut left) in std::mem::take(&mut crowding.left) {
+            let Some(mut mailbox) = self.db.mailboxes().find(&name)? else { continue };
+            mailbox.rewind();
+            self.db.mailboxes().put(&mailbox)?;
+            if let Some(owed) = crowding.owed.get(&name) {
+                left = Left {
+                    first: left.first,
+                    last: left.last.max(owed.last),
+                    count: left.count + owed.count,
+                };
+            }
+            crowding.owed.insert(name, left);
+        }
+        self.put_crowding(&Crowding { bytes: 0, ..crowding })
+    }
+
+    /// Forgets what was left in a mailbox whose history has changed, since all of it is read again.
+    pub(crate) fn forget_crowding(&self, name: &MailboxId) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        crowding.left.remove(name);
+        crowding.owed.remove(name);
+        self.put_crowding(&crowding)
+    }
+
+    /// With a margin, since each end reads a whole mailbox again.
+    fn has_room_again(&self) -> bool {
+        self.free_bytes() >= FREE_BYTES_MIN + SHARE_BYTES
+    }
+
+    fn crowding(&self) -> Result<Crowding> {
+        Ok(self.setting(CROWDING)?.unwrap_or_default())
+    }
+
+    fn put_crowding(&self, crowding: &Crowding) -> Result<()> {
+        match crowding.bytes == 0 && crowding.left.is_empty() && crowding.owed.is_empty() {
+            true => self.execute("DELETE FROM settings WHERE name = ?", [CROWDING]).map(drop),
+            false => self.set_setting(CROWDING, crowding),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Gets past a command that SIGSTOP has caught with a lock on the home, which nothing can take from it.
+//!
+//! That command is woken, and asked to stop again as it does at Ctrl-Z: once it holds nothing. Only Linux says who holds a lock.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Once;
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::printer;
+use super::suspending::{STOP_AGAIN, has_signal};
+
+/// Looks come at gaps that double, so that an idle follower rests. The longest is below the store's wait for a lock.
+const LOOK_GAP_MIN: Duration = Duration::from_secs(1);
+const LOOK_GAP_MAX: Duration = Duration::from_secs(16);
+
+/// Keeps looking for such a command, for as long as this one runs.
+pub fn watch(home: &Path) {
+    static STARTED: Once = Once::new();
+    let home = home.to_owned();
+    let look = move || {
+        let mut gap = LOOK_GAP_MIN;
+        loop {
+            thread::sleep(gap);
+            holders(&home)
+                .iter()
+                .filter(|process| is_stopped_command(process))
+                .for_each(|process| rouse(process));
+            gap = (2 * gap).min(LOOK_GAP_MAX);
+        }
+    };
+    STARTED.call_once(|| _ = thread::Builder::new().spawn(look));
+}
+
+/// The processes that are writing to the store, or have the turn to print.
+fn holders(home: &Path) -> BTreeSet<String> {
+    let mut memory = home.join("mail.db").canonicalize().unwrap_or_default();
+    memory.as_mut_os_string().push("-shm");
+    let inodes = [memory, home.join(printer::LOCK_FILE)].map(|file| Some(file.metadata().ok()?.ino()));
+    let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, _, _, "WRITE", process, file, ..] => {
+            inodes.contains(&Some(file.rsplit(':').next()?.parse().ok()?)).then(|| process.to_owned())
+        }
+        _ => None,
+    };
+    fs::read_to_string("/proc/locks").unwrap_or_default().lines().filter_map(holder).collect()
+}
+
+/// Whether a process is stopped, runs this program, and listens for the request to stop again.
+fn is_stopped_command(process: &str) -> bool {
+    let read =
+        |process: &str, name| fs::read_to_string(format!("/proc/{process}/{name}")).unwrap_or_default();
+    // In a container, /proc may number processes otherwise than signals do.
+    fs::read_link("/proc/self").is_ok_and(|own| own.as_os_str() == std::process::id().to_string().as_str())
+        && read(process, "status").contains("State:\tT")
+        && read(process, "comm") == read("self", "comm")
+        && has_signal(process, "SigCgt:", STOP_AGAIN)
+}
+
+fn rouse(process: &str) {
+    if let Some((pid, request)) =
+        process.parse().ok().and_then(Pid::from_raw).zip(Signal::from_named_raw(STOP_AGAIN))
+    {
+        kill_process(pid, request).and_then(|()| kill_process(pid, Signal::CONT)).ok();
+    }
+}
