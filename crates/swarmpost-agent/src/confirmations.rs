@@ -103,7 +103,7 @@ impl<R: Role> Agent<R> {
         };
         let answers = &self.confirmations.answers;
         let is_latest = answers.get(&question.signer).is_none_or(|(known, ..)| *known <= question.asked_at);
-        if update.is_none_or(|update| self.update(now, &update, out).is_ok()) && is_latest {
+        if update.is_none_or(|update| self.update(now, &update, true, out).is_ok()) && is_latest {
             self.confirmations.answers.insert(question.signer, (question.asked_at, progress, lost));
             self.pass_confirmation_on();
         }

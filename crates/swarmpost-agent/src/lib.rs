@@ -75,6 +75,8 @@ pub struct Agent<R> {
     overload: Overload,
     introductions: Introductions,
     confirmations: Confirmations,
+    /// Whether a directory node has shown that it has `network`.
+    directory_has_map: bool,
     /// A directory node's.
     progress: ProgressRecord,
     /// What a storage node last told the directory of its shards.
@@ -107,6 +109,7 @@ impl<R: Role> Agent<R> {
             storing_addresses: BTreeMap::new(),
             introductions: Introductions::default(),
             confirmations: Confirmations::default(),
+            directory_has_map: false,
             progress: ProgressRecord::load(&disks, &network),
             progress_told: Progress::default(),
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
@@ -224,9 +227,14 @@ impl<R: Role> Agent<R> {
     fn control(&mut self, now: Now, from: NodeId, control: Control, out: &mut Vec<Action>) {
         let from_directory = self.is_directory(from);
         match control {
-            Control::Have(version) => self.gossip.heard_of(now.moment, from, version, &self.network, out),
+            Control::Have(version) => {
+                if from_directory && version == self.network.version {
+                    self.set_directory_has_map(true);
+                }
+                self.gossip.heard_of(now.moment, from, version, &self.network, out)
+            }
             Control::Want(version) => self.gossip.give(from, version, &self.network, out),
-            Control::Update(update) => match self.update(now, &update, out) {
+            Control::Update(update) => match self.update(now, &update, from_directory, out) {
                 Ok(()) if from_directory => send(out, from, &Control::Have(self.network.version)),
                 Ok(()) => {}
                 Err(UpdateError::Gap) => send(out, from, &Control::Want(self.network.version)),
@@ -246,7 +254,7 @@ impl<R: Role> Agent<R> {
             }
             Control::Addresses(list) if from_directory => _ = self.renumber(now, list, None, out),
             Control::Progress(progress) if self.my_role == Some(NodeRole::Directory) => {
-                self.progress.hear(&self.network, from, progress)
+                self.progress.hear(now.wall, &self.network, from, progress)
             }
             Control::ProveDisk if from_directory => {
                 self.role.iter_mut().for_each(R::check_files);
@@ -305,14 +313,35 @@ impl<R: Role> Agent<R> {
         report
     }
 
-    fn update(&mut self, now: Now, update: &[u8], out: &mut Vec<Action>) -> Result<(), UpdateError> {
-        if let Some(network) = self.genesis.updated(&self.network, update)? {
-            self.cache.note_change(&self.network, &network);
-            self.network = Arc::new(network);
-            self.network_is_new = true;
-            self.adopt_network(now, out);
+    fn update(
+        &mut self,
+        now: Now,
+        update: &[u8],
+        from_directory: bool,
+        out: &mut Vec<Action>,
+    ) -> Result<(), UpdateError> {
+        match self.genesis.updated(&self.network, update)? {
+            Some(network) if !from_directory && self.progress.has_outlived(&self.network, &network) => {
+                tracing::debug!(
+                    version = network.version,
+                    "ignoring a map from a future that a restore gave up"
+                );
+            }
+            Some(network) => {
+                self.cache.note_change(&self.network, &network);
+                self.network = Arc::new(network);
+                self.network_is_new = true;
+                self.set_directory_has_map(from_directory);
+                self.adopt_network(now, out);
+            }
+            None => self.set_directory_has_map(self.directory_has_map || from_directory),
         }
         Ok(())
+    }
+
+    fn set_directory_has_map(&mut self, has_map: bool) {
+        self.directory_has_map = has_map;
+        self.role.iter_mut().for_each(|role| role.map_is_secondhand(!has_map));
     }
 
     fn adopt_network(&mut self, now: Now, out: &mut Vec<Action>) {
@@ -383,6 +412,7 @@ impl<R: Role> Agent<R> {
         if let Some(Err(error)) = started {
             self.leave(now, Exit::Failed(error.to_string()), out);
         }
+        self.set_directory_has_map(self.directory_has_map);
         self.confirmations.forget_answers();
         self.pass_confirmation_on();
         self.liaison.report_now(now.moment);
@@ -407,7 +437,7 @@ impl<R: Role> Agent<R> {
         };
         match enrolment {
             Some(Enrolment::Update(update)) => {
-                if let Err(error) = self.update(now, &update, out) {
+                if let Err(error) = self.update(now, &update, !Introductions::owns(call), out) {
                     tracing::warn!(%error, "ignoring the directory's map; is the network file this network's?");
                 }
             }
@@ -457,6 +487,11 @@ impl<R: Role> Agent<R> {
                 shards,
                 machine: self.machine.clone(),
             };
+            let names_a_loss = || self.network.roster.shards.iter().any(|plan| plan.history > 0);
+            if !self.directory_has_map && self.my_role == Some(NodeRole::Storage) && names_a_loss() {
+                // Only a node that has this version answers.
+                send(out, to, &Control::Want(self.network.version - 1));
+            }
             if is_overloaded {
                 send(out, to, &Control::Overloaded);
             }

@@ -5,21 +5,25 @@
 use std::{collections::BTreeMap, io, mem, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NetworkId, NodeId, codec};
+use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, WallTime, codec};
 use swarmpost_log::{with_checksum, without_checksum};
-use swarmpost_map::{Network, NodeRole};
+use swarmpost_map::{History, Network, NodeRole};
 use swarmpost_service::{Action, Disks, JobId};
-use swarmpost_wire::report::{Control, Progress};
+use swarmpost_wire::report::{Control, Progress, Reached};
 
 use crate::{NEVER, send};
 
 const FILE: &str = "progress";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Builds between 0.3.0 and 0.4.0 kept no times.
+const TIMELESS_VERSION: u8 = 1;
 const WRITE_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ProgressRecord {
     known: Progress,
+    /// When each shard's record last advanced.
+    heard_at: BTreeMap<ShardId, WallTime>,
     /// What has come from storage nodes since the last flush, for the other directory nodes.
     news: Progress,
     is_stale: bool,
@@ -31,9 +35,31 @@ impl ProgressRecord {
     /// A file that cannot be read says nothing. The other nodes have it too.
     pub fn load(disks: &Disks, network: &Network) -> Self {
         let bytes = disks.data.read(FILE).ok().flatten().unwrap_or_default();
-        let stored = without_checksum(&bytes).and_then(|bytes| codec::decode_versioned(VERSION, bytes).ok());
-        let own = stored.filter(|(id, _): &(NetworkId, Progress)| *id == network.map.network_id());
-        Self { known: own.map(|(_, known)| known).unwrap_or_default(), ..Self::default() }
+        let own =
+            without_checksum(&bytes).and_then(Self::decode).filter(|(id, _)| *id == network.map.network_id());
+        own.map(|(_, record)| record).unwrap_or_default()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<(NetworkId, Self)> {
+        let (id, known, heard_at) = match codec::decode_versioned(TIMELESS_VERSION, bytes) {
+            Ok((id, known)) => (id, known, BTreeMap::new()),
+            Err(_) => codec::decode_versioned(VERSION, bytes).ok()?,
+        };
+        Some((id, Self { known, heard_at, ..Self::default() }))
+    }
+
+    /// Whether `later` gives up a shard's history that went on after that. The directory has been restored since, and the shard
+    /// has saved what that map would throw away. A history's number is the time at which it began.
+    pub fn has_outlived(&self, held: &Network, later: &Network) -> bool {
+        let went_on = |(shard, reached): (&ShardId, &Reached)| {
+            let history = |network: &Network| {
+                network.roster.shards.get(shard.0 as usize).map_or(0, |plan| plan.history)
+            };
+            let heard =
+                self.heard_at.get(shard).map_or(0, |wall| History::log_number(History::start_at(*wall)));
+            history(held) == reached.history && (reached.history + 1..heard).contains(&history(later))
+        };
+        later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
     }
 
     pub fn all(&self) -> &Progress {
@@ -53,7 +79,13 @@ impl ProgressRecord {
         progress
     }
 
-    pub fn hear(&mut self, network: &Network, from: NodeId, Progress { history_start, shards }: Progress) {
+    pub fn hear(
+        &mut self,
+        now: WallTime,
+        network: &Network,
+        from: NodeId,
+        Progress { history_start, shards }: Progress,
+    ) {
         if history_start != network.map.about.history_start() {
             return;
         }
@@ -69,6 +101,7 @@ impl ProgressRecord {
                 is_relayed || (plan.history == reached.history && plan.members().any(|node| node == from));
             if is_believed && self.known.shards.get(&shard) < Some(&reached) {
                 self.known.shards.insert(shard, reached);
+                self.heard_at.insert(shard, now);
                 self.news.shards.extend((!is_relayed).then_some((shard, reached)));
                 self.is_stale = true;
             }
@@ -102,11 +135,23 @@ impl ProgressRecord {
         if now < self.next_write {
             return self.next_write;
         }
-        let bytes = with_checksum(codec::encode_versioned(VERSION, &(network.map.network_id(), &self.known)));
+        let bytes = with_checksum(codec::encode_versioned(
+            VERSION,
+            &(network.map.network_id(), &self.known, &self.heard_at),
+        ));
         let disk = disks.data.clone();
         last_job.0 += 1;
         out.push(Action::Job(*last_job, Box::new(move || disk.replace(FILE, &bytes).map(|()| Bytes::new()))));
         (self.writing, self.is_stale, self.next_write) = (Some(*last_job), false, now + WRITE_GAP);
         NEVER
     }
+}
+
+#[test]
+fn a_record_without_times_is_read_whole() {
+    let shards = BTreeMap::from([(ShardId(3), Reached { history: 0, term: 7, index: 90 })]);
+    let (id, known) = (NetworkId::default(), Progress { history_start: 5, shards });
+    let (_, record) =
+        ProgressRecord::decode(&codec::encode_versioned(TIMELESS_VERSION, &(id, &known))).unwrap();
+    assert_eq!(record.known, known);
 }

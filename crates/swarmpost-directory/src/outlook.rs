@@ -32,12 +32,17 @@ impl Prospects<'_> {
         let count = |wanted| voters.iter().filter(|&&voter| self.waits(voter) == Some(wanted)).count();
         let (waiting, hopeful) = (count(true), count(false));
         let has_given_up = |node| self.has_given_up(node);
+        // An accepted loss would go on from that log.
+        let is_in_doubt = |voter: &NodeId| {
+            fleet.health(*voter, self.shard).is_some_and(|health| health.is_beyond_comparison())
+        };
         let mut running = voters.iter().filter(|&&voter| fleet.is_up(voter));
         if self.is_deserted() {
             Outlook::Stranded
         } else if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
             Outlook::Silent
         } else if voters.iter().all(|&voter| self.is_accounted_for(voter))
+            && !voters.iter().any(is_in_doubt)
             && leader.map_or_else(|| hopeful == 0 && self.members().any(has_given_up), has_given_up)
         {
             Outlook::Stranded

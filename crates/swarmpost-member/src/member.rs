@@ -408,6 +408,10 @@ impl Role for Member {
         self.shards.replicas.confirm_plans(asked_at, reached);
     }
 
+    fn map_is_secondhand(&mut self, is_secondhand: bool) {
+        self.shards.replicas.set_plans_secondhand(is_secondhand);
+    }
+
     fn progress(&self) -> BTreeMap<ShardId, Reached> {
         self.shards.replicas.progress()
     }

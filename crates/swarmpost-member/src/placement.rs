@@ -1,7 +1,7 @@
 //! What the map says of where shards are.
 
 use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MAX};
-use swarmpost_map::{History, NodeState};
+use swarmpost_map::{History, NodeRole, NodeState};
 use swarmpost_replica::{Plan, Replicas};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Refusal;
@@ -11,6 +11,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     let (map, roster) = (&cx.network.map, &cx.network.roster);
     name_the_lost(cx, replicas, &[]);
     replicas.set_plan_version(cx.network.version);
+    replicas.set_hosts(roster.with_role(NodeRole::Storage).map(|(id, node)| (id, node.host.0)).collect());
     replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
         let plan = Plan {

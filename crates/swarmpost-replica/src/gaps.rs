@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 const GAPS_MAX: usize = 32;
 /// Failed campaigns skip a few terms too, and would crowd out the jumps.
 const WIDTH_MIN: u64 = 16;
+/// Over fewer terms than this, a log that knows of no jump is taken to have made none.
+const UNRECORDED_MIN: u64 = 256;
 
 /// Pairs of terms that follow each other among the committed entries, in order. No entry has a term between them.
 ///
@@ -32,6 +34,12 @@ impl Gaps {
         self.0.iter().any(|&(before, after)| before < term && term < after)
     }
 
+    /// Whether `term` may fall in a gap that has been forgotten or was never recorded, in a log that goes on from `snapshot_term`.
+    pub fn may_have_missed(&self, term: u64, snapshot_term: u64) -> bool {
+        let known_from = self.0.first().map_or(snapshot_term, |(before, _)| snapshot_term.min(*before));
+        known_from.saturating_sub(term) >= if self.0.len() == GAPS_MAX { 1 } else { UNRECORDED_MIN }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -46,6 +54,13 @@ mod tests {
         let gaps = Gaps::among(&[1, 4, 500, 501, 9000]);
         assert!([5, 499, 502, 8999].into_iter().all(|term| gaps.contains(term)));
         assert!(![0, 1, 4, 500, 501, 9000, 9001].into_iter().any(|term| gaps.contains(term)));
+    }
+
+    #[test]
+    fn nothing_is_known_of_the_terms_before_the_first_gap_that_is_kept() {
+        assert!(Gaps::default().may_have_missed(700, 9000) && !Gaps::default().may_have_missed(2, 90));
+        let gaps = Gaps::among(&[5000, 9000]);
+        assert!(gaps.may_have_missed(700, 9000) && !gaps.may_have_missed(5000, 9000));
     }
 
     #[test]

@@ -90,6 +90,8 @@ impl Replicas {
                 peers,
                 lost,
                 plan_version: 0,
+                are_plans_secondhand: false,
+                hosts: BTreeMap::new(),
                 first_term: None,
                 confirmed_at: Some(Moment(u64::MAX)),
                 reached: BTreeMap::new(),
@@ -281,6 +283,16 @@ impl Replicas {
     /// Says how new the plans are. A leader with older plans than those that moved a group here does not move it back.
     pub fn set_plan_version(&mut self, version: u64) {
         self.node.plan_version = version;
+    }
+
+    /// Says whether the directory has yet to show that it has the plans. Until then no copy gives way to a history that they name.
+    pub fn set_plans_secondhand(&mut self, are_secondhand: bool) {
+        self.node.are_plans_secondhand = are_secondhand;
+    }
+
+    /// Numbers each node's host. No step of a move gives a vote to a second node on one.
+    pub fn set_hosts(&mut self, hosts: BTreeMap<NodeId, u32>) {
+        self.node.hosts = hosts;
     }
 
     /// Says that the plans' history began at `version`, when a group's would have had the number `log_history`. Whatever

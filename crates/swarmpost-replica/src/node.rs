@@ -18,6 +18,10 @@ pub struct Node {
     pub peers: Peers,
     pub lost: BTreeSet<NodeId>,
     pub plan_version: u64,
+    /// Whether the directory has yet to show that it has these plans. They may have come with one node's later backup.
+    pub are_plans_secondhand: bool,
+    /// The host of each node that has one.
+    pub hosts: BTreeMap<NodeId, u32>,
     /// No leader keeps a lower term, since the plans' history began. `None` if they have none, and name none of a group's.
     pub first_term: Option<u64>,
     /// When the directory was asked the question to which it last answered that the plans stand.
@@ -70,6 +74,11 @@ impl Node {
     /// Whether `history` is later than any that `plan` knows of.
     pub fn is_unplanned(&self, plan: &Plan, history: History) -> bool {
         self.first_term.is_some() && history.number > plan.history
+    }
+
+    /// Whether two nodes fail together.
+    pub fn share_host(&self, one: NodeId, other: NodeId) -> bool {
+        self.hosts.get(&one).is_some_and(|host| self.hosts.get(&other) == Some(host))
     }
 
     /// Whether `node` is live, and has disk space.

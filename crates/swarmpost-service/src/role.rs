@@ -26,6 +26,8 @@ pub trait Role {
     }
     /// A majority of the signers, asked at `asked_at` or later, knew of no newer map, and of shards that had got so far.
     fn map_confirmed(&mut self, _asked_at: Option<Moment>, _reached: &BTreeMap<ShardId, Reached>) {}
+    /// Whether the directory has yet to show that it has this map.
+    fn map_is_secondhand(&mut self, _is_secondhand: bool) {}
     /// The directory nodes that the operator has told it are lost, and that no map calls so yet.
     fn told_lost(&self) -> Vec<NodeId> {
         Vec::new()

@@ -268,7 +268,15 @@ pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk c
 /// The same, for a shard that has a leader, and an entry that its members can neither apply nor hand on.
 pub const DAMAGED_EVERYWHERE: &str = "an entry is damaged in every running copy; start any member that is off, or else accept the loss of what is damaged";
 
+/// The same, for a copy that either alone has the shard's mail, or is from a future that a restore gave up.
+pub const BEYOND_COMPARISON: &str = "this log is too far ahead of most members' to be compared with theirs; if it is a later backup than they were restored from, stop this node and declare it lost, and else do that to them";
+
 impl CopyHealth {
+    /// Whether the operator must say which of the copies are wrong.
+    pub fn is_beyond_comparison(&self) -> bool {
+        matches!(self, Self::Waiting(reason) if reason == BEYOND_COMPARISON)
+    }
+
     /// Whether it is held up by an entry that no member has mended.
     pub fn is_blocked_by_damage(&self) -> bool {
         matches!(self, Self::Waiting(reason) if reason.starts_with(DAMAGED_EVERYWHERE))

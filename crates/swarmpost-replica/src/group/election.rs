@@ -54,6 +54,8 @@ pub struct Election {
     leaderless: BTreeMap<NodeId, Moment>,
     /// The commit index when one of them found later entries waiting, and when that first was.
     stuck: Option<(u64, Moment)>,
+    /// The voters whose last ballots named a committed entry that this copy has compacted, and knows nothing of.
+    unplaced: BTreeSet<NodeId>,
     /// The round of the request that the library is answering, and whether a damaged tail is being overlooked.
     pub answering: (u64, bool),
 }
@@ -66,7 +68,7 @@ struct Campaign {
     refused: BTreeSet<NodeId>,
     /// Those of the refusers that have committed other entries than this copy.
     diverged: BTreeSet<NodeId>,
-    /// Those that call themselves current, and have not committed all that this copy has compacted.
+    /// Those that have not committed all that this copy has compacted, and are unplaced or call themselves current.
     incomparable: BTreeSet<NodeId>,
 }
 
@@ -74,6 +76,7 @@ impl Election {
     /// There is a leader.
     pub fn end(&mut self) {
         (self.due, self.failures, self.backed) = (None, 0, None);
+        self.unplaced.clear();
     }
 
     /// Who voted for this node.
@@ -354,7 +357,14 @@ impl Group {
         let has_diverged = self.contradicts(ballot.commit) || (ballot.damaged && !ballot.granted);
         // Later terms would outvote committed entries, if this log came from elsewhere.
         let lacks_commit = self.lacks(ballot.commit);
-        let is_incomparable = standing.is_current() && ballot.commit.index < self.log().snapshot().index;
+        let snapshot = self.log().snapshot();
+        let is_compacted = ballot.commit.index < snapshot.index;
+        let is_unplaced = is_compacted
+            && !matches!(standing, Standing::Refilling(_))
+            && self.disk.recorded.gaps.may_have_missed(ballot.commit.term, snapshot.term);
+        self.election.unplaced.remove(&from);
+        self.election.unplaced.extend(is_unplaced.then_some(from));
+        let is_incomparable = is_unplaced || (is_compacted && standing.is_current());
         if !ballot.granted && !has_diverged && ballot.term > self.raft.term {
             return self.call(node, |raft| raft.become_follower(ballot.term, raft::INVALID_ID));
         }
@@ -373,6 +383,12 @@ impl Group {
             campaign.diverged.extend(has_diverged.then_some(from));
         }
         self.judge_campaign(node);
+    }
+
+    /// Whether most voters are so far behind that this log may as well be from a future that a restore gave up.
+    pub(super) fn is_beyond_comparison(&self, node: &Node, now: Moment) -> bool {
+        let is_unplaced = |voter| self.election.unplaced.contains(&voter) && node.is_live(now, voter);
+        !self.is_current() && rule::is_majority(&self.membership, is_unplaced)
     }
 
     /// Shows the library the votes once they suffice, or gives up once no more can come.

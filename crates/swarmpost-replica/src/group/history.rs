@@ -95,7 +95,7 @@ impl Group {
         let can_wait = note.lacks_voters
             && !matches!(note.body, Body::Fetch { .. })
             && !self.plan.target.contains(&self.me);
-        let is_kept = self.is_superseded() && (may_have_less || can_wait);
+        let is_kept = self.is_superseded() && (may_have_less || can_wait || node.are_plans_secondhand);
         if (theirs.number > mine.number || is_outdone) && self.knows(from) && !is_kept {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
         } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {

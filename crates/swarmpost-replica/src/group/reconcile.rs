@@ -118,6 +118,13 @@ impl Group {
         let mut absent = Vec::from_iter(absent);
         absent.sort_by_key(|id| (node.lost.contains(id), !target.contains(id)));
         let missing = voters_min.saturating_sub(present.len());
-        present.into_iter().chain(ready.into_iter().chain(absent).take(missing)).collect()
+        // Those who are leaving still vote, and a successor may be on the same host.
+        let is_beside =
+            |id: &NodeId, others: &BTreeSet<NodeId>| others.iter().any(|other| node.share_host(*id, *other));
+        let added: BTreeSet<_> =
+            ready.into_iter().filter(|id| !is_beside(id, &present)).take(missing).collect();
+        let kept = absent.into_iter().filter(|id| !is_beside(id, &added)).take(missing - added.len());
+        let chosen: BTreeSet<_> = (&present | &added).into_iter().chain(kept).collect();
+        if chosen.len() < voters_min.min(voters.len()) { voters.clone() } else { chosen }
     }
 }

@@ -1,12 +1,16 @@
 //! How a copy stands, as the directory and the operator are told.
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::report::{BEYOND_REPAIR, CopyHealth, DAMAGED_EVERYWHERE, STRANDED, ShardReport};
+use swarmpost_wire::report::{
+    BEYOND_COMPARISON, BEYOND_REPAIR, CopyHealth, DAMAGED_EVERYWHERE, STRANDED, ShardReport,
+};
 
 use super::Group;
 use crate::node::Node;
 use crate::rule;
 use crate::{GroupId, Lead};
+
+const SECONDHAND: &str = "a map that the directory does not have says that a loss was accepted; if every node was restored, run `swarmpost network new-history`";
 
 impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
@@ -36,6 +40,10 @@ impl Group {
             ))
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {
             CopyHealth::Waiting(self.what_damage_awaits(node, now))
+        } else if node.are_plans_secondhand && self.plan.history > 0 && self.lacks_quorum(node, now) {
+            CopyHealth::Waiting(SECONDHAND.into())
+        } else if self.is_beyond_comparison(node, now) && !self.is_superseded() {
+            CopyHealth::Waiting(BEYOND_COMPARISON.into())
         } else if self.is_stranded(node, now) {
             CopyHealth::Waiting(STRANDED.into())
         } else if self.disk.is_refusing || node.peers.disk_full {

@@ -179,7 +179,7 @@ impl Replicas {
         let plan = self.plans.get(&id).cloned().unwrap_or_default();
         let mut group = Group::new(&mut self.node, log, recorded, plan);
         group.decline_lead(&mut self.node, self.declined.contains(&id));
-        group.has_best_log = self.salvage.fallback.taken_back.remove(&id);
+        group.has_best_log = self.salvage.fallback.end_vacancy(id);
         prepare(&mut group, &mut self.node);
         self.groups.insert(id, group);
         self.touch(id);

@@ -271,3 +271,21 @@ fn a_backup_from_the_future_that_a_whole_restore_gave_up_does_not_pass_for_a_mat
     cluster.assert_heals();
     assert_eq!((cluster.total("copies_set_aside"), cluster.metric(5, "copies_set_aside")), (1, 1));
 }
+
+#[test]
+fn a_log_that_is_set_aside_just_after_it_was_taken_back_is_taken_back_again() {
+    let (mut cluster, kept) = stranded();
+    let held = cluster.hold(|note| note.history.number > 0);
+    cluster.accept_loss(7, kept);
+    cluster.run(secs(3));
+    cluster.kill([1]);
+    let is_bid = |(from, to, note): &(u32, u32, crate::wire::Note)| {
+        (*from, *to) == (1, 2) && matches!(note.body, Body::Heartbeat(_) | Body::Append(_))
+    };
+    let (.., bid) = held.take().into_iter().find(is_bid).expect("the founder has spoken");
+    for _ in 0..3 {
+        cluster.deliver_note(1, 2, &bid);
+        cluster.until("it to be set aside", ms(50), |cluster| cluster.node(2).log(GROUP).is_none());
+        cluster.until("it to be taken back", secs(10), |cluster| cluster.node(2).log(GROUP).is_some());
+    }
+}

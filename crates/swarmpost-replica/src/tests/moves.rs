@@ -352,3 +352,19 @@ fn a_move_survives_a_power_cut_and_two_wiped_disks_at_every_stage() {
         settle_on(&mut cluster, 6..=10);
     }
 }
+
+#[test]
+fn a_successor_on_the_same_host_gets_no_vote_beside_the_node_that_it_replaces() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.kill([5]);
+    cluster.declare_lost([5]);
+    for id in cluster.running() {
+        cluster.act(id, |replicas, _| replicas.set_hosts(ids([4, 6]).into_iter().zip([1, 1]).collect()));
+    }
+    cluster.plan(GROUP, [1, 2, 3, 5, 6], Some(1));
+    cluster.run(secs(5));
+    let voters = cluster.node(1).voters(GROUP);
+    assert!(voters.len() == 5 && !ids([4, 6]).iter().all(|id| voters.contains(id)), "{voters:?}");
+    cluster.start([5]);
+    cluster.until("the move", secs(10), |cluster| cluster.is_settled(GROUP, &ids([1, 2, 3, 5, 6])));
+}

@@ -258,25 +258,58 @@ fn assert_lost_future_costs_nothing(
 #[test]
 fn a_disk_from_a_loss_that_was_accepted_only_in_a_lost_future_costs_no_mail() {
     for (is_alone, all_reboot) in [(false, false), (true, false), (false, true), (true, true)] {
-        let (mut world, mailbox, [wiped @ .., founder]) = swarm::<5>();
-        let backup = world.backup_everything();
-        world.save_many(&mailbox, 30);
-        world.set_copy_pace(20_000);
-        each(&mut world, &wiped, World::power_cut);
-        each(&mut world, &wiped, World::wipe);
-        each(&mut world, &wiped, World::start);
-        world.await_stranded(SHARD);
-        world.give_up(&[SHARD], &[founder]);
-        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
-        world.wait_for("the new history", seconds(60), |world| {
-            let voters = if is_alone { 1 } else { 5 };
-            world.copy(founder, SHARD).is_some_and(|copy| copy.history > 0 && copy.voters.len() == voters)
-        });
-        let future = world.backup(founder);
-        world.restore_everything(&backup);
+        let (mut world, mailbox, founder, future) = restored_from_before_an_accepted_loss(is_alone);
         world.start_new_history();
         assert_lost_future_costs_nothing(world, &mailbox, founder, &future, (all_reboot, is_alone));
     }
+}
+
+#[test]
+fn a_later_disk_with_an_accepted_loss_and_its_map_costs_no_mail_before_the_new_history() {
+    for (is_alone, directory_reboots) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, mailbox, founder, future) = restored_from_before_an_accepted_loss(is_alone);
+        world.run(seconds(3));
+        let (saved, mut rebooted) = (world.save_many(&mailbox, 3), world.members(&mailbox));
+        world.run(seconds(3));
+        rebooted.extend(world.nodes(NodeRole::Directory).into_iter().filter(|_| directory_reboots));
+        each(&mut world, &rebooted, World::power_cut);
+        world.roll_back(founder, &future);
+        each(&mut world, &rebooted, World::start);
+        world.run(seconds(30));
+        assert_waits_for_advice(&mut world, "new-history");
+        world.start_new_history();
+        world.heal();
+        assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
+    }
+}
+
+/// The status does not advise accepting a loss, which would go on from the later disk.
+fn assert_waits_for_advice(world: &mut World, advice: &str) {
+    let shard = world.status().shards.remove(0);
+    let advises = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(advice));
+    assert!(shard.copies.iter().flat_map(|copy| &copy.health).any(advises), "{shard:?}");
+    assert_eq!(shard.outlook, Outlook::Refusing);
+}
+
+/// Also returns the founder of the history that the restore gave up, and its disk from then.
+fn restored_from_before_an_accepted_loss(is_alone: bool) -> (World, Mailbox, NodeId, Backup) {
+    let (mut world, mailbox, [wiped @ .., founder]) = swarm::<5>();
+    let backup = world.backup_everything();
+    world.save_many(&mailbox, 30);
+    world.set_copy_pace(20_000);
+    each(&mut world, &wiped, World::power_cut);
+    each(&mut world, &wiped, World::wipe);
+    each(&mut world, &wiped, World::start);
+    world.await_stranded(SHARD);
+    world.give_up(&[SHARD], &[founder]);
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.wait_for("the new history", seconds(60), |world| {
+        let voters = if is_alone { 1 } else { 5 };
+        world.copy(founder, SHARD).is_some_and(|copy| copy.history > 0 && copy.voters.len() == voters)
+    });
+    let future = world.backup(founder);
+    world.restore_everything(&backup);
+    (world, mailbox, founder, future)
 }
 
 #[test]
@@ -302,40 +335,57 @@ fn a_later_disk_that_was_filled_from_a_snapshot_costs_no_mail_without_a_new_hist
 }
 
 #[test]
-#[should_panic(expected = "was acknowledged, and is lost")]
-fn open_k4_a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_new_history() {
-    assert_compacted_future_wins_no_election(&[(false, true)], 40, false);
+fn a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_new_history() {
+    let (mut world, mailbox, late, future) = restored_from_before_a_compaction(40, false);
+    let (saved, members) = (world.save_many(&mailbox, 3), world.members(&mailbox));
+    world.run(seconds(2));
+    each(&mut world, &members, World::power_cut);
+    put_in(&mut world, late, &future, false);
+    each(&mut world, &members, World::start);
+    world.run(seconds(20));
+    assert_waits_for_advice(&mut world, "stop this node");
+    world.kill(late);
+    world.insist(Request::DeclareLost(vec![late]));
+    world.wait_for("a leader", seconds(10), |world| world.leader(SHARD).is_some());
+    world.heal();
+    assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
 }
 
 fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: u32, is_refilled: bool) {
     for &(is_announced, all_reboot) in cases {
-        let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
-        let backup = world.backup_everything();
-        // Each power cut takes the term further than the one after the restore will.
-        for _ in 0..power_cuts {
-            each(&mut world, &members, World::power_cut);
-            each(&mut world, &members, World::start);
-            world.save_many(&mailbox, 10);
-        }
-        let last = world.save_many(&mailbox, 1)[0];
-        world.wait_for("its log to be compacted", seconds(600), |world| {
-            world.leap(Duration::from_hours(4 * 24));
-            world.run(seconds(20));
-            world.holders(last).is_empty()
-        });
-        if is_refilled {
-            world.power_cut(late);
-            world.wipe(late);
-            world.start(late);
-            world.heal();
-        }
-        let future = world.backup(late);
-        world.restore_everything(&backup);
+        let (mut world, mailbox, late, future) = restored_from_before_a_compaction(power_cuts, is_refilled);
         if is_announced {
             world.start_new_history();
         }
         assert_lost_future_costs_nothing(world, &mailbox, late, &future, (all_reboot, false));
     }
+}
+
+/// Also returns a member, and its disk from the future that the restore gave up.
+fn restored_from_before_a_compaction(power_cuts: u32, is_refilled: bool) -> (World, Mailbox, NodeId, Backup) {
+    let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
+    let backup = world.backup_everything();
+    // Each power cut takes the term further than the one after the restore will.
+    for _ in 0..power_cuts {
+        each(&mut world, &members, World::power_cut);
+        each(&mut world, &members, World::start);
+        world.save_many(&mailbox, 10);
+    }
+    let last = world.save_many(&mailbox, 1)[0];
+    world.wait_for("its log to be compacted", seconds(600), |world| {
+        world.leap(Duration::from_hours(4 * 24));
+        world.run(seconds(20));
+        world.holders(last).is_empty()
+    });
+    if is_refilled {
+        world.power_cut(late);
+        world.wipe(late);
+        world.start(late);
+        world.heal();
+    }
+    let future = world.backup(late);
+    world.restore_everything(&backup);
+    (world, mailbox, late, future)
 }
 
 #[test]

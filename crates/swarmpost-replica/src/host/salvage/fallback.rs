@@ -58,6 +58,12 @@ impl Fallback {
         self.vacancies.insert(id, Vacancy { leader: Some(leader), heard_at: Some(now) });
     }
 
+    /// A copy runs, if only for a moment, so the next vacancy is a new one. Says whether its log was taken back.
+    pub fn end_vacancy(&mut self, id: GroupId) -> bool {
+        self.vacancies.remove(&id);
+        self.taken_back.remove(&id)
+    }
+
     /// Learns from a note of another history than the running copy's.
     pub fn hear_other_history(&mut self, note: &Note) {
         if !note.lacks_voters && !matches!(note.standing, Standing::Refilling(_)) {
