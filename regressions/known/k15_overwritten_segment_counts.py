@@ -30,7 +30,7 @@ def may_stop():
     return code == 0
 
 
-is_allowed = within(30, may_stop)
+is_allowed = may_stop() if CONTROL else within(30, may_stop)
 verdict(
     is_allowed and (CONTROL or verdicts[-1][1] >= 30), f"ok-to-stop's exit codes, with the entries mended: {verdicts}"
 )

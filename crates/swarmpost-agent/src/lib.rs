@@ -487,8 +487,10 @@ impl<R: Role> Agent<R> {
                 shards,
                 machine: self.machine.clone(),
             };
-            let names_a_loss = || self.network.roster.shards.iter().any(|plan| plan.history > 0);
-            if !self.directory_has_map && self.my_role == Some(NodeRole::Storage) && names_a_loss() {
+            if !self.directory_has_map
+                && self.my_role == Some(NodeRole::Storage)
+                && self.network.roster.names_a_loss()
+            {
                 // Only a node that has this version answers.
                 send(out, to, &Control::Want(self.network.version - 1));
             }

@@ -25,7 +25,7 @@ pub trait Disk: Send + Sync {
     fn size(&self, path: &str) -> io::Result<u64> {
         self.open(path)?.size()
     }
-    /// A number that changes whenever a program writes to the file or replaces it, if the disk keeps one.
+    /// When a program last wrote to the file or replaced it, in units of the disk's own, if it keeps that. No program can set it.
     fn change_stamp(&self, _path: &str) -> io::Result<u64> {
         Ok(0)
     }
@@ -53,6 +53,10 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes everything written so far durable. Blocks. After an error, what was written since the last sync may be gone.
     fn sync(&self) -> io::Result<()>;
+    /// Has the next reads of what is synced come from the medium, and says whether it could.
+    fn drop_cache(&self) -> bool {
+        false
+    }
 }
 
 impl dyn Disk {

@@ -25,6 +25,7 @@ struct Device {
     boot: u64,
     capacity_bytes: Option<u64>,
     syncs_to_fail: u32,
+    copies_on_write: bool,
     changes_left: Option<u64>,
     /// Whether every read, change and sync fails.
     is_failing: bool,
@@ -35,6 +36,8 @@ struct Device {
 struct Tree {
     files: BTreeMap<u64, Contents>,
     last_file: u64,
+    /// Counts writes, and so stands in for the time.
+    clock: u64,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
     unsynced_names: Vec<NameChange>,
@@ -45,7 +48,7 @@ struct Contents {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
-    changes: u64,
+    changed_at: u64,
     /// Pages that cannot be read until they are written whole, or cut off.
     bad_pages: BTreeSet<usize>,
     /// Cloned by each open handle, which keeps a removed file readable.
@@ -119,6 +122,11 @@ impl MemoryDisk {
     /// Limits the files' total size. A write that does not fit stores what it can and fails with `StorageFull`.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.lock().capacity_bytes = bytes;
+    }
+
+    /// Makes a write over old bytes need room too, as on btrfs or ZFS.
+    pub fn copy_on_write(&self) {
+        self.lock().copies_on_write = true;
     }
 
     /// The files' total size.
@@ -218,14 +226,15 @@ impl Disk for MemoryDisk {
         let tree = &mut device.tree;
         tree.last_file += 1;
         let file = tree.last_file;
-        tree.files.insert(file, Contents::default());
+        tree.clock += 1;
+        tree.files.insert(file, Contents { changed_at: tree.clock, ..Contents::default() });
         tree.change_name(NameChange { removed: None, added: Some((path.into(), file)) });
         Ok(self.handle(&device, file))
     }
 
     fn change_stamp(&self, path: &str) -> io::Result<u64> {
         let tree = &self.lock().tree;
-        tree.find(path).map(|file| (file << 32) + tree.files[&file].changes)
+        tree.find(path).map(|file| tree.files[&file].changed_at)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -432,11 +441,12 @@ impl MemoryFile {
     }
 
     fn change(&self, device: &mut Device, change: Change) -> io::Result<()> {
-        let contents = self.contents(device);
+        device.tree.clock += 1;
+        let (now, contents) = (device.tree.clock, self.contents(device));
         contents.replace_pages(&change)?;
         change.apply(&mut contents.cached);
         contents.unsynced.push(change);
-        contents.changes += 1;
+        contents.changed_at = now;
         // A file that is overwritten for ever and never synced, like a watermark, must not grow the list for ever.
         if let [.., Change::Write(old_offset, old), Change::Write(offset, new)] = &contents.unsynced[..]
             && (old_offset, old.len()) == (offset, new.len())
@@ -463,7 +473,8 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut device = self.device()?;
         device.count_change()?;
-        let size_max = device.free_bytes() + self.contents(&mut device).cached.len() as u64;
+        let size = self.contents(&mut device).cached.len() as u64;
+        let size_max = device.free_bytes() + if device.copies_on_write { size.min(offset) } else { size };
         let fitting = bytes.len().min(size_max.saturating_sub(offset) as usize);
         if fitting > 0 {
             self.change(&mut device, Change::Write(offset as usize, bytes[..fitting].to_vec()))?;
@@ -493,5 +504,13 @@ impl File for MemoryFile {
         unsynced.iter().for_each(|change| change.apply(durable));
         durable.resize(cached.len(), 0);
         Ok(())
+    }
+
+    fn drop_cache(&self) -> bool {
+        let Ok(mut device) = self.device() else { return false };
+        let Contents { cached, durable, unsynced, .. } = self.contents(&mut device);
+        cached.clone_from(durable);
+        unsynced.iter().for_each(|change| change.apply(cached));
+        true
     }
 }

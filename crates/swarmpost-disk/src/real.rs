@@ -1,6 +1,6 @@
 //! A folder on the machine's own file system.
 
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io, sync::Arc};
 
@@ -52,8 +52,8 @@ impl Disk for RealDisk {
 
     fn change_stamp(&self, path: &str) -> io::Result<u64> {
         let path = self.root.join(path);
-        let modified = fs::metadata(&path).and_then(|file| file.modified()).map_err(naming(&path))?;
-        Ok(modified.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64)
+        let file = fs::metadata(&path).map_err(naming(&path))?;
+        Ok(file.ctime().saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec()) as u64)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -128,6 +128,11 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(naming(&self.path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn drop_cache(&self) -> bool {
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).is_ok()
     }
 }
 

@@ -213,6 +213,7 @@ impl Log {
         };
         found.segments.into_iter().for_each(|segment| log.push_segment(segment));
         log.look_for_overwrites();
+        log.look_for_earlier_overwrites();
         log
     }
 

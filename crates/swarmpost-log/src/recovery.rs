@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use swarmpost_disk::File;
+
 use crate::base::{BASE_NAME, Base};
 use crate::folder::{Folder, SCRUB_NAME};
 use crate::record::{Follows, Position, State};
@@ -145,12 +147,22 @@ fn make_durable(folder: &Folder, segment: &Segment, mark: Position) -> Result<()
         let offset = if mark.segment == segment.number { mark.offset } else { 0 };
         let mut unsynced = vec![0; (segment.size_bytes - offset) as usize];
         file.read_at(&mut unsynced, offset.into())?;
-        file.write_at(&unsynced, offset.into())?;
+        match file.write_at(&unsynced, offset.into()).map_err(Error::from) {
+            Err(Error::Full) if is_on_medium(&*file, &unsynced, offset)? => {}
+            written => written?,
+        }
     }
     if is_longer || segment.end() > mark {
         file.sync()?;
     }
     Ok(())
+}
+
+/// A file system that copies on write may have no room to write bytes again. If they are not there, the next opening sees what is.
+fn is_on_medium(file: &dyn File, bytes: &[u8], offset: u32) -> Result<bool> {
+    file.sync()?;
+    let mut found = vec![0; bytes.len()];
+    Ok(file.drop_cache() && file.read_at(&mut found, offset.into()).is_ok() && found == bytes)
 }
 
 impl Replay {

@@ -125,6 +125,26 @@ fn a_failed_sync_refuses_every_change_and_reopening_saves_what_it_lost() {
 }
 
 #[test]
+fn a_full_disk_that_copies_on_write_opens_with_just_what_is_on_its_medium() {
+    for has_failed in [false, true] {
+        let disk = MemoryDisk::new();
+        let mut log = create(&disk);
+        log.append(&[entry(2, 1, 100)], state(1, 1)).unwrap();
+        disk.fail_syncs(has_failed.into());
+        assert!(!has_failed || sync(&mut log).is_err());
+        disk.copy_on_write();
+        disk.set_capacity(Some(disk.used_bytes()));
+        if has_failed {
+            assert!(matches!(Log::open(disk.shared(), "log", CONFIG), Err(Error::Full)));
+        }
+        let found = all_entries(&open(&disk));
+        assert_eq!(found.is_empty(), has_failed);
+        disk.power_cut();
+        assert_eq!(all_entries(&open(&disk)), found);
+    }
+}
+
+#[test]
 fn one_sync_covers_all_earlier_appends_and_none_made_while_it_runs() {
     let mut log = create(&MemoryDisk::new());
     log.append(&[entry(2, 1, 9)], state(1, 1)).unwrap();

@@ -61,6 +61,11 @@ impl Roster {
         pass.epoch < self.newest_pass_epoch() && !self.passes.contains(pass)
     }
 
+    /// Whether a loss has ever been accepted.
+    pub fn names_a_loss(&self) -> bool {
+        self.shards.iter().any(|plan| plan.history > 0)
+    }
+
     /// The nodes with `role`, in order of number.
     pub fn with_role(&self, role: NodeRole) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes.iter().filter(move |(_, record)| record.role == role).map(|(&node, record)| (node, record))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, padding::padded_len};
-use swarmpost_map::{Duty, NodeRole};
+use swarmpost_map::{Duty, NodeRole, NodeState};
 use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{Back, CircuitId, Forward};
@@ -139,7 +139,7 @@ impl Middle {
                 return back(cx, guard, Back::Reset);
             }
         };
-        if role_of(cx, peeled.member) != Some(NodeRole::Storage) || !peers.usable(peeled.member) {
+        if !may_serve(cx, peeled.member) || !peers.usable(peeled.member) {
             if is_send_guard(cx, guard) || !is_swarm_out(cx, peers, peeled.member) {
                 return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
             }
@@ -236,4 +236,11 @@ fn is_swarm_out(cx: &Context<'_>, peers: &Peers, member: NodeId) -> bool {
 
 fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {
     cx.network.roster.duty(guard) == Some(Duty::Send)
+}
+
+/// Members that were declared lost may be serving a history that has been given up since. They count again once the directory has heard from them.
+fn may_serve(cx: &Context<'_>, node: NodeId) -> bool {
+    let roster = &cx.network.roster;
+    role_of(cx, node) == Some(NodeRole::Storage)
+        && !(roster.nodes[&node].state == NodeState::Lost && roster.names_a_loss())
 }

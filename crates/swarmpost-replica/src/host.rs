@@ -264,9 +264,9 @@ impl Replicas {
         }
     }
 
-    /// Looks for the damage that is cheap to find: segments that another program has written to, and a bad entry at either end.
+    /// Looks for the damage that is cheap to find: segments that another program has written to or deleted, and a bad entry at either end.
     pub fn check_files(&mut self) {
-        self.groups.values_mut().for_each(Group::check_files);
+        self.each_group(|group, _| group.check_files());
     }
 
     /// Says where a group should be. It may come before the copy does.

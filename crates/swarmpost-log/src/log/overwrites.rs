@@ -1,10 +1,10 @@
 //! Noticing that another program has written to a segment, long before the scrub would come to it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use super::Log;
-use crate::Error;
+use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Overwrites {
@@ -22,19 +22,34 @@ impl Log {
         (0..self.segments.len()).for_each(|place| self.look_for_overwrite(place));
     }
 
+    /// The same for the time when the log was not open. A segment's table is written after its last entry.
+    pub(super) fn look_for_earlier_overwrites(&mut self) {
+        for place in 0..self.segments.len().saturating_sub(1) {
+            let (segment, next) = (self.segments[place], self.segments[place + 1]);
+            let closed_at = self.folder.disk.change_stamp(&self.folder.path(&segment.table_name())).ok();
+            if self.overwrites.stamps.get(&segment.number).copied() > closed_at
+                || next.number != segment.number + 1
+            {
+                self.doubt(place);
+            }
+        }
+    }
+
     /// Whether there are entries to read that are likely to be damaged.
     pub fn suspects_damage(&self) -> bool {
         !self.overwrites.unread.is_empty() || self.damage_ahead.get().is_some()
     }
 
-    /// Also reads the oldest entry and the newest. If one has gone bad, the rest of its segment may have.
-    pub fn spot_check(&mut self) {
+    /// As [`Log::check_files`], and also reads the oldest entry and the newest. If one has gone bad, the rest of its segment may have.
+    pub fn spot_check(&mut self) -> Result<()> {
+        self.check_files()?;
         self.look_for_overwrites();
         for index in [self.last_index, self.first_index()] {
             if !self.is_damaged(index) && matches!(self.entry(index), Err(Error::Damaged(_))) {
                 self.doubt(self.starts.partition_point(|start| *start <= index).saturating_sub(1));
             }
         }
+        Ok(())
     }
 
     pub(super) fn look_for_overwrite(&mut self, place: usize) {
@@ -51,10 +66,12 @@ impl Log {
         self.readers.get_mut().clear();
     }
 
-    /// Notes a segment's stamp, and says whether it has changed. One that is missing is another check's business.
+    /// Notes a segment's stamp, and says whether it has changed. Its deletion is a change too.
     pub(super) fn restamp(&mut self, place: usize) -> bool {
         let segment = self.segments[place];
         let stamp = self.folder.disk.change_stamp(&self.folder.path(&segment.name()));
+        let stamp = stamp
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(u64::MAX) } else { Err(error) });
         stamp.is_ok_and(|stamp| {
             self.overwrites.stamps.insert(segment.number, stamp).is_some_and(|old| old != stamp)
         })

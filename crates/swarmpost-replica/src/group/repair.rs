@@ -57,7 +57,8 @@ impl Group {
     }
 
     pub fn check_files(&mut self) {
-        self.raft.mut_store().log.spot_check();
+        let result = self.raft.mut_store().log.spot_check();
+        self.survive(result);
     }
 
     /// Whether the log may lack entries that the others have. Damage that none of them can mend leaves it no worse than theirs.

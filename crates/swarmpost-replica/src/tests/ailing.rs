@@ -207,6 +207,34 @@ fn a_copy_that_another_program_has_written_to_counts_only_once_it_is_mended() {
 }
 
 #[test]
+fn a_copy_whose_old_segment_is_deleted_or_was_spoilt_while_it_was_stopped_counts_only_once_it_is_mended() {
+    for (is_deleted, is_stopped) in [(true, false), (true, true), (false, true)] {
+        let mut cluster = Cluster::new(5, 5);
+        let last = (0..100).map(|_| cluster.save_many(GROUP, 1, 3000)).last().unwrap();
+        cluster.run(secs(12));
+        cluster.kill(is_stopped.then_some(2));
+        let (disk, mut segments) = (cluster.machines[&2].data.shared(), cluster.machines[&2].data.files());
+        segments.retain(|(path, bytes)| path.ends_with(".segment") && *bytes > 8000);
+        match &segments[1] {
+            (path, _) if is_deleted => disk.remove(path).unwrap(),
+            (path, _) => disk.open(path).unwrap().write_at(&[0; 4000], 1000).unwrap(),
+        }
+        cluster.counts_copies = false;
+        if is_stopped {
+            cluster.start([2]);
+        } else {
+            cluster.act(2, |replicas, _| replicas.check_files());
+        }
+        cluster.until("it to count", secs(8), |cluster| is_current(cluster, 2));
+        let log = cluster.node(2).log(GROUP).unwrap();
+        assert!(
+            (log.first_index()..=last).all(|index| log.entry(index).is_ok()),
+            "{is_deleted} {is_stopped}"
+        );
+    }
+}
+
+#[test]
 fn an_idle_copy_whose_segments_cannot_be_read_counts_only_once_it_is_mended() {
     let mut cluster = Cluster::new(5, 5);
     let last = cluster.save_many(GROUP, 100, 3000);

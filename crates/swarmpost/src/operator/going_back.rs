@@ -14,6 +14,19 @@ const MAP_FILE: &str = "map-seen";
 /// One that did not follow from those. Repeating the lost changes may hide that, and brings no mail back.
 const FORK_FILE: &str = "map-forked";
 
+/// The maps that the folder has kept, and the one that a status last found, by rising version.
+pub fn known_maps(session: &Session) -> anyhow::Result<Vec<Network>> {
+    let mut maps = session.remembered()?;
+    maps.extend(read_map(session, MAP_FILE));
+    maps.sort_by_key(|map| map.version);
+    Ok(maps)
+}
+
+fn read_map(session: &Session, name: &str) -> Option<Network> {
+    let genesis = &session.operator.genesis;
+    genesis.updated(&Network::blank(genesis.signers()), &fs::read(session.folder.join(name)).ok()?).ok()?
+}
+
 /// Whether the folder has seen a map from which the network's does not follow. No restart or power cut can do that.
 ///
 /// A folder that cannot be read or written only has less to go by.
@@ -22,15 +35,13 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
         return false;
     }
     let (version_file, map_file) = (session.folder.join(VERSION_FILE), session.folder.join(MAP_FILE));
-    let genesis = session.operator.genesis.clone();
-    let prefix = format!("{} ", data_encoding::HEXLOWER.encode(&genesis.salt));
+    let prefix = format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt));
     let text = fs::read_to_string(&version_file).unwrap_or_default();
     let seen = text.strip_prefix(&prefix).and_then(|version| version.trim().parse().ok()).unwrap_or(0);
     let mut maps = session.remembered().unwrap_or_default();
-    let read = |file| genesis.updated(&Network::blank(genesis.signers()), &fs::read(file).ok()?).ok()?;
     let fork_file = session.folder.join(FORK_FILE);
-    let fork = read(&fork_file);
-    maps.extend(read(&map_file));
+    let fork = read_map(session, FORK_FILE);
+    maps.extend(read_map(session, MAP_FILE));
 
     // A restored network goes on counting, and soon passes the number that was seen.
     let network = session.operator.network().await.ok();

@@ -4,12 +4,15 @@ use swarmpost_directory::admin::AdminError;
 use swarmpost_local::Operator;
 use swarmpost_node::files;
 
-use super::{passes, session::Session};
+use super::{going_back, passes, recovery, session::Session};
 use crate::{exit::Exit, output::Output};
 
 pub async fn replace(mut session: Session, output: Output) -> anyhow::Result<()> {
+    // Reading the kept maps takes the lock too.
+    let known = going_back::known_maps(&session)?;
     let lock = files::lock_folder(&session.folder)?;
     catch_up(&mut session).await?;
+    recovery::catch_up_passes(&mut session, &known, output).await?;
     let next = Operator::prepare_next_key(&session.folder)?;
     session.persist(Exit::Unknown, async |operator| operator.hand_over(&next).await).await?;
     Operator::adopt_next_key(&session.folder)?;

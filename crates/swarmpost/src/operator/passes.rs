@@ -5,7 +5,7 @@ use serde_json::json;
 use swarmpost_directory::admin::Request;
 use swarmpost_map::PassRecord;
 
-use super::{log, session::Session};
+use super::{going_back, log, recovery, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -29,6 +29,8 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             })
         }
         Command::Rotate => {
+            let known = going_back::known_maps(&session)?;
+            recovery::catch_up_passes(&mut session, &known, output).await?;
             let network = session.network().await?;
             let (old, new) = (network.roster.newest_pass_epoch(), network.next_pass_epoch());
             session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, new))).await?;
@@ -61,7 +63,21 @@ async fn is_skipped(session: &mut Session, number: u32) -> anyhow::Result<bool> 
 }
 
 pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {
+    // Before the network's map, so that another command's change is not taken for a lost one.
+    let known = going_back::known_maps(&session).unwrap_or_default();
     let network = session.network().await?;
+    let pass = PassRecord::derive(&session.operator.key, network.roster.newest_pass_epoch());
+    if known.iter().any(|map| map.roster.has_revoked(&pass)) {
+        return Err(Exit::Refused.because(format!(
+            "pass {} was revoked, and the network has gone back to a backup; run `swarmpost network new-history`",
+            pass.epoch
+        )));
+    }
+    if !network.roster.passes.contains(&pass) {
+        return Err(
+            Exit::Refused.because("another key started the newest pass; run `swarmpost network pass rotate`")
+        );
+    }
     let invite = network.invite(session.operator.newest_pass(&network));
     if invite.relays.is_empty() {
         return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));

@@ -13,7 +13,7 @@ use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{self, Folder, Session};
-use super::{eviction, loss, monitor, words};
+use super::{eviction, going_back, loss, monitor, words};
 use crate::{exit::Exit, output::Output};
 
 /// How a directory refuses a kind of request that is later than its release.
@@ -98,9 +98,12 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     session.operator.key = keys[0].clone();
 
     // Before the history, so that no worker is given a map from which these are missing.
-    let lost = session.remembered()?;
-    if let Some(newest) = lost.last() {
-        set_again(session, newest, output).await?;
+    let lost = going_back::known_maps(session)?;
+    // The newest may be the restored network's own, so the last of each line counts.
+    for (place, map) in lost.iter().enumerate().rev() {
+        if lost[place + 1..].iter().all(|later| later.has_forked_from(map)) {
+            set_again(session, map, output).await?;
+        }
     }
     for lost in &lost {
         shut_out_again(session, lost, output).await?;
@@ -203,6 +206,19 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
         output.note(format!("Evicting {} again.", words::some(&evicted)));
         session.ask(Request::Evict(evicted)).await?;
     }
+    put_passes_back(session, lost, output).await
+}
+
+/// Comes before a new pass. A network that has been restored would give it a number that is used, and perhaps revoked.
+pub async fn catch_up_passes(session: &mut Session, known: &[Network], output: Output) -> anyhow::Result<()> {
+    for map in known {
+        put_passes_back(session, map, output).await?;
+    }
+    Ok(())
+}
+
+async fn put_passes_back(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
+    let restored = session.network().await?.roster;
     let newest = restored.newest_pass_epoch();
     let is_revoked = |pass: &&PassRecord| lost.roster.has_revoked(pass);
     // Room is made first, but the newest pass can go only once another follows it.

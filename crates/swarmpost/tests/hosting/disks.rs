@@ -118,8 +118,7 @@ async fn members_with_no_index_start_on_full_disks_and_serve_what_they_hold() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it has read its log")]
-async fn open_n740_members_start_on_full_disks_that_refuse_overwrites_too() {
+async fn members_start_on_full_disks_that_refuse_overwrites_too() {
     assert_start_and_serve_on(FULL).await;
 }
 

@@ -318,6 +318,47 @@ fn a_new_history_undoes_nothing_that_was_set_after_the_restore() {
 }
 
 #[test]
+fn a_new_history_puts_back_settings_that_only_a_status_saw_or_that_a_later_change_has_passed() {
+    for is_only_seen in [false, true] {
+        let mut site = Site::with_workers();
+        site.back_up(ALL);
+        site.copy_operator_to("other");
+        let folder = if is_only_seen { "other" } else { "." };
+        site.ok(&format!(
+            "network set --retention 30d --dns-name localhost:443 --dir {folder} --timeout 60s"
+        ));
+        site.settle();
+        site.restore(ALL);
+        site.start(ALL);
+        for pace in (1..=8).filter(|_| !is_only_seen) {
+            site.ok(&format!("network set --copy-bytes-per-second {pace}000000 --timeout 60s"));
+        }
+        site.ok("network new-history --yes --timeout 60s");
+        let settings = site.ok("network set");
+        assert!(settings.contains("localhost:443") && settings.contains("30"), "{settings}");
+    }
+}
+
+#[test]
+fn a_new_pass_or_key_before_the_new_history_brings_back_no_revoked_pass_and_outlasts_it() {
+    for change in ["pass rotate", "replace-key"] {
+        let mut site = Site::with_workers();
+        site.back_up(ALL);
+        let stolen = site.ok("network pass rotate --timeout 60s");
+        site.ok("network pass rotate");
+        (1..=2).for_each(|pass| _ = site.ok(&format!("network pass revoke {pass}")));
+        site.restore(ALL);
+        site.start(ALL);
+        site.fails("network invite --timeout 60s", 3, "new-history");
+        let handed_out = site.ok(&format!("network {change} --timeout 60s"));
+        assert!(!is_let_in(&stolen));
+        site.ok("network new-history --yes --timeout 60s");
+        site.settle();
+        assert!(is_let_in(&handed_out) && is_let_in(&site.ok("network invite")) && !is_let_in(&stolen));
+    }
+}
+
+#[test]
 fn a_declaration_that_is_refused_reaches_no_storage_node() {
     let refused = Site::with_workers().run("node declare-lost n1 n2 n10");
     assert!(refused.code == 3 && !refused.errors.contains("have been told"), "{}", refused.errors);
