@@ -1,6 +1,6 @@
 # After some restores a shard waits for the operator
 
-Status: partly fixed
+Status: fixed, but for a wait that no member can safely end
 
 **Found by** the simulator, and it is in the manual's caveats.
 
@@ -16,6 +16,7 @@ The second case could not be shown again, with or without the founder among the 
 **Left.** If `new-history` has not been run, or the move was already planned in the backup's map, the members see just what they would after a real move and two old disks. They wait, the status names the node to stop, and nothing is lost.
 They must wait. Suppose that the move was real, and was made by the leaver, the newcomer and two members that have since gone back to backups, while the other two were cut off. Those two old disks are within the promise,
 and the newcomer, which is only off, holds mail that was saved after the move. The five that run hold the same bytes as after the restore, so going on in one case loses mail in the other.
+The directory cannot settle it. A planned move may have ended while it was down. And if its map has no such move, it may have been restored alone, with every node that holds the later map off.
 
 **Tests.** `members_get_past_a_lost_futures_tombstone_by_themselves` and `a_swarm_goes_on_with_two_backups_from_a_new_historys_first_moments_…`, in the simulator's schedules. `open_k20_…` shows what is left, and is expected to fail.
 The test of the status's advice now runs without `new-history`, since with it nobody waits.

@@ -1,6 +1,6 @@
 # Before `new-history`, a later disk won an election and replaced newer mail
 
-Status: partly fixed
+Status: fixed, but for one chance in thousands
 
 **Found by** a directed test of the simulator, written for [N400](bug-N400-later-history-undoes-restore.md).
 
@@ -15,6 +15,16 @@ Two other ways were rejected on paper. Terms taken from the clock would let one 
 
 **Cost.** Version 4 of a log's state, up to about 600 bytes longer, and one more note. No write is added: a gap is recorded with the seat that follows it.
 
-**Left.** Nothing is known of a jump that is not among the last 32, that was compacted by an earlier release, or whose note was lost on its way to a refilled member. The same holds if the restored members jump onto a term of that future, or within a smaller gap, which is one time in some thousands.
+**Forgotten jumps.** A log knows nothing of a jump that is not among its last 32, that an earlier release compacted, or whose note was lost. If most voters' terms are from before what it knows, it is now not elected.
+The others cannot go on by themselves, since two old disks and two members that were long away would look the same. So the shard waits, is not called stranded, and the report asks the operator to stop one side.
+Keeping every jump was rejected on paper: the list is written with many a batch.
 
-**Tests.** `a_later_disk_costs_no_mail_at_a_power_cut_…`, which was expected to fail before, and `a_later_disk_that_was_filled_from_a_snapshot_…`, in the simulator's schedules. `a_log_that_recorded_no_gaps_…` opens version 3. `open_k4_…` shows what is left, and is expected to fail.
+**An accepted loss.** A later disk also brings its map, and the sound members gave way to the history that this named. The directory now keeps the time at which it last heard of each shard's progress.
+It takes no map from the fleet that gave a history up before that time. A member stops at such a map, as before, but keeps its log until the directory has shown that it has the map. The status asks for `new-history`, which resumes the shard with all its mail.
+Having members ignore such a map was rejected on paper: three that return after a real loss would go on acknowledging.
+It costs version 2 of the directory's `progress`, and survivors of an accepted loss are refilled only while a directory node can be reached. If the clock is wrong, the map is taken as before, or `new-history` is asked for needlessly.
+
+**Left.** The restored members may jump onto a term of that future, or within a smaller gap, which is one time in some thousands.
+
+**Tests.** `a_later_disk_costs_no_mail_at_a_power_cut_…`, `a_later_disk_that_was_filled_from_a_snapshot_…`, `a_later_disk_that_has_been_through_many_power_cuts_…` and `a_later_disk_with_an_accepted_loss_…`, in the simulator's schedules.
+`a_log_that_recorded_no_gaps_…` and `a_record_without_times_…` open the earlier formats.

@@ -16,7 +16,6 @@ save a message, and are restored. Every byte that the nodes, the operator's fold
 Whatever calls the second a loss calls the first one too. The sender knows, but has nothing signed to show, and a worker's word could be invented.
 A worker who holds a later map has such evidence, and is not yet told by it. Its guard may only be behind, so the worker would have to hand the map to the directory. That was not tried.
 
-Until `new-history` is run, a member's later disk also brings its later map, which is taken for the newest, with any loss that was accepted there. After it, [such a disk costs nothing](bug-N400-later-history-undoes-restore.md).
-A later disk that has only [compacted its log](bug-K4-later-disk-wins-without-new-history.md) costs nothing before it either.
+One member's later disk costs no mail, [before](bug-K4-later-disk-wins-without-new-history.md) `new-history` or [after](bug-N400-later-history-undoes-restore.md).
 
 **Test.** `the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_later_map`, in the operator's tests. `known/k4b_whole_restore_unnoticed` shows the case with no evidence, and is expected to fail.

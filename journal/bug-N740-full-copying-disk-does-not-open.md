@@ -1,6 +1,6 @@
 # N740: on a full disk that refuses overwrites, a killed member's log does not open
 
-Status: open
+Status: fixed
 
 **Found by** the fixer of swarms (a model), on making the tests' full disk refuse every write again. It had been changed to allow overwrites.
 
@@ -8,7 +8,7 @@ Status: open
 
 **Cause**, by reading. Opening writes again whatever is not known to be fsynced, since the kernel may call pages clean after a failed fsync. That needs no room only where files are changed in place.
 
-**Not fixed.** It was found too late for an attempt in code. Skipping the write would count bytes that may not be on the disk, and cutting them could drop saved mail at every member at once.
-What is left to try is to spend the ballast on opening, or to open for reading alone until the write succeeds.
+**Fix.** If that write finds no room, the file is fsynced, dropped from the page cache and read again. The log opens if the bytes are there, and otherwise opens a second later with what the medium has.
+Skipping the write would count bytes that may not be on the disk. Spending the ballast would help only while there is some. Only Linux can drop the cache, and this was tried with a shim, not on btrfs itself.
 
-**Test.** `open_n740_…`, in the hosting tests, is expected to fail. The other tests of full disks there refuse overwrites again, but for the one that this is a copy of.
+**Tests.** `members_start_on_full_disks_that_refuse_overwrites_too`, in the hosting tests, and `a_full_disk_that_copies_on_write_…`, in `swarmpost-log`.

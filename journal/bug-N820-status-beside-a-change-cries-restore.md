@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** If the answer seems behind the notes, the directory is asked again. The finding is [no longer latched by a number](bug-N821-restore-alarm-never-clears.md).
 
-**Test.** None. One that ran statuses beside changes passed without the fix. The tester's script suspends the status between its steps, and reaches no verdict with the fix in place, so neither was kept.
+**Test.** `a_change_that_is_noted_after_a_statuss_roll_call_…`, in the operator's tests, holds the status at a named pipe. One that only ran statuses beside changes passed without the fix.

@@ -1,18 +1,19 @@
 //! `network replace-key`.
 
+use std::fs::File;
+
 use swarmpost_directory::admin::AdminError;
 use swarmpost_local::Operator;
 use swarmpost_node::files;
 
-use super::{going_back, passes, recovery, session::Session};
+use super::{passes, recovery, session::Session};
 use crate::{exit::Exit, output::Output};
 
 pub async fn replace(mut session: Session, output: Output) -> anyhow::Result<()> {
-    // Reading the kept maps takes the lock too.
-    let known = going_back::known_maps(&session)?;
-    let lock = files::lock_folder(&session.folder)?;
-    catch_up(&mut session).await?;
-    recovery::catch_up_passes(&mut session, &known, output).await?;
+    // Changing the passes takes the lock itself.
+    drop(lock_and_catch_up(&mut session).await?);
+    recovery::catch_up_passes(&mut session, output).await?;
+    let lock = lock_and_catch_up(&mut session).await?;
     let next = Operator::prepare_next_key(&session.folder)?;
     session.persist(Exit::Unknown, async |operator| operator.hand_over(&next).await).await?;
     Operator::adopt_next_key(&session.folder)?;
@@ -26,7 +27,8 @@ pub async fn replace(mut session: Session, output: Output) -> anyhow::Result<()>
 }
 
 /// Takes up the key of an earlier run, if that ended after the network had been handed over.
-async fn catch_up(session: &mut Session) -> anyhow::Result<()> {
+async fn lock_and_catch_up(session: &mut Session) -> anyhow::Result<File> {
+    let lock = files::lock_folder(&session.folder)?;
     let earlier = Operator::next_key(&session.folder)?;
     let is_taken = async |operator: &mut Operator| match (operator.status().await, &earlier) {
         (Err(AdminError::Refused(_)), Some(key)) => {
@@ -41,5 +43,5 @@ async fn catch_up(session: &mut Session) -> anyhow::Result<()> {
     if session.persist(Exit::Unreachable, is_taken).await? {
         Operator::adopt_next_key(&session.folder)?;
     }
-    Ok(())
+    Ok(lock)
 }

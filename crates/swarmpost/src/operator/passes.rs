@@ -29,8 +29,7 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             })
         }
         Command::Rotate => {
-            let known = going_back::known_maps(&session)?;
-            recovery::catch_up_passes(&mut session, &known, output).await?;
+            recovery::catch_up_passes(&mut session, output).await?;
             let network = session.network().await?;
             let (old, new) = (network.roster.newest_pass_epoch(), network.next_pass_epoch());
             session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, new))).await?;

@@ -210,9 +210,9 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
 }
 
 /// Comes before a new pass. A network that has been restored would give it a number that is used, and perhaps revoked.
-pub async fn catch_up_passes(session: &mut Session, known: &[Network], output: Output) -> anyhow::Result<()> {
-    for map in known {
-        put_passes_back(session, map, output).await?;
+pub async fn catch_up_passes(session: &mut Session, output: Output) -> anyhow::Result<()> {
+    for map in going_back::known_maps(session)? {
+        put_passes_back(session, &map, output).await?;
     }
     Ok(())
 }

@@ -2,7 +2,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use swarmpost_client::{Client, Draft, Message, Options, Refusal, State};
@@ -105,31 +105,13 @@ async fn honest_swarms_acknowledge_nothing_with_two_members() {
     assert_ne!(alice.wait_saved(at_once, VISIBLE_WITHIN).await.unwrap(), State::Saved);
     assert_ne!(repeater.wait_saved(repeat, Duration::ZERO).await.unwrap(), State::Saved);
 
-    // A refusal is certain only if the request took one route. A guard adds a second when the first is slow to answer.
-    let relays = fleet.network.nodes_with(NodeRole::Relay);
-    let spares = |fleet: &mut Fleet| {
-        relays.iter().map(|&relay| fleet.metric(relay, "guard_spare_routes_total")).sum::<u64>()
-    };
-    let (mut later, deadline) = (Vec::new(), Instant::now() + PATIENCE);
-    for number in 3.. {
-        let (sender, spares_before) = (fleet.client(&person(number)), spares(&mut fleet));
-        let row = sender.send(&letter(&bob, number)).unwrap();
-        let state = sender.wait_saved(row, VISIBLE_WITHIN).await.unwrap();
-        later.push((sender, row));
-        if state == State::Refused(Refusal::NoQuorum) {
-            break;
-        }
-        assert!(
-            state == State::Unknown && spares(&mut fleet) > spares_before && Instant::now() < deadline,
-            "{state:?}"
-        );
-    }
+    let carol = fleet.client(&person(3));
+    let later = carol.send(&letter(&bob, 3)).unwrap();
+    assert_eq!(carol.wait_saved(later, VISIBLE_WITHIN).await.unwrap(), State::Refused(Refusal::NoQuorum));
 
     fleet.network.node(members[2]).start().unwrap();
     assert_eq!(alice.wait_saved(at_once, PATIENCE).await.unwrap(), State::Saved);
-    for (sender, row) in later {
-        assert_eq!(sender.wait_saved(row, PATIENCE).await.unwrap(), State::Saved);
-    }
+    assert_eq!(carol.wait_saved(later, PATIENCE).await.unwrap(), State::Saved);
 }
 
 #[cfg(target_os = "linux")]

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::{fs, process::Command};
 
 use super::chores::{DIRECTORY, RELAYS, STORAGE};
 use crate::{Ran, Site, is_let_in};
@@ -262,6 +263,43 @@ fn the_status_sees_a_restore_of_everything_though_the_map_has_passed_the_number_
         site.ok("network new-history --yes --timeout 60s");
         site.settle();
     }
+}
+
+#[test]
+fn a_change_that_is_noted_after_a_statuss_roll_call_is_no_sign_of_a_restore() {
+    let site = Site::with_workers();
+    // The status stops at this file, which it reads between its roll call and the folder's maps.
+    let pipe = site.path("version-seen");
+    fs::remove_file(&pipe).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let status = std::thread::scope(|scope| {
+        let status = scope.spawn(|| site.run("network status --wait 60s"));
+        let writer = fs::File::options().write(true).open(&pipe).unwrap();
+        fs::remove_file(&pipe).unwrap();
+        site.ok("network set --mailbox-bytes 5000000");
+        drop(writer);
+        status.join().unwrap()
+    });
+    assert!(!status.out.contains("gone back"), "{}", status.out);
+    site.settle();
+}
+
+#[test]
+fn the_alarm_for_a_restore_ends_when_the_nodes_get_their_own_disks_back() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    (1..=30).for_each(|quota| _ = site.ok(&format!("network set --mailbox-bytes {quota}00000000")));
+    site.switch_off(ALL);
+    ALL.for_each(|node| site.copy(&format!("h{node}"), &format!("own-h{node}")));
+    site.restore(ALL);
+    site.start(ALL);
+    site.until("network status", "gone back to a backup");
+    site.switch_off(ALL);
+    ALL.for_each(|node| site.copy(&format!("own-h{node}"), &format!("h{node}")));
+    site.start(ALL);
+    site.settle();
+    let status = site.run("network status").out;
+    assert!(!status.contains("gone back"), "{status}");
 }
 
 #[test]
