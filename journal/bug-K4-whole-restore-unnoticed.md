@@ -9,9 +9,10 @@ Status: partly fixed
 **Cause.** Nothing in the network is newer than the backup.
 
 **Fix.** `network status` keeps the highest version of the map that it has shown, in the operator's folder. If the network falls below that, or below the map kept there, the status is Degraded and asks for `new-history`.
+It does the same for [each shard's commits](bug-N944-relays-outlive-a-restore.md).
 A swarm that is short of what the restored directory had heard [is stranded](bug-K4-three-old-disks.md).
 
-**If the map has not changed since the backup, no fix is possible.** Take two runs. In one, the nodes stop, are backed up, reboot and start. In the other they stop, are backed up, run,
+**If no status has seen a later map or later mail, no fix is possible.** Take two runs. In one, the nodes stop, are backed up, reboot and start. In the other they stop, are backed up, run,
 save a message, and are restored. Every byte that the nodes, the operator's folder and the reader hold is the same in both, and only wall clocks could differ, as they do after any outage.
 Whatever calls the second a loss calls the first one too. The sender knows, but has nothing signed to show, and a worker's word could be invented.
 A worker who holds a later map has such evidence, and is not yet told by it. Its guard may only be behind, so the worker would have to hand the map to the directory. That was not tried.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The finding was latched as a version, made from the time, that only a new history was meant to reach.
 
-**Fix.** The folder keeps the map that had forked, and the finding lasts while the network's follows from that one in the same history. With no latch at all, revoking the lost pass again made the status Healthy.
+**Fix.** The finding lasts until the history of maps changes, whatever its number. With no latch at all, revoking the lost pass again made the status Healthy. Ending it in the second case [was wrong](bug-N943-own-disks-after-wrong-ones.md).
 
-**Test.** `regressions/operator/restore_alarm_outlasts_new_history`.
+**Tests.** `the_alarm_for_a_restore_outlasts_…`, in the operator's tests, and `regressions/operator/restore_alarm_outlasts_new_history`.

@@ -1,6 +1,5 @@
 """Everything is restored, and a monitor's folder sees that. `new-history` is run from a machine whose clock is 30 minutes slow; the guide
-allows an hour. The monitor's status must be Healthy again. Promise: O2. Control: the clock is right. It needs libfaketime.
-With --undone, the clock is right and no history is begun: the nodes had only been started on the wrong disks, and get their own back."""
+allows an hour. The monitor's status must be Healthy again. Promise: O2. Control: the clock is right. It needs libfaketime."""
 
 import glob
 import sys
@@ -31,11 +30,7 @@ back_up("own")
 each(Machine.restore, machines)
 each(Machine.start, machines)
 need("gone back" in look().out, "the restore was not noticed")
-if "--undone" in sys.argv:
-    each(lambda machine: machine.restore("own"), machines)
-    each(Machine.start, machines)
-else:
-    slow = {} if CONTROL else {"LD_PRELOAD": library[0], "FAKETIME": "-30m", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-    need(spawn(PROGRAM, "network", "new-history", "--yes", env=slow, stdout=sys.stderr).wait() == 0, "no new history")
+slow = {} if CONTROL else {"LD_PRELOAD": library[0], "FAKETIME": "-30m", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+need(spawn(PROGRAM, "network", "new-history", "--yes", env=slow, stdout=sys.stderr).wait() == 0, "no new history")
 own, monitors = settle("30s").code, look().code
 verdict(monitors == 0, f"the status exits {own} from the operator's folder, and {monitors} from the monitor's")

@@ -1,5 +1,6 @@
 //! What the operator asks of the directory. Only the operator's key is answered. Every request is safe to repeat.
 
+use std::collections::BTreeMap;
 use std::{io, time::Duration};
 
 use bytes::Bytes;
@@ -87,6 +88,8 @@ pub enum Request {
     Exclude(Vec<Exclusion>),
     /// Answered by [`Response::Overloaded`].
     Overloaded,
+    /// Answered by [`Response::Committed`].
+    Committed,
 }
 
 /// A good answer.
@@ -108,6 +111,8 @@ pub enum Response {
     Log(ChangeLog),
     /// The nodes that keep turning requests away, for want of room that all workers share.
     Overloaded(Vec<NodeId>),
+    /// The history and the last committed index of each shard that has a leader, and whose voters are all current.
+    Committed(BTreeMap<ShardId, (u64, u64)>),
 }
 
 /// Why there was no good answer.
@@ -210,7 +215,15 @@ impl Inquiry {
 impl Request {
     /// Whether it changes nothing, so that the key for monitoring may ask it.
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Status | Self::RollCall | Self::Survey | Self::Overloaded | Self::Network { .. })
+        matches!(
+            self,
+            Self::Status
+                | Self::RollCall
+                | Self::Survey
+                | Self::Overloaded
+                | Self::Committed
+                | Self::Network { .. }
+        )
     }
 
     /// The bytes of the call, for a driver that cannot use [`ask`].

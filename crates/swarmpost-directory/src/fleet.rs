@@ -372,6 +372,17 @@ impl Fleet {
         }
         view
     }
+
+    /// A shard's history and last committed index, if it has a leader and every voter says that it is current.
+    pub fn committed(&self, shard: ShardId, plan: &ShardPlan) -> Option<(u64, u64)> {
+        let view = self.view(shard, plan);
+        let mut voters = view.config.filter(|_| view.leader.is_some())?.voters.iter();
+        voters.try_fold((0, 0), |furthest, &voter| {
+            let copy =
+                self.copy(voter, shard).filter(|_| self.health(voter, shard) == Some(CopyHealth::Current))?;
+            Some(furthest.max((copy.history, copy.synced)))
+        })
+    }
 }
 
 /// One shard, as its members report it.

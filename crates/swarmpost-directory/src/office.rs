@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, PublicKey};
+use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
 use swarmpost_map::Founder;
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
@@ -196,6 +196,12 @@ impl Office {
                 self.overloaded.retain(|_, at| cx.now.moment - *at < OVERLOAD_SHOWN_FOR);
                 let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
+            }
+            Request::Committed => {
+                let plans = (0..).map(ShardId).zip(&state.network.roster.shards);
+                let marks =
+                    plans.filter_map(|(shard, plan)| Some((shard, self.fleet.committed(shard, plan)?)));
+                answer(cx, asked.call, &Answer::Good(Response::Committed(marks.collect())));
             }
             Request::Log => answer(cx, asked.call, &Answer::Good(Response::Log(state.log.clone()))),
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {

@@ -74,7 +74,7 @@ impl Findings {
     }
 
     pub fn add_restore(&mut self) {
-        let message = "every node has gone back to a backup, and later mail is lost: this folder has seen a later map. \
+        let message = "the network has gone back to a backup, and later mail is lost: this folder has seen a later map, or more mail. \
                        To tell workers, run `swarmpost network new-history`";
         self.add(Verdict::Degraded, "restored", message.to_owned());
         self.0.sort_by_key(|finding| finding.verdict);

@@ -1,8 +1,10 @@
-//! Noticing a restore of everything. Nothing inside the network can, but this folder may have seen a map that is now lost.
+//! Noticing a restore of everything. Nothing inside the network can, but this folder may have seen a map or mail that is now lost.
 
-use std::fs;
+use std::{collections::BTreeMap, fs};
 
-use swarmpost_directory::admin::Status;
+use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::ShardId;
+use swarmpost_directory::admin::{Request, Response, Status};
 use swarmpost_map::Network;
 
 use super::session::Session;
@@ -11,63 +13,95 @@ use super::session::Session;
 const VERSION_FILE: &str = "version-seen";
 /// The map that a status last found.
 const MAP_FILE: &str = "map-seen";
-/// One that did not follow from those. Repeating the lost changes may hide that, and brings no mail back.
-const FORK_FILE: &str = "map-forked";
+/// The start of a history of maps, and how far each shard has been seen to get in it.
+const COMMITS_FILE: &str = "commits-seen";
+/// The start of the history in which a restore was seen. Neither repeating the lost changes nor going back to the later
+/// disks makes up for that, since workers may have been served meanwhile.
+const RESTORE_FILE: &str = "restore-seen";
+
+/// Each shard's history and last committed index.
+type Commits = BTreeMap<ShardId, (u64, u64)>;
 
 /// The maps that the folder has kept, and the one that a status last found, by rising version.
 pub fn known_maps(session: &Session) -> anyhow::Result<Vec<Network>> {
     let mut maps = session.remembered()?;
-    maps.extend(read_map(session, MAP_FILE));
+    maps.extend(read_map(session));
     maps.sort_by_key(|map| map.version);
     Ok(maps)
 }
 
-fn read_map(session: &Session, name: &str) -> Option<Network> {
+fn read_map(session: &Session) -> Option<Network> {
     let genesis = &session.operator.genesis;
-    genesis.updated(&Network::blank(genesis.signers()), &fs::read(session.folder.join(name)).ok()?).ok()?
+    genesis
+        .updated(&Network::blank(genesis.signers()), &fs::read(session.folder.join(MAP_FILE)).ok()?)
+        .ok()?
 }
 
-/// Whether the folder has seen a map from which the network's does not follow. No restart or power cut can do that.
+/// Whether the folder has seen a map from which the network's does not follow, or more of a shard's log than there is.
+/// No restart or power cut can do that.
 ///
 /// A folder that cannot be read or written only has less to go by.
 pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
-    if status.leaderless || status.listening || !status.awaited.is_empty() || !status.settled {
+    if !is_sure(status) {
         return false;
     }
-    let (version_file, map_file) = (session.folder.join(VERSION_FILE), session.folder.join(MAP_FILE));
-    let prefix = format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt));
-    let text = fs::read_to_string(&version_file).unwrap_or_default();
-    let seen = text.strip_prefix(&prefix).and_then(|version| version.trim().parse().ok()).unwrap_or(0);
-    let mut maps = session.remembered().unwrap_or_default();
-    let fork_file = session.folder.join(FORK_FILE);
-    let fork = read_map(session, FORK_FILE);
-    maps.extend(read_map(session, MAP_FILE));
-
-    // A restored network goes on counting, and soon passes the number that was seen.
-    let network = session.operator.network().await.ok();
-    let forked = network.as_ref().filter(|network| maps.iter().any(|map| network.has_forked_from(map)));
-    if let Some(network) = forked {
-        fs::write(&fork_file, network.update_for_node(0)).ok();
-    }
-    let is_on_fork = network.as_ref().zip(fork).is_some_and(|(network, fork)| {
-        network.map.about.history_start() == fork.map.about.history_start()
-            && network.version >= fork.version
-            && !network.has_forked_from(&fork)
-    });
+    let seen = read(session, VERSION_FILE).unwrap_or(0);
+    let (maps, last_map) = (known_maps(session).unwrap_or_default(), read_map(session));
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
-    let mut version = status.version;
-    if version < highest {
-        // Another command may have changed the map, and noted that, since this status was made.
-        let Ok(fresh) = session.glance().await else { return false };
-        version = fresh.version;
+    let Ok(network) = session.network().await else { return false };
+    let start = network.map.about.history_start();
+    let noted = read(session, COMMITS_FILE).filter(|(then, _): &(u64, Commits)| *then == start);
+    let noted = noted.map(|(_, commits)| commits).unwrap_or_default();
+    let is_behind = |version, commits: &Commits| {
+        version < highest || commits.iter().any(|(shard, commit)| Some(commit) < noted.get(shard))
+    };
+
+    let (mut version, mut commits) = (status.version, ask_commits(session).await);
+    if is_behind(version, &commits) {
+        // Another command may have noted more since this status was made.
+        let Some(fresh) = session.status().await.ok().filter(is_sure) else { return false };
+        (version, commits) = (fresh.version, ask_commits(session).await);
     }
-    let has_gone_back = version < highest || forked.is_some() || is_on_fork;
-    // What shows the restore is kept, until a new history has left it behind.
-    if !has_gone_back {
-        fs::write(version_file, format!("{prefix}{version}\n")).ok();
-        if let Some(network) = network.filter(|network| network.version >= highest) {
-            fs::write(map_file, network.update_for_node(0)).ok();
-        }
+    // A restored network goes on counting, and soon passes the numbers that were seen.
+    if is_behind(version, &commits) || maps.iter().any(|map| network.has_forked_from(map)) {
+        write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.history_start())));
+        return true;
     }
-    has_gone_back
+    if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
+        return true;
+    }
+    write(session, VERSION_FILE, &version);
+    write(session, COMMITS_FILE, &(start, Commits::from_iter(noted.into_iter().chain(commits))));
+    if network.version >= highest {
+        fs::write(session.folder.join(MAP_FILE), network.update_for_node(0)).ok();
+    }
+    false
+}
+
+fn is_sure(status: &Status) -> bool {
+    !status.leaderless && !status.listening && status.awaited.is_empty() && status.settled
+}
+
+/// An earlier release's directory tells of none.
+async fn ask_commits(session: &mut Session) -> Commits {
+    match session.operator.ask(&Request::Committed).await {
+        Ok(Response::Committed(commits)) => commits,
+        _ => Commits::new(),
+    }
+}
+
+/// A note begins with its network's salt.
+fn prefix(session: &Session) -> String {
+    format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt))
+}
+
+fn read<T: DeserializeOwned>(session: &Session, name: &str) -> Option<T> {
+    let text = fs::read_to_string(session.folder.join(name)).ok()?;
+    serde_json::from_str(text.strip_prefix(&prefix(session))?).ok()
+}
+
+fn write(session: &Session, name: &str, value: &impl Serialize) {
+    if let Ok(text) = serde_json::to_string(value) {
+        fs::write(session.folder.join(name), format!("{}{text}\n", prefix(session))).ok();
+    }
 }

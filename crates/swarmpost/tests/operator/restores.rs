@@ -285,7 +285,7 @@ fn a_change_that_is_noted_after_a_statuss_roll_call_is_no_sign_of_a_restore() {
 }
 
 #[test]
-fn the_alarm_for_a_restore_ends_when_the_nodes_get_their_own_disks_back() {
+fn the_alarm_for_a_restore_outlasts_a_return_to_the_later_disks_and_ends_with_a_new_history() {
     let mut site = Site::with_workers();
     site.back_up(ALL);
     (1..=30).for_each(|quota| _ = site.ok(&format!("network set --mailbox-bytes {quota}00000000")));
@@ -298,8 +298,29 @@ fn the_alarm_for_a_restore_ends_when_the_nodes_get_their_own_disks_back() {
     ALL.for_each(|node| site.copy(&format!("own-h{node}"), &format!("h{node}")));
     site.start(ALL);
     site.settle();
-    let status = site.run("network status").out;
-    assert!(!status.contains("gone back"), "{status}");
+    site.fails("network status", 6, "gone back to a backup");
+    site.ok("network new-history --yes --timeout 60s");
+    for _ in 0..2 {
+        site.settle();
+        let status = site.run("network status").out;
+        assert!(!status.contains("gone back"), "{status}");
+    }
+}
+
+#[test]
+fn the_status_sees_that_mail_is_gone_though_the_relays_have_kept_the_map() {
+    let mut site = Site::with_workers();
+    site.back_up(DIRECTORY.chain(STORAGE));
+    (0..10).for_each(|number| _ = site.ok(&format!("--home ann send Bob {number} --wait")));
+    site.settle();
+    site.switch_off(DIRECTORY.chain(STORAGE));
+    site.start(DIRECTORY.chain(STORAGE));
+    site.settle();
+    assert!(!site.run("network status").out.contains("gone back"));
+
+    site.restore(DIRECTORY.chain(STORAGE));
+    site.start(DIRECTORY.chain(STORAGE));
+    site.until("network status", "gone back to a backup");
 }
 
 #[test]
