@@ -1,7 +1,7 @@
 """When every node is started on a backup and no command follows, the reader or the operator is told that saved mail is gone.
 Promises: B6, C9, O2. Control: the operator runs `new-history`."""
 
-from local_network import CONTROL, Worker, need, verdict
+from local_network import CONTROL, NET, Worker, need, verdict
 from rig import back_up_everything, found, op, restore_everything, settle, told
 
 machines = sum(found(), [])
@@ -9,6 +9,7 @@ sender, reader = Worker(), Worker()
 need(sender.send(reader.address, "before the backup") and reader.fetch(), "mail does not flow")
 back_up_everything(machines)
 need(sender.send(reader.address, "after the backup"), "the send was not saved")
+(NET / "commits-seen").unlink()  # As if no status had run since the backup.
 restore_everything(machines)
 if CONTROL:
     op("network", "new-history", "--yes").must()
