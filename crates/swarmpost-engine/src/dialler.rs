@@ -34,8 +34,8 @@ const FRESH_DIALS: u32 = 6;
 const UNFINISHED_BY_CHANCE: u32 = 6;
 /// While no guard reaches a middle, another is tried at least this often.
 const OTHER_GUARD_GAP_MAX: Duration = Duration::from_mins(15);
-/// A follower's dials keep to its five seconds however often its links are cut, but only through so many of no use.
-const FOLLOWER_VAIN_LINKS: u32 = 4;
+/// A follower's dials keep to its five seconds through any fault, but only through so many refusals of its pass.
+const FOLLOWER_REFUSALS: u32 = 4;
 
 /// One duty's dials. It outlasts searches, so that a link which keeps failing does not start afresh each time.
 #[derive(Default)]
@@ -47,12 +47,16 @@ pub(crate) struct Dialler {
     pub last_at: Moment,
     /// Not before this.
     next_at: Moment,
+    /// The same for a follower without a link.
+    follower_at: Moment,
     /// Whether a person is waiting for the next.
     is_hurried: bool,
-    /// Dials since a handshake last finished.
+    /// Dials since a handshake last finished, or a link was last sound.
     unfinished_dials: u32,
-    /// What is left of [`FOLLOWER_VAIN_LINKS`].
-    follower_links: u32,
+    /// Whether the link is to carry subscriptions.
+    pub is_following: bool,
+    /// Relays that have turned the worker away for good, since a member last answered.
+    refusals: u32,
     search: Search,
 }
 
@@ -86,24 +90,28 @@ pub(crate) struct Need<'a> {
     pub is_map_wanted: bool,
 }
 
+impl Need<'_> {
+    /// A guard that is only of no use still carries the tries that would see the fault end.
+    fn lacks_link(&self) -> bool {
+        self.suspect.is_none_or(|link| link.doubted_since.is_some() || link.leaving)
+    }
+}
+
 impl Dialler {
     /// A member's reply has come, so the dials that led to it were not in vain.
     pub(crate) fn note_success(&mut self) {
-        (self.vain_dials, self.next_at) = (0, Moment::default());
+        (self.vain_dials, self.refusals) = (0, 0);
+        (self.next_at, self.follower_at) = Default::default();
         self.tried.clear();
     }
 
-    pub(crate) fn note_following(&mut self) {
-        self.follower_links = FOLLOWER_VAIN_LINKS;
-    }
-
     pub(crate) fn is_followers(&self) -> bool {
-        self.follower_links > 0
+        self.is_following && self.refusals < FOLLOWER_REFUSALS
     }
 
-    /// A guard has turned the worker away, or is of no use, or a false alarm has caused a dial. That is no cut.
-    pub(crate) fn note_vain_link(&mut self) {
-        self.follower_links = self.follower_links.saturating_sub(1);
+    /// A guard has turned the worker away, and has not said when to come back.
+    pub(crate) fn note_refusal(&mut self) {
+        self.refusals += 1;
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -111,17 +119,17 @@ impl Dialler {
     }
 
     pub(crate) fn put_off(&mut self, until: Moment) {
-        self.next_at = self.next_at.max(until);
+        (self.next_at, self.follower_at) = (self.next_at.max(until), self.follower_at.max(until));
     }
 
     /// The worker has other guards now, or they other addresses.
     pub(crate) fn note_new_guards(&mut self) {
-        (self.search, self.next_at) = (Search::default(), Moment::default());
+        (self.search, self.next_at, self.follower_at) = Default::default();
     }
 
     pub(crate) fn end_search(&mut self, cx: &mut Context) {
         self.dials.drain(..).for_each(|link| cx.close(link));
-        self.search = Search::default();
+        (self.search, self.unfinished_dials) = Default::default();
     }
 
     pub(crate) fn take(&mut self, id: LinkId) -> Option<Link> {
@@ -224,13 +232,10 @@ impl Dialler {
             .filter(|&at| at > self.last_at && need.suspect.is_none())
             .map(|at| at + PATIENCE);
         let is_sure = sure_at.is_some_and(|at| at <= cx.now);
-        // A guard that is only of no use still carries the tries that would see the fault end.
-        let lacks_link = need.suspect.is_none_or(|link| link.doubted_since.is_some() || link.leaving);
-        let is_promising =
-            self.unfinished_dials <= UNFINISHED_BY_CHANCE || self.has_answered_since_try(inquiry, key, false);
+        let (lacks_link, is_promising) = (need.lacks_link(), self.is_promising(inquiry, key));
         let loan = if is_promising { Loan::Dial(hello.duty) } else { Loan::BlindDial };
         let is_likely = self.is_there(inquiry, key) || self.search.blind_dials == 0 && !need.is_link_down;
-        let is_followers = self.follower_links > 0 && lacks_link && is_promising && is_likely;
+        let is_followers = self.keeps_pace(cx, need, key) && is_likely;
         let loans = [
             is_sure.then_some(Loan::SecondDial),
             lacks_link.then_some(loan),
@@ -298,12 +303,26 @@ impl Dialler {
         };
         let strangers = self.search.knocked.iter().filter(|it| are_guards_out && is_of_use(key_of(it)));
         let there = guards.iter().chain(strangers).filter(|it| self.is_there(inquiry, key_of(it)));
-        let best = there
-            .filter(is_fresh)
-            .filter(is_idle)
-            .min_by_key(|it| (self.tried.get(&key_of(it)), !cx.has_duty(duty, key_of(it))));
+        // A dial to a frozen guard goes through when it wakes, so a follower keeps one open to each.
+        let are_guards_first = self.is_followers()
+            && self.unfinished_dials > UNFINISHED_BY_CHANCE
+            && !self.unfinished_dials.is_multiple_of(DIALS_AT_ONCE as u32 + 1);
+        // One that has restarted may never end the dial that it had.
+        let is_due = |target: &&Target| {
+            let is_dead = |dial: &Link| cx.now >= dial.dialled_at + timing::long_handshake(need.rtt);
+            let mut dials = self.dials.iter().filter(|dial| dial.key == key_of(target));
+            dials.all(|dial| self.is_followers() && is_dead(dial))
+        };
+        let best = there.filter(is_fresh).filter(is_due).min_by_key(|it| {
+            let key = key_of(it);
+            let is_put_last = are_guards_first && !cx.is_guard(duty, key);
+            (is_put_last, !is_idle(it), self.tried.get(&key), !cx.has_duty(duty, key))
+        });
         if let Some(target) = best {
-            return Some((target.clone(), self.next_at, claim));
+            // The answer of one that lacks a dial may be just behind.
+            let answered_at = inquiry.last_answer_at(key_of(target), true).filter(|_| !is_idle(&target));
+            let at = self.turn_at(cx, need, key_of(target));
+            return Some((target.clone(), answered_at.map_or(at, |it| at.max(it + PROBE_GAP)), claim));
         }
         // Some networks pass a handshake and drop every knock.
         let blind_dials = self.search.blind_dials;
@@ -313,7 +332,8 @@ impl Dialler {
                 None => self.next_stranger(cx, need)?.clone(),
             };
         if blind_dials == 0 && self.dials.is_empty() && !is_link_down {
-            return Some((target, self.next_at, claim));
+            let at = self.turn_at(cx, need, key_of(&target));
+            return Some((target, at, claim));
         }
         let from = self.last_at.max(inquiry.since);
         let gap = match self.is_hurried {
@@ -322,6 +342,21 @@ impl Dialler {
             false => (from - inquiry.since).max(if is_link_down { HOLD + PATIENCE } else { PATIENCE }),
         };
         Some((target, self.next_at.max(from + gap.min(TRY_GAP_MAX + HOLD)), Claim::Stale))
+    }
+
+    fn is_promising(&self, inquiry: &Inquiry, key: RelayKey) -> bool {
+        self.unfinished_dials <= UNFINISHED_BY_CHANCE || self.has_answered_since_try(inquiry, key, false)
+    }
+
+    /// Whether this dial is owed to a follower's five seconds. By TCP, only a dial shows that a frozen relay has woken.
+    fn keeps_pace(&self, cx: &Context, need: &Need, key: RelayKey) -> bool {
+        self.is_followers()
+            && need.lacks_link()
+            && (cx.memory.used_tcp || self.is_promising(need.inquiry, key))
+    }
+
+    fn turn_at(&self, cx: &Context, need: &Need, key: RelayKey) -> Moment {
+        if self.keeps_pace(cx, need, key) { self.follower_at.min(self.next_at) } else { self.next_at }
     }
 
     /// One that answered may have died since, so each dial takes a new answer.
@@ -342,9 +377,9 @@ impl Dialler {
         let growth = GAP_GROWTH.powi(self.vain_dials.saturating_sub(QUICK_DIALS) as i32);
         let gap = timing::handshake(rtt).mul_f64(growth);
         self.vain_dials += u32::from(gap < TRY_GAP_MAX);
-        let is_followers = self.follower_links > 0 && self.unfinished_dials <= UNFINISHED_BY_CHANCE;
-        let longest = if is_followers { SCOUT_GAP_MAX } else { TRY_GAP_MAX };
-        self.next_at = cx.now + gap.min(longest).mul_f64(cx.random.random_range(0.85..1.0));
+        let spread = cx.random.random_range(0.85..1.0);
+        [self.next_at, self.follower_at] =
+            [TRY_GAP_MAX, SCOUT_GAP_MAX].map(|longest| cx.now + gap.min(longest).mul_f64(spread));
         self.tried.insert(key, cx.now);
     }
 

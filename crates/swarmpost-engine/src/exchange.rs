@@ -1,6 +1,6 @@
 //! The one loop of ask, hear and retry, for work that has one request open at a time.
 
-use swarmpost_base::Moment;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_mail::Result;
 use swarmpost_wire::link::StreamId;
 use swarmpost_wire::mail::Reply;
@@ -62,6 +62,18 @@ impl Exchange {
         self.stream = None;
     }
 
+    /// Takes a late request as failed, and leaves it open, for the caller to close or to [`Exchange::resume`].
+    pub(crate) fn set_aside(&mut self, network: &mut Network, now: Moment, report: &Report) {
+        self.stream = None;
+        self.fail(network, now, &Failure::Silence, report.hops, report.is_read);
+    }
+
+    /// Goes back to a request that was set aside, in place of any that is open.
+    pub(crate) fn resume(&mut self, network: &mut Network, stream: StreamId) {
+        self.close(network);
+        self.stream = Some(stream);
+    }
+
     /// Says that silence is now to be expected.
     pub(crate) fn rest(&self, network: &mut Network) {
         if let Some(stream) = self.stream {
@@ -98,11 +110,22 @@ impl Exchange {
             News::Ended { failure, .. } => failure,
         };
         self.close(network);
-        network.fail(now, &mut self.retry, &failure, report.hops);
-        if failure == Failure::Silence && report.is_read {
+        self.fail(network, now, &failure, report.hops, report.is_read);
+        Ok(Some(failure))
+    }
+
+    fn fail(
+        &mut self,
+        network: &mut Network,
+        now: Moment,
+        failure: &Failure,
+        hops: [NodeId; 2],
+        is_read: bool,
+    ) {
+        network.fail(now, &mut self.retry, failure, hops);
+        if *failure == Failure::Silence && is_read {
             network.note_late_read(now, &self.retry);
         }
-        Ok(Some(failure))
     }
 }
 

@@ -168,6 +168,11 @@ impl Network {
         (self.slots.is_staying, self.slots.is_reading) = (is_staying, is_staying);
     }
 
+    /// Says whether it has new mail pushed, and so is owed that within five seconds of any fault's end.
+    pub(crate) fn set_following(&mut self, is_following: bool) {
+        self.slots.is_following = is_following;
+    }
+
     /// A person is waiting for a read.
     pub(crate) fn hurry(&mut self) {
         self.slots.is_reading = true;
@@ -360,6 +365,11 @@ impl Network {
         self.rates.up.map_or(usize::MAX, |rate| (rate as f64 * rtt.as_secs_f64()) as usize)
     }
 
+    /// The round trip of the read link, without its queues, if that link is TCP.
+    pub(crate) fn tcp_round_trip(&self) -> Option<Duration> {
+        self.slots.link(Duty::Read).filter(|link| link.tcp).map(|link| link.least_rtt)
+    }
+
     pub(crate) fn rates(&self) -> Rates {
         self.rates
     }
@@ -427,7 +437,7 @@ impl Network {
             bytes: onion.payload.len(),
             routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
             reader,
-            wait: requests.wait(is_read, onion.payload.len(), retry.silences()),
+            wait: requests.wait(is_read, onion.payload.len(), retry.doublings()),
             started: now,
         };
         Some(Sealed { duty, onion, request })

@@ -57,6 +57,7 @@ impl Reader {
     }
 
     pub(crate) fn set_receive(&mut self, network: &mut Network, receive: Receive) {
+        network.set_following(receive == Receive::Push);
         if std::mem::replace(&mut self.receive, receive) != receive {
             self.readings.values_mut().for_each(|reading| reading.unsubscribe(network));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
-use swarmpost_wire::link::{LinkId, Priority};
+use swarmpost_wire::link::{LinkId, Priority, StreamId};
 use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
 
@@ -18,7 +18,7 @@ use crate::cuts::Cuts;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Owner, Report};
+use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry, is_final};
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
@@ -54,6 +54,8 @@ struct Stream {
     exchange: Exchange,
     /// Present while the exchange is open.
     open: Option<Open>,
+    /// An earlier try at a subscription, which may only be slow. The first to bring an answer is kept.
+    late: Option<(StreamId, Open)>,
 }
 
 struct Open {
@@ -124,7 +126,7 @@ impl Reading {
     }
 
     pub(crate) fn unsubscribe(&mut self, network: &mut Network) {
-        if self.front.open.as_ref().is_some_and(|open| open.fetch.follow) {
+        if self.front.opens().any(|open| open.fetch.follow) {
             self.front.close(network);
         }
     }
@@ -138,7 +140,7 @@ impl Reading {
     pub(crate) fn restart_if_outdated(&mut self, network: &mut Network, now: Moment, stored: &Followed) {
         let is_outdated =
             |open: &Open| open.cursor.number > stored.cursor.number || open.fetch.record != stored.record;
-        if self.streams().any(|stream| stream.open.as_ref().is_some_and(is_outdated)) {
+        if self.streams().any(|stream| stream.opens().any(is_outdated)) {
             self.close(network);
             self.wanted_since.get_or_insert(now);
         }
@@ -147,7 +149,7 @@ impl Reading {
     pub(crate) fn forget(&mut self, now: Moment) {
         for stream in self.streams() {
             stream.exchange.forget();
-            stream.open = None;
+            (stream.open, stream.late) = (None, None);
         }
         (self.finished, self.is_ahead) = (None, false);
         self.wanted_since.get_or_insert(now);
@@ -273,6 +275,12 @@ impl Reading {
     }
 
     pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
+        self.front.hear_of_late(network, &report);
+        if let Some(open) = self.front.set_aside(network, now, &report) {
+            self.fail(tx, network, now, &open, Failure::Silence)?;
+            self.front.late = Some((report.stream, open));
+            return Ok(());
+        }
         let (mailbox, is_ahead, is_front) =
             (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
         let stream = if is_front { &mut self.front } else { &mut self.backlog };
@@ -404,6 +412,38 @@ impl Stream {
     fn close(&mut self, network: &mut Network) {
         self.exchange.close(network);
         self.open = None;
+        self.close_late(network);
+    }
+
+    fn opens(&self) -> impl Iterator<Item = &Open> {
+        self.open.iter().chain(self.late.as_ref().map(|(_, open)| open))
+    }
+
+    fn close_late(&mut self, network: &mut Network) {
+        self.late.take().into_iter().for_each(|(stream, _)| network.close(stream));
+    }
+
+    /// Gives a subscription that is late with its first answer, if none is kept yet.
+    fn set_aside(&mut self, network: &mut Network, now: Moment, report: &Report) -> Option<Open> {
+        let is_late = matches!(report.news, News::Late) && !self.exchange.retry.is_answered();
+        let is_kept = is_late && self.exchange.awaits(report) && self.late.is_none();
+        let open = self.open.take_if(|open| is_kept && open.fetch.follow)?;
+        self.exchange.set_aside(network, now, report);
+        Some(open)
+    }
+
+    /// Settles which of two tries goes on.
+    fn hear_of_late(&mut self, network: &mut Network, report: &Report) {
+        let is_answer = matches!(report.news, News::Reply { reply: Reply::Page(_) | Reply::Record(_), .. });
+        if let Some((stream, open)) = self.late.take_if(|(stream, _)| is_answer && *stream == report.stream) {
+            self.exchange.resume(network, stream);
+            self.open = Some(open);
+        }
+        let is_over = matches!(report.news, News::Reply { .. } | News::Ended { .. })
+            && self.late.as_ref().is_some_and(|(stream, _)| *stream == report.stream);
+        if is_over || is_answer && self.exchange.awaits(report) {
+            self.close_late(network);
+        }
     }
 }
 

@@ -28,8 +28,6 @@ const FOLLOWERS_OF_SUCCESS: u32 = 4;
 /// New mail for a swarm that is down goes this far apart, after a burst, and leaves the link to other mail.
 const FIRST_TRY_GAP: Duration = Duration::from_millis(250);
 const FIRST_TRIES_AT_ONCE: u32 = 8;
-/// So many swarms that are down get a follower's rounds at the full pace. More would flood the link and the relays.
-const WATCHED_AT_FULL_PACE: usize = 8;
 pub(crate) const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
 
 /// Why a request came to nothing.
@@ -259,6 +257,16 @@ impl Retry {
         self.silences
     }
 
+    /// Whether the last attempt has had a reply that was of use.
+    pub(crate) fn is_answered(&self) -> bool {
+        self.answered_at.is_some()
+    }
+
+    /// How often the wait for an answer is doubled. A follower cannot wait long, and keeps a late read open instead.
+    pub(crate) fn doublings(&self) -> u32 {
+        if self.is_subscription { u32::from(self.silences >= QUICK_RETRIES) } else { self.silences }
+    }
+
     pub(crate) fn due_at(&self) -> Moment {
         self.due_at
     }
@@ -391,12 +399,11 @@ impl Retries {
             retry.round_tries_left -= 1;
             return true;
         }
-        let watched = self.watches.values().filter(|watch| watch.is_kept(now)).count();
         let watch = retry.obstacle().and_then(|obstacle| self.watches.get_mut(&obstacle));
         let Some(watch) = watch.filter(|watch| retry.is_subscription && watch.round_at <= now) else {
             return false;
         };
-        watch.round_at = now + retry.rounds_gap(now) * watched.div_ceil(WATCHED_AT_FULL_PACE).max(1) as u32;
+        watch.round_at = now + retry.rounds_gap(now);
         if retry.is_unreached {
             retry.round_tries_left = retry.members.saturating_sub(ACK_COPIES_MIN);
             retry.tried = retry.tried.pop().filter(|_| retry.was_swarm_out).into_iter().collect();
@@ -569,7 +576,9 @@ impl Retries {
             }
         }
         let is_rare = self.debt + RETRY_COST <= DEBT_MAX;
-        if least.is_zero() && !retry.is_persistent() && is_rare {
+        // A follower has no time to wait again after a silence.
+        let has_waited = retry.is_subscription && retry.was_silent && retry.silences <= QUICK_RETRIES;
+        if least.is_zero() && (!retry.is_persistent() || has_waited) && is_rare {
             self.debt += RETRY_COST;
             (retry.due_at, retry.backoff_until) = (now, now);
             return;

@@ -42,6 +42,8 @@ pub(crate) struct Setting {
     pub is_wanted: bool,
     /// Whether work is waiting for the link.
     pub is_awaited: bool,
+    /// Whether it is to carry subscriptions.
+    pub is_following: bool,
     pub owed: Owed,
     /// The other duty's link, and whether it is TCP.
     pub witness: Option<(LinkId, bool)>,
@@ -159,13 +161,15 @@ impl GuardSlot {
             // A guard that was being probed has most likely just restarted.
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
             self.dialler.put_off(cx.now + cx.random.random_range(Duration::ZERO..SLACK));
-            if link.is_welcome {
+            // A link that ends before its guard's first word has only been cut, and a follower cannot sit that out.
+            let is_cut = link.is_welcome || !link.spoke && self.dialler.is_followers();
+            if is_cut {
                 cx.pardon();
-            } else if link.spoke {
-                self.dialler.note_vain_link();
+            } else if link.spoke && !cx.is_held(link.key) {
+                self.dialler.note_refusal();
             }
             cx.budget.lose(cx.now, link.wasted_bytes());
-            cx.give_up(link.key, if link.is_welcome { Duration::ZERO } else { HOLD });
+            cx.give_up(link.key, if is_cut { Duration::ZERO } else { HOLD });
         }
     }
 
@@ -173,9 +177,7 @@ impl GuardSlot {
     pub(crate) fn advance(&mut self, cx: &mut Context, setting: Setting) {
         let (now, owed) = (cx.now, setting.owed);
         self.timer = None;
-        if owed.following && now >= self.wary_until {
-            self.dialler.note_following();
-        }
+        self.dialler.is_following = setting.is_following;
         let trouble = self.link.as_ref().and_then(|link| {
             let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
             link.trouble(now, owed).or(is_unproved.then_some(Trouble::Silent))
@@ -186,7 +188,6 @@ impl GuardSlot {
             if let Some((inquiry, link)) = self.inquiry.as_ref().zip(self.link.as_ref()) {
                 if self.dialler.last_at >= inquiry.since {
                     self.wary_until = now + TRY_GAP_MAX;
-                    self.dialler.note_vain_link();
                 }
                 if inquiry.was_outage(now, link) {
                     cx.memory.outage_ended_at = Some(now);
@@ -236,7 +237,8 @@ impl GuardSlot {
         inquiry.forget_if_cut_off(now, rtt);
         let silent = self.link.as_ref().filter(|_| is_silent);
         self.grace.is_standing_still = silent.is_some_and(|link| link.is_in_tcp_transfer(owed));
-        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty);
+        // TCP sends a lost packet again only after a timeout, while knocks pass at once.
+        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty).max(rtt);
         if self.grace.is_standing_still && now < grace_until {
             (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
             return;
@@ -281,7 +283,10 @@ impl GuardSlot {
             }
             let last_sign =
                 if can_serve { standby.heard_at } else { standby.asked_at.max(standby.flowed_at) };
-            let given_up_at = last_sign + 4 * standby.rtt + PATIENCE;
+            // It holds other dials back, and a relay that has restarted since the handshake says nothing.
+            let is_awaited = self.dialler.is_followers() && !can_serve && !standby.spoke;
+            let dead_at = is_awaited.then(|| standby.heard_at + timing::long_handshake(standby.rtt));
+            let given_up_at = dead_at.into_iter().fold(last_sign + 4 * standby.rtt + PATIENCE, Moment::min);
             timers.extend([Some(given_up_at), Some(busy_until)]);
             if given_up_at <= now {
                 has_successor = false;
@@ -331,9 +336,6 @@ impl GuardSlot {
     fn adopt(&mut self, cx: &mut Context, trouble: Option<Trouble>) {
         tracing::debug!(duty = ?self.duty, ?trouble, "a new link is in use");
         if let Some(old) = std::mem::replace(&mut self.link, self.standby.take()) {
-            if trouble == Some(Trouble::Useless) && !old.leaving {
-                self.dialler.note_vain_link();
-            }
             cx.give_up(old.key, if trouble == Some(Trouble::Useless) { HOLD } else { Duration::ZERO });
             cx.close(old);
         }

@@ -25,6 +25,8 @@ pub(crate) struct GuardSlots {
     /// Whether anything is to be read, and whether the worker means to stay for more.
     pub is_reading: bool,
     pub is_staying: bool,
+    /// Whether it has new mail pushed.
+    pub is_following: bool,
     /// From when a send link is kept without an outbox.
     spare_link_at: Option<Moment>,
     timer: Option<Moment>,
@@ -47,6 +49,7 @@ impl GuardSlots {
             online_at: None,
             is_reading: false,
             is_staying: false,
+            is_following: false,
             spare_link_at: None,
             timer: None,
             obstacle: None,
@@ -89,8 +92,8 @@ impl GuardSlots {
     pub(crate) fn start_over(&mut self, cx: &mut Context) {
         self.slots.iter_mut().for_each(|slot| slot.close(cx));
         cx.forget_holds();
-        let Self { online_at, is_reading, is_staying, .. } = *self;
-        *self = Self { online_at, is_reading, is_staying, ..Self::new() };
+        let Self { online_at, is_reading, is_staying, is_following, .. } = *self;
+        *self = Self { online_at, is_reading, is_staying, is_following, ..Self::new() };
     }
 
     /// Cuts a long back-off short, because a person is waiting.
@@ -223,6 +226,7 @@ impl GuardSlots {
         let setting = Setting {
             is_wanted: read_at <= now,
             is_awaited: self.is_reading,
+            is_following: self.is_following,
             owed: owed[place(Duty::Read)],
             witness: witness(send),
             can_rest: false,
@@ -235,6 +239,7 @@ impl GuardSlots {
         let setting = Setting {
             is_wanted: send_at.is_some_and(|at| at <= now) && (has_outbox || !can_rest),
             is_awaited: has_outbox,
+            is_following: false,
             owed: owed[place(Duty::Send)],
             witness: witness(read),
             can_rest,

@@ -40,9 +40,9 @@ pub(crate) fn handshake(rtt: Duration) -> Duration {
     rtt + PAUSE
 }
 
-/// When a handshake that is being answered has taken longer than loss and a slow link explain.
+/// When a handshake, or a guard's first word, has taken so long that a follower tries another beside it.
 pub(crate) fn long_handshake(rtt: Duration) -> Duration {
-    REST + 16 * rtt
+    REST + 4 * rtt
 }
 
 /// When an answer from beyond the guard is late, even if one packet was lost.

@@ -166,14 +166,14 @@ impl Dialer {
             duty: hello.duty,
             twice,
             random: self.random.clone(),
+            udp: self.udp.clone(),
         };
         let (udp, map_start) = (self.udp.clone(), self.map_start.clone());
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
-            let tcp = lock(&udp).tcp();
             let mut trial =
                 Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()), asked_at: None };
-            let obstacle = match Box::pin(dial.run(target, tcp)).await {
+            let obstacle = match Box::pin(dial.run(target)).await {
                 Ok(Connected { wire, key, is_tcp }) => {
                     if is_stranger {
                         hello.pass = hello.pass.for_relay(key);

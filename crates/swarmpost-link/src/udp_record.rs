@@ -8,6 +8,8 @@ use tokio::time::Instant;
 const FAILURES_BY_CHANCE: u32 = 1;
 /// How long TCP is dialled first, after QUIC links have come up and carried nothing.
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
+/// After so many dials in a row to hosts that connect and say nothing, only one in as many tries QUIC too.
+const FROZEN_DIALS: u32 = 8;
 
 /// How soon a dial tries TCP.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -19,6 +21,8 @@ pub enum Tcp {
     Level,
     /// Before QUIC, whose handshake would win and lead nowhere.
     First,
+    /// Without QUIC, whose unanswered packets would be most of what a dial to a frozen relay costs.
+    Alone,
 }
 
 #[derive(Default)]
@@ -29,11 +33,20 @@ pub struct UdpRecord {
     vain_handshakes: u32,
     mute_links: u32,
     shunned_until: Option<Instant>,
+    /// Whether the last dial's TCP has connected, and no handshake has finished since.
+    pub has_host_answered: bool,
+    frozen_dials: u32,
 }
 
 impl UdpRecord {
-    pub fn tcp(&self) -> Tcp {
+    /// For a dial that begins now.
+    pub fn next_tcp(&mut self, is_udp_heard: bool) -> Tcp {
+        let is_frozen = std::mem::take(&mut self.has_host_answered) && self.expects_tcp && !is_udp_heard;
+        self.frozen_dials = if is_frozen { self.frozen_dials + 1 } else { 0 };
         match () {
+            () if self.frozen_dials > FROZEN_DIALS && !self.frozen_dials.is_multiple_of(FROZEN_DIALS) => {
+                Tcp::Alone
+            }
             () if self.shunned_until.is_some_and(|until| Instant::now() < until) => Tcp::First,
             () if self.expects_tcp || self.vain_handshakes > FAILURES_BY_CHANCE => Tcp::Level,
             () => Tcp::Last,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::meter::{Meter, Metered};
 use crate::tls::{self, Purpose};
 use crate::transport::{End, TcpMux, Wire, quic};
-use crate::udp_record::Tcp;
+use crate::udp_record::{Tcp, UdpRecord};
 use crate::{Connecting, Sockets, lock};
 
 /// The head start of one address over the next.
@@ -52,10 +52,13 @@ pub struct Dial {
     pub duty: Duty,
     pub twice: bool,
     pub random: Arc<Mutex<Random>>,
+    pub udp: Arc<Mutex<UdpRecord>>,
 }
 
 impl Dial {
-    pub async fn run(self, target: Target, tcp: Tcp) -> Result<Connected, Obstacle> {
+    pub async fn run(self, target: Target) -> Result<Connected, Obstacle> {
+        let is_udp_heard = lock(&self.meter.device).udp_heard_at.is_some_and(|at| at.elapsed() < SILENCE_MAX);
+        let tcp = lock(&self.udp).next_tcp(is_udp_heard);
         let mut ways = ways(target, tcp).into_iter().peekable();
         let (mut running, mut obstacle) = (JoinSet::new(), None);
         let (began, mut started) = (Instant::now(), Instant::now());
@@ -87,7 +90,10 @@ impl Dial {
             }
             tokio::select! {
                 Some(Ok(outcome)) = running.join_next() => match outcome {
-                    Ok(connected) => return Ok(connected),
+                    Ok(connected) => {
+                        lock(&self.udp).has_host_answered = false;
+                        return Ok(connected);
+                    }
                     Err(other) => obstacle = obstacle.max(Some(other)),
                 },
                 () = sleep_until(started + wait) => {}
@@ -115,6 +121,7 @@ impl Dial {
 
     async fn tls(&self, stream: Connecting, key: Option<PublicKey>) -> Result<Connected, Obstacle> {
         let stream = Metered(stream.await.map_err(obstacle)?, self.meter.clone());
+        lock(&self.udp).has_host_answered = true;
         let (start, config) = (Instant::now(), tls::client_config(Purpose::Worker, None, key));
         let stream = tls::connect(config, stream).await.map_err(obstacle)?;
         let key = tls::proven_key(stream.get_ref().1).map_err(obstacle)?;
@@ -133,6 +140,9 @@ fn ways(target: Target, tcp: Tcp) -> Vec<(Duration, Way)> {
     let mut ways: Vec<_> =
         addresses.iter().map(|address| (ADDRESS_GAP, Way::Quic(contact(address)))).collect();
     ways.extend(addresses.iter().map(|address| (ADDRESS_GAP, Way::Tcp(contact(address)))));
+    if tcp == Tcp::Alone {
+        return ways.split_off(addresses.len());
+    }
     if tcp == Tcp::First {
         ways.rotate_left(addresses.len());
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use swarmpost_base::{MailboxId, Moment, NodeId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_service::Context;
-use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::peer::{Back, CircuitId, PeerFrame, QUEUE_WAIT_MAX};
 
 use crate::circuit::{self, Circuit, CircuitKey};
@@ -36,6 +36,8 @@ pub enum Line {
     /// Unpeeled, from read guards.
     Reads,
     Mailbox(MailboxId),
+    /// Its subscriptions, which are owed each post within seconds, and so do not wait for a crowd that only fetches.
+    Followers(MailboxId),
 }
 
 /// What an onion keeps as it goes from line to line.
@@ -106,6 +108,12 @@ impl Queue {
         line: Line,
         onion: Onion,
     ) {
+        let line = match (line, &onion) {
+            (Line::Mailbox(mailbox), Onion::Read(read)) if matches!(&read.1.request.op, Op::Fetch(fetch) if fetch.follow) => {
+                Line::Followers(mailbox)
+            }
+            _ => line,
+        };
         let waiter = Waiter { place, line, onion };
         let ahead = self.lines.get(&waiter.line).map_or(0, |line| line.bytes);
         if ahead + waiter.place.bytes > BYTES_MAX - self.bytes {

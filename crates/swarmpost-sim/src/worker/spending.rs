@@ -32,19 +32,20 @@ pub(crate) struct Spending {
     /// Whether a member has answered a write since.
     has_written: bool,
     first_tries: f64,
-    is_excused: bool,
+    /// What it may spend beyond the budget, in bytes a second.
+    extra_rate: f64,
 }
 
 impl Spending {
     pub(crate) fn forgive(&mut self) {
-        *self = Self { is_excused: self.is_excused, ..Self::default() };
+        *self = Self { extra_rate: self.extra_rate, ..Self::default() };
     }
 }
 
 impl World {
-    /// Stops checking what a follower spends, for a fault in which its five seconds are known to cost more than the budget.
-    pub fn excuse_spending(&mut self, worker: Worker) {
-        self.devices[worker.0].spending.is_excused = true;
+    /// Raises the hourly bound, for a fault in which a follower's five seconds are known to cost more than the budget.
+    pub fn allow_spending(&mut self, worker: Worker, bytes_an_hour: u64) {
+        self.devices[worker.0].spending.extra_rate = bytes_an_hour as f64 / 3600.0 - BYTES_PER_SECOND;
     }
 
     pub(crate) fn check_spending(&mut self, worker: Worker, output: &Output) {
@@ -63,11 +64,12 @@ impl World {
             Output::Event(Event::Page(_)) => -(REQUEST_BYTES as f64),
             _ => return,
         };
-        let paid = (now - std::mem::replace(&mut spending.at, now)).as_secs_f64() * BYTES_PER_SECOND;
+        let rate = BYTES_PER_SECOND + spending.extra_rate;
+        let paid = (now - std::mem::replace(&mut spending.at, now)).as_secs_f64() * rate;
         spending.bytes = ((spending.bytes - paid).max(0.0) + price).max(0.0);
         let bound =
             if spending.work_left.is_some() { BURST_BYTES + spending.first_tries } else { BURST_BYTES / 2.0 };
-        if spending.bytes <= bound || spending.is_excused {
+        if spending.bytes <= bound {
             return;
         }
         // Parts, and a group's housekeeping, move without an event of their own.

@@ -14,6 +14,8 @@ use swarmpost_map::NodeRole;
 use super::*;
 
 const LAN: Profile = Profile { rtt: Duration::from_millis(2), loss: 0.0, ..Profile::MOBILE };
+/// An hour of a dial every 3.9 s, each with its first request, as the simulator prices them.
+const FOLLOWERS_DIALS: u64 = 10_500_000;
 
 fn guards(world: &World, worker: Worker) -> BTreeSet<NodeId> {
     world.engine(worker).guards().iter().copied().collect()
@@ -235,9 +237,18 @@ fn near_and_far() -> (World, [Worker; 3]) {
 #[test]
 #[should_panic(expected = "misses the target")]
 fn open_n521_a_send_to_another_swarm_leaves_with_the_first_read() {
+    assert_far_send_lags_within(Duration::from_millis(5));
+}
+
+#[test]
+fn a_send_to_another_swarm_leaves_just_behind_the_first_read() {
+    assert_far_send_lags_within(Duration::from_millis(25));
+}
+
+fn assert_far_send_lags_within(limit: Duration) {
     let (mut world, [alice, _, far]) = near_and_far();
     let lags = (0..20).map(|_| read_and_send_on_waking(&mut world, alice, far));
-    assert_always_within(lags.map(|[read, send, _]| send - read), Duration::from_millis(5));
+    assert_always_within(lags.map(|[read, send, _]| send - read), limit);
 }
 
 #[test]

@@ -10,7 +10,7 @@ fn guards_in_use(world: &World, worker: Worker) -> [Option<swarmpost_base::NodeI
 
 #[test]
 fn an_hour_of_outages_is_ridden_out_on_the_same_links() {
-    bytes_up_in_an_hour_of_outages().for_each(drop);
+    assert_always_within(bytes_up_in_an_hour_of_outages(), 88_000);
 }
 
 #[test]

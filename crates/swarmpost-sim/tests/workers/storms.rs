@@ -44,12 +44,16 @@ impl Scene {
         Self { world, alice, bob, hot, hot_mailbox, quiet }
     }
 
-    /// Gives each of `members` this many seconds of reads of the hot group.
+    /// Gives each of `members` this many seconds of subscriptions to the hot group.
     fn storm(&mut self, members: &[NodeId], seconds: u32) {
+        self.storm_of(Fetch { follow: true, ..Fetch::default() }, members, seconds);
+    }
+
+    fn storm_of(&mut self, fetch: Fetch, members: &[NodeId], seconds: u32) {
         for &member in members {
             self.world.slow_cpu(member, TURN);
             for _ in 0..seconds * 160 {
-                let request = Request { mailbox: self.hot_mailbox, op: Op::Fetch(Fetch::default()) };
+                let request = Request { mailbox: self.hot_mailbox, op: Op::Fetch(fetch) };
                 self.world.ask(member, request, None);
             }
         }
@@ -95,12 +99,21 @@ fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_wai
     assert_eq!(scene.metric("replica_campaigns_total"), campaigns);
 }
 
-/// A follower who wakes with the crowd waits behind it for its subscription, and so for every post.
+#[test]
+fn a_post_reaches_a_follower_within_five_seconds_in_a_storm_of_fetches() {
+    assert_post_is_prompt(Fetch::default());
+}
+
+/// A follower who wakes with a crowd of others waits behind it for its subscription, and so for every post.
 #[test]
 #[should_panic(expected = "a saved post is not shown within five seconds")]
-fn open_k30_a_post_reaches_a_follower_within_five_seconds_in_a_storm() {
+fn open_k30_a_post_reaches_a_follower_within_five_seconds_in_a_storm_of_followers() {
+    assert_post_is_prompt(Fetch { follow: true, ..Fetch::default() });
+}
+
+fn assert_post_is_prompt(crowd: Fetch) {
     let mut scene = Scene::new(1);
-    scene.storm(&scene.world.nodes(NodeRole::Storage), 14);
+    scene.storm_of(crowd, &scene.world.nodes(NodeRole::Storage), 14);
     let Scene { mut world, alice, bob, hot, .. } = scene;
     world.set_online(bob, true);
     world.command(alice, |tx| tx.post(&hot, Message::text("more"), None)).unwrap();

@@ -1,5 +1,10 @@
 //! Whatever has failed, a follower has new mail within five seconds of its swarm being in reach again.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use swarmpost_radio::Direction;
 use swarmpost_wire::peer::{Forward, PeerFrame};
 
 use super::resuming::{Scene, follower_of};
@@ -165,10 +170,8 @@ fn a_read_is_lost_twice_running() {
     reads_are_lost(2, 0);
 }
 
-/// Each loss must be waited out, and a slow answer is not yet a lost one.
 #[test]
-#[should_panic(expected = "over five seconds")]
-fn open_k29_a_read_is_lost_three_times_running() {
+fn a_read_is_lost_three_times_running() {
     reads_are_lost(3, 0);
 }
 
@@ -181,7 +184,7 @@ fn reads_are_lost_while_other_mailboxes_answer() {
 fn a_spell_of_cut_links_ends() {
     assert_all_within_five_seconds((0..8).map(|phase| {
         let (mut world, alice) = scene(950, 9, 5);
-        world.excuse_spending(alice);
+        world.allow_spending(alice, FOLLOWERS_DIALS);
         for _ in 0..90 + phase {
             world.run(SECOND);
             world.cut_links(alice);
@@ -317,7 +320,7 @@ fn a_spell_ends_in_which_no_link_lasted_until_its_first_answer() {
     assert_all_within_five_seconds((0..4).map(|phase| {
         let (mut world, alice) = scene(1080, 9, 5);
         let bob = writer(&mut world);
-        world.excuse_spending(alice);
+        world.allow_spending(alice, FOLLOWERS_DIALS);
         let end = world.time() + length(300, phase);
         while world.time() < end {
             world.run(SECOND / 200);
@@ -327,4 +330,166 @@ fn a_spell_ends_in_which_no_link_lasted_until_its_first_answer() {
         }
         delay(&mut world, alice, bob)
     }));
+}
+
+fn scene_over_tcp(seed: u64, relays: usize) -> (World, Worker) {
+    let (mut world, alice) = scene(seed, relays, 5);
+    world.link_of(alice).block_udp(Direction::Up, true);
+    world.cut_links(alice);
+    world.run(MINUTE);
+    world.allow_spending(alice, FOLLOWERS_DIALS);
+    (world, alice)
+}
+
+#[test]
+fn its_guards_hang_again_and_again_while_it_is_on_tcp() {
+    assert_all_within_five_seconds((0..4).flat_map(|seed| {
+        let (mut world, alice) = scene_over_tcp(1090 + seed, 6);
+        let (bob, guards) = (writer(&mut world), relays(&world, Duty::Read));
+        (0..12).map(move |phase| {
+            set_down(&mut world, &guards, true, true);
+            world.run(length(9, phase));
+            // A real guard hangs up on those whom it has not heard for so long.
+            if phase % 2 == 1 {
+                world.cut_links(alice);
+            }
+            set_down(&mut world, &guards, true, false);
+            let delay = delay(&mut world, alice, bob);
+            world.run(2 * SECOND);
+            delay
+        })
+    }));
+}
+
+/// A hung relay's host answers a knock by TCP, so only a dial can tell that it is back.
+#[test]
+fn one_of_its_hung_guards_returns_while_it_is_on_tcp() {
+    assert_all_within_five_seconds((0..18).map(|phase| {
+        let (mut world, alice) = scene_over_tcp(1095 + u64::from(phase), 15);
+        let guards = Vec::from_iter(guards_for(&world, alice, Duty::Read));
+        let all = relays(&world, Duty::Read);
+        set_down(&mut world, &all, true, true);
+        world.run(length(200, 2 * phase));
+        world.set_paused(guards[phase as usize % 3], false);
+        fresh_delay(&mut world, alice)
+    }));
+}
+
+#[test]
+fn each_guard_restarts_between_a_handshake_and_its_welcome() {
+    assert_all_within_five_seconds([false, true].into_iter().flat_map(|is_tcp| {
+        (0..10).map(move |phase| {
+            let (mut world, alice) = if is_tcp { scene_over_tcp(1120, 6) } else { scene(1120, 6, 5) };
+            let (bob, guards) = (writer(&mut world), relays(&world, Duty::Read));
+            world.set_profile(alice, Profile { loss: 0.0, ..Profile::MOBILE });
+            world.cut_links(alice);
+            for _ in 0..3 {
+                let (dials, until) = (world.traffic(alice).attempts, world.time() + 4 * SECOND);
+                while world.traffic(alice).attempts == dials && world.time() < until {
+                    world.run(SECOND / 200);
+                }
+                world.run(Profile::MOBILE.rtt / 3 * phase);
+                set_down(&mut world, &guards, false, true);
+                set_down(&mut world, &guards, false, false);
+            }
+            delay(&mut world, alice, bob).saturating_sub(4 * Profile::MOBILE.rtt)
+        })
+    }));
+}
+
+/// It has no map, and so no guards.
+#[test]
+fn a_new_followers_first_relay_falls_silent_just_after_the_handshake() {
+    assert_all_within_five_seconds((0..30).map(|phase| {
+        let mut world = world_of(1130, Layout { relays: 6, ..Layout::default() });
+        let (bob, relays) = (writer(&mut world), world.nodes(NodeRole::Relay));
+        world.run(5 * SECOND);
+        let alice = world.add_worker();
+        world.set_online(alice, false);
+        world.set_profile(alice, Profile { rtt: Duration::from_millis(20), ..LAN });
+        world.set_online(alice, true);
+        world.run(Duration::from_millis(2) * phase);
+        relays.iter().for_each(|&relay| world.power_cut(relay));
+        relays.iter().for_each(|&relay| world.start(relay));
+        delay(&mut world, alice, bob)
+    }));
+}
+
+#[test]
+fn the_seeds_that_once_kept_a_follower_waiting() {
+    [62_176, 73_209].into_iter().for_each(|seed| assert_eq!(swarmpost_sim::run_seed(seed).failure, None));
+}
+
+/// All that middles pass to members vanishes, and neither end is told.
+#[test]
+fn a_spell_of_lost_reads_ends() {
+    assert_all_within_five_seconds((0..16).map(|phase| {
+        let (mut world, alice) = scene(1140 + u64::from(phase), 9, 5);
+        let members = world.nodes(NodeRole::Storage);
+        world.filter_frames(move |_, to, frame| {
+            !(members.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. })))
+        });
+        world.cut_links(alice);
+        world.run(length(if phase % 2 == 0 { 8 } else { 120 }, phase));
+        world.filter_frames(|_, _, _| true);
+        fresh_delay(&mut world, alice)
+    }));
+}
+
+#[test]
+fn one_of_more_than_eight_dead_swarms_returns() {
+    let mut world = world_of(1160, Layout { storage: 72, shards: 64, ..Layout::default() });
+    let Scene { alice, .. } = follower_of(&mut world, 60);
+    let (all, map) = (world.nodes(NodeRole::Storage), world.network().map.clone());
+    assert!(map.swarms.len() > 9, "{}", map.swarms.len());
+    world.allow_spending(alice, 1_000_000 * map.swarms.len() as u64);
+    let own = map.members(map.shard_of(&world.address(alice).mailbox()));
+    set_down(&mut world, &Vec::from_iter(all.into_iter().filter(|it| !own.contains(it))), false, true);
+    assert_all_within_five_seconds((0..6).map(|phase| {
+        set_down(&mut world, own, false, true);
+        world.run(length(30, 2 * phase));
+        set_down(&mut world, own, false, false);
+        fresh_delay(&mut world, alice)
+    }));
+}
+
+/// To the follower that looks as if every middle were down, and it stays with the guard that it has.
+#[test]
+#[should_panic(expected = "waited 120s for the text")]
+fn open_n960_one_of_its_guards_reaches_the_middles_again() {
+    assert_all_within_five_seconds((0..6).map(|phase| {
+        let (mut world, alice) = scene(1170 + u64::from(phase), 9, 5);
+        let (guards, middles) = (relays(&world, Duty::Read), relays(&world, Duty::Middle));
+        world.partition(&guards, &middles);
+        world.run(length(if phase < 3 { 30 } else { 300 }, phase));
+        world.rejoin(&guards[phase as usize % 3..][..1], &middles);
+        fresh_delay(&mut world, alice)
+    }));
+}
+
+/// A follower's reads are made again too soon for that, so it must keep a late one open.
+#[test]
+fn a_follower_still_hears_members_that_take_four_seconds_to_answer() {
+    let (mut world, alice) = scene(1180, 9, 5);
+    let bob = writer(&mut world);
+    world.set_online(alice, false);
+    let id = text(&mut world, bob, alice);
+    await_outbox(&mut world, bob, MINUTE);
+    let (members, held) = (world.nodes(NodeRole::Storage), Rc::new(RefCell::new(Vec::new())));
+    let holding = held.clone();
+    world.filter_frames(move |from, to, frame| {
+        let is_held = members.contains(&to) && matches!(frame, PeerFrame::Forward(..));
+        holding.borrow_mut().extend(is_held.then(|| (from, to, frame.clone())));
+        !is_held
+    });
+    world.set_online(alice, true);
+    let mut on_their_way = VecDeque::from(vec![Vec::new(); 40]);
+    for _ in 0..300 {
+        world.run(SECOND / 10);
+        on_their_way.push_back(held.take());
+        for (from, to, frame) in on_their_way.pop_front().unwrap() {
+            world.inject(to, swarmpost_service::Event::Peer(from, frame));
+        }
+    }
+    assert_eq!(delivered(&world, alice), [id]);
 }

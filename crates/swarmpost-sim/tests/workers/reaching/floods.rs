@@ -14,7 +14,13 @@ fn spent(world: &mut World, worker: Worker) -> u64 {
 
 /// Runs 61 minutes, with `meddle` once a second.
 #[track_caller]
-fn assert_bounded(world: &mut World, worker: Worker, mut meddle: impl FnMut(&mut World)) {
+fn assert_bounded(world: &mut World, worker: Worker, meddle: impl FnMut(&mut World)) {
+    assert_within(world, worker, [300_000, 1_000_000], meddle);
+}
+
+/// The same, with other bounds for the first minute and the hour.
+#[track_caller]
+fn assert_within(world: &mut World, worker: Worker, bounds: [u64; 2], mut meddle: impl FnMut(&mut World)) {
     let [first, rest] = [60, 3600].map(|seconds| {
         let before = spent(world, worker);
         for _ in 0..seconds {
@@ -24,7 +30,7 @@ fn assert_bounded(world: &mut World, worker: Worker, mut meddle: impl FnMut(&mut
         spent(world, worker) - before
     });
     println!("{first} bytes in the first minute, and {rest} in the next hour");
-    assert!(first < 300_000 && rest < 1_000_000, "{first}, then {rest}");
+    assert!(first < bounds[0] && rest < bounds[1], "{first}, then {rest}");
 }
 
 /// A follower, and somebody to write to who is away.
@@ -51,6 +57,16 @@ fn a_revoked_invite() {
 fn open_n520_links_that_are_cut_after_their_first_answer() {
     let (mut world, alice, _) = scene(901, 9);
     assert_bounded(&mut world, alice, |world| world.cut_links(alice));
+    let bob = writer(&mut world);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "mail", 90 * SECOND, |world| delivered(world, alice) == [id]);
+}
+
+#[test]
+fn links_that_are_cut_after_their_first_answer_cost_no_more_than_they_did() {
+    let (mut world, alice, _) = scene(901, 9);
+    world.allow_spending(alice, FOLLOWERS_DIALS);
+    assert_within(&mut world, alice, [240_000, 4_800_000], |world| world.cut_links(alice));
     let bob = writer(&mut world);
     let id = text(&mut world, bob, alice);
     wait(&mut world, "mail", 90 * SECOND, |world| delivered(world, alice) == [id]);
@@ -117,7 +133,11 @@ fn a_follower_is_not_called_connected_while_every_relay_is_frozen() {
 }
 
 /// A follower of ten groups, on TCP, with a text and a file to send, draws every kind of loan at once.
-fn assert_loans_bounded(mut world: World, fault: impl FnOnce(&mut World)) {
+fn assert_loans_bounded(world: World, fault: impl FnOnce(&mut World)) {
+    assert_loans_within(world, 1_000_000, fault);
+}
+
+fn assert_loans_within(mut world: World, bytes_an_hour: u64, fault: impl FnOnce(&mut World)) {
     let Scene { alice, bob, .. } = follower_of(&mut world, 10);
     world.set_online(bob, false);
     world.link_of(alice).block_udp(Direction::Up, true);
@@ -126,7 +146,8 @@ fn assert_loans_bounded(mut world: World, fault: impl FnOnce(&mut World)) {
     fault(&mut world);
     text(&mut world, alice, bob);
     file(&mut world, alice, bob, 20_000);
-    assert_bounded(&mut world, alice, |_| {});
+    world.allow_spending(alice, bytes_an_hour);
+    assert_within(&mut world, alice, [300_000, bytes_an_hour], |_| {});
 }
 
 #[test]
@@ -159,9 +180,39 @@ fn open_n520_all_loans_together_while_several_swarms_are_down() {
 }
 
 #[test]
+fn several_swarms_that_are_down_cost_no_more_than_they_did() {
+    let world = world_of(982, Layout { storage: 20, shards: 16, ..Layout::default() });
+    assert_loans_within(world, 2_800_000, |world| {
+        world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.kill(node))
+    });
+}
+
+#[test]
 fn all_loans_together_while_members_run_and_cannot_reach_each_other() {
     assert_loans_bounded(world(983, 9, 5), |world| {
         let members = world.nodes(NodeRole::Storage);
         (1..5).for_each(|place| world.partition(&members[..place], &members[place..=place]));
     });
+}
+
+/// Only a dial shows that a relay has woken, since its host answers a knock by TCP.
+#[test]
+#[should_panic(expected = ", then ")]
+fn open_n520_relays_that_are_frozen_while_a_follower_is_on_tcp() {
+    assert_frozen_relays_cost_under(1_000_000);
+}
+
+#[test]
+fn relays_that_are_frozen_cost_a_follower_on_tcp_no_more_than_they_did() {
+    assert_frozen_relays_cost_under(3_400_000);
+}
+
+fn assert_frozen_relays_cost_under(bytes_an_hour: u64) {
+    let (mut world, alice, _) = scene(908, 9);
+    world.link_of(alice).block_udp(Direction::Up, true);
+    world.cut_links(alice);
+    world.run(MINUTE);
+    world.allow_spending(alice, FOLLOWERS_DIALS);
+    world.nodes(NodeRole::Relay).into_iter().for_each(|relay| world.set_paused(relay, true));
+    assert_within(&mut world, alice, [300_000, bytes_an_hour], |_| {});
 }

@@ -244,7 +244,7 @@ fn a_follower_over_tcp_hears_within_five_seconds_of_a_spell_of_restarting_guards
         let mut world = world(seed, 6, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
         world.link_of(alice).block_udp(Direction::Up, true);
-        world.excuse_spending(alice);
+        world.allow_spending(alice, FOLLOWERS_DIALS);
         world.run(30 * SECOND);
         let guards = relays(&world, Duty::Read);
         for _ in 0..80 {
@@ -263,6 +263,18 @@ fn a_follower_over_tcp_hears_within_five_seconds_of_a_spell_of_restarting_guards
 #[test]
 #[should_panic(expected = "in the first minute")]
 fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_restart() {
+    let spent = bytes_of_a_minute_of_restarting_guards();
+    assert!(spent < 300_000, "{spent} bytes in the first minute");
+}
+
+#[test]
+fn restarting_guards_cost_a_follower_of_many_groups_no_more_than_they_did() {
+    let spent = bytes_of_a_minute_of_restarting_guards();
+    println!("{spent} bytes");
+    assert!(spent < 880_000, "{spent} bytes in the first minute");
+}
+
+fn bytes_of_a_minute_of_restarting_guards() -> u64 {
     let mut world = world(900, 6, 5);
     let (Scene { alice, .. }, guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
     let before = world.traffic(alice);
@@ -271,8 +283,7 @@ fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_resta
         world.run(7 * SECOND / 2);
     }
     let after = world.traffic(alice);
-    let spent = after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes;
-    assert!(spent < 300_000, "{spent} bytes in the first minute");
+    after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes
 }
 
 #[test]

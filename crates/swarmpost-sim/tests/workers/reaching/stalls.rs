@@ -172,6 +172,24 @@ fn files_come_in_through_a_proxy_that_buffers_without_dial_after_dial() {
     }
 }
 
+#[test]
+fn new_mail_does_not_wait_for_a_file_that_a_proxy_holds_and_the_link_stays_full() {
+    for rate in [25_000, 50_000, 200_000] {
+        let (mut world, alice, bob) = behind_slow_proxy(869, [1e6, f64::from(rate)]);
+        let (big, _) = file(&mut world, bob, alice, 30 * rate as usize);
+        await_outbox(&mut world, bob, MINUTE);
+        let start = world.time();
+        for _ in 0..3 {
+            let id = text(&mut world, bob, alice);
+            await_outbox(&mut world, bob, MINUTE);
+            wait(&mut world, "the text", 5 * SECOND, |world| delivered(world, alice).contains(&id));
+            world.run(2 * SECOND);
+        }
+        let left = 36 * SECOND - (world.time() - start);
+        wait(&mut world, "the file", left, |world| delivered(world, alice).contains(&big));
+    }
+}
+
 /// `sync` gives up after 30 s without progress. The uplink carries a packet a second, and holds back at most `queue`.
 fn assert_steady_progress_on_a_very_thin_link(queue: Duration) {
     for seed in 862..868 {
