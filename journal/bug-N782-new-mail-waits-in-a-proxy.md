@@ -1,6 +1,6 @@
 # N782: behind a proxy with a deep buffer, new mail waits for a file
 
-Status: open
+Status: fixed
 
 **Found by** the fixer of the chat page (a model), from a tester's lead that new mail had waited 20 s.
 
@@ -9,6 +9,10 @@ Where a router holds the same buffer, it takes under 1 s over UDP and 2 s over T
 
 **Cause.** The proxy acknowledges at once, so the guard sees a fast link and sends all that has been asked for. The device asks for about 1 MiB of parts ahead, however slow its link is. That lies in the proxy, where no priority can reorder it.
 
-**Not fixed.** No fix was tried. `JOB_BYTES` and `lead_bytes` in the engine's `downloads.rs` would have to shrink with the measured rate. That adds requests on every slow link, and has to be measured there first.
+**Fix.** Over TCP a device asks ahead only for as much as has come in the last 1.5 s and a round trip, and for two parts at least. That doubles until the link is full.
+The transport's measure of the rate would not do: it needs a quarter of a second of full packets, which small requests on a fast link never bring.
 
-**Test**, expected to fail: "open, N782", in `browser/links.test.js`.
+**Cost.** Over TCP a download takes a few round trips to reach full speed, and a slow one makes a request for each part or two, which is up to 3% more bytes.
+A text can still wait for two parts, which is over 5 s behind a proxy that passes under 13 kB a second.
+
+**Tests.** `new_mail_does_not_wait_for_a_file_that_a_proxy_holds_…` in the simulator's `reaching::stalls`, and "behind a proxy with a deep buffer" in `browser/links.test.js`.

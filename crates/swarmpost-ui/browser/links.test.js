@@ -147,19 +147,24 @@ test("while a backlog of text comes through deep buffers, its gap is marked and 
   await screenshot("gap");
 });
 
-test("open, N782: behind a proxy with a deep buffer, new mail does not wait for a file", async (context) => {
+test("behind a proxy with a deep buffer, new mail does not wait for a file", async (context) => {
   const { me, amina, page, message, open } = await away(context);
   const [send, proxy] = [await sender(amina), await hoardingProxy(context, 50_000)];
   amina.run("send", "Me", "The survey", "--file", file("survey.bin", randomBytes(8_000_000)), "--wait");
   await page.goto(await world.serve(me.home, proxy.under));
   await open("Amina");
-  for (let look = 0; look < 600 && proxy.heldBytes() < 800_000; look++) await setTimeout(100);
+  // By then it has asked for all that it will ask for ahead, and most of the file is still to come.
+  await setTimeout(10_000);
+  for (let look = 0; proxy.heldBytes() < 20_000; look++) {
+    assert.ok(look < 600, "the file is not being fetched");
+    await setTimeout(100);
+  }
   await send(1);
   await setTimeout(5000);
   const shown = await message("Reading 1.").count();
   proxy.bytesPerSecond = 1e8;
   await message("Reading 1.").waitFor();
-  assert.throws(() => assert.equal(shown, 1), assert.AssertionError, "this bug is fixed");
+  assert.equal(shown, 1);
 });
 
 test("after three weeks away, what waited goes, mail has its date, and what expired is counted", async (context) => {
