@@ -15,5 +15,7 @@ The file's head is refused instead, and that is tried each minute. So a full mai
 
 **Left.** Saturated relays still give no push-back. A guard was made to say `Busy` once 1,024 onions had waited a second. But it cannot tell its own lag from one slow swarm's, so three links
 with 512 slow requests each had every other worker pushed back. A lower limit on all unanswered onions had [lost a fifth of the rate, and shortened no wait](push-back.md). Neither was kept.
+A third try counted links, and said `Busy` only once 1,024 of them had waited a second and nothing had been answered promptly in that time. It passed the test below. But one invited device with 1,028 links,
+and a silent request on each, then had another worker refused 20 s later: once all are refused, no prompt answer can end it. It was undone.
 
 **Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator. `open_k31_…` in the relay is expected to fail.

@@ -14,6 +14,7 @@ Status: partly fixed
 With the short queue only one of a handshake's two packets gets through, and the two duties' dials, their repeats and the probes push one another out. The first link takes 20 to 30 s,
 it is often TCP, and TCP's own timeouts then leave gaps of up to 40 s. The file does get out, in about 220 s in the simulator. That link is half as fast as the worst that is supported.
 It is no kin of [N353](bug-N353-slow-proxy-never-uploads.md), whose fix changed nothing here. Counting the first link as progress was tried, and only moved the failure to the next gap.
+Giving a new link as long for its guard's first word as its handshake had taken, so that no probe or second dial gets in its way, was tried too. All of eight seeds still went 30 s without progress, and it was undone.
 
 **Cost.** `LinkReport` has one more field.
 

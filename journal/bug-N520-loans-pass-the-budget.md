@@ -12,11 +12,12 @@ that reach no middle, no longer grow fresh with time. A follower of ten groups o
 
 Three or more members that ran and made no quorum took three tries a round, and 2 to 3 MB an hour. Members now [tell the middles](bug-N760-follower-sticks-to-a-cut-off-member.md), and a middle answers for them all: 0.97 MB.
 
-**Open.** The five seconds rank above the budget, and [keeping them](bug-K29-follower-waits-over-five-seconds.md) made two faults dearer than they were.
-- Links that keep being cut. Any cut may be the last, so a follower must dial within 5 s of each, and a handshake is at least 6 kB: over 4 MB an hour. It spends about 8.
-- Several of its swarms down at once. Any one may return: 0.7 to 0.9 MB an hour for each, up to eight.
+**Open.** The five seconds rank above the budget, and [keeping them](bug-K29-follower-waits-over-five-seconds.md) made three faults dearer than they were.
+- Links that keep being cut. Any cut may be the last, so a follower must dial within 5 s of each, and a handshake is at least 6 kB: over 4 MB an hour. It spends 4.4 in the test, where some dials are cut short, and about 8 if none is.
+- Several of its swarms down at once. Any one may return: 0.7 to 0.9 MB an hour for each.
+- Every relay frozen, for a follower on TCP. Their hosts answer knocks, so [only a dial shows that one has woken](bug-N841-repeated-hangs-deafen-a-tcp-follower.md): 3.1 MB an hour. It was 10.8 until seven such dials in eight left QUIC out.
 
-The first has no fix. The second would have one if nodes held a subscription through an outage, which was not built.
+The first has no fix: 1 MB an hour is 1,083 bytes every 3.9 s, and the first packet of a QUIC handshake alone has 1,200. The second would have one if nodes held a subscription through an outage, which was not built.
 
-**Tests.** `reaching::floods::all_loans_together_…` in the simulator. Two tests there, `open_n520_…`, are expected to fail. One is the earlier test of cut links, with its limits unchanged.
-Three tests that time a follower after minutes of cuts are excused from the check on spending that every run has.
+**Tests.** `reaching::floods::all_loans_together_…` in the simulator. Three tests there, `open_n520_…`, are expected to fail, and beside each `…_cost_no_more_than_they_did` holds today's figure. One is the earlier test of cut links, with its limits unchanged.
+Tests that time a follower after minutes of cuts raise the bound of the check on spending, to a dial every 3.9 s.

@@ -271,7 +271,7 @@ fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_resta
 fn restarting_guards_cost_a_follower_of_many_groups_no_more_than_they_did() {
     let spent = bytes_of_a_minute_of_restarting_guards();
     println!("{spent} bytes");
-    assert!(spent < 880_000, "{spent} bytes in the first minute");
+    assert!(spent < 730_000, "{spent} bytes in the first minute");
 }
 
 fn bytes_of_a_minute_of_restarting_guards() -> u64 {
