@@ -33,6 +33,11 @@ fn open_n521_a_restored_key_killed_again_and_again_spends_one_mailbox_of_bytes()
     assert_always_within((2..22).map(mailboxes_fetched_between_kills), 1.25);
 }
 
+#[test]
+fn a_restored_key_killed_again_and_again_spends_no_more_than_it_did() {
+    assert_always_within((2..22).map(mailboxes_fetched_between_kills), 1.40);
+}
+
 fn mailboxes_fetched_between_kills(seed: u64) -> f64 {
     let mut world = world(seed, 6, 5);
     let lost = writer(&mut world);
@@ -89,6 +94,11 @@ fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
 #[should_panic(expected = "misses the target")]
 fn open_n521_five_hundred_texts_always_come_in_six_seconds_on_a_satellite() {
     assert_always_within((30..70).map(|seed| text_and_photos_through_three_deaths(seed).0), 6 * SECOND);
+}
+
+#[test]
+fn five_hundred_texts_take_no_longer_than_they_did_on_a_satellite() {
+    assert_always_within((30..70).map(|seed| text_and_photos_through_three_deaths(seed).0), SECOND * 13 / 2);
 }
 
 /// How long the text took, and how many times the floor all of it did.
