@@ -389,8 +389,11 @@ impl Dialler {
         let mut next: Vec<_> = strangers.drain(..STRANGERS_PER_ROUND.min(strangers.len())).collect();
         if need.is_map_wanted {
             let sources = map_sources(cx, need.hello.duty);
-            next.extend(sources.get(*map_knocks % sources.len().max(1)).cloned());
-            *map_knocks += 1;
+            // A command may not last long, so at first all the guards go together, and the name is next.
+            let guards = sources.iter().filter(|source| key_of(source).is_some()).count();
+            let count = if *map_knocks == 0 { guards.max(1) } else { 1 };
+            next.extend(sources.iter().cycle().skip(*map_knocks % sources.len().max(1)).take(count).cloned());
+            *map_knocks += count;
         }
         knocked.retain(|target| !next.contains(target));
         knocked.extend(next.iter().cloned());

@@ -46,6 +46,8 @@ pub(crate) struct Sender {
     parts_taken: BTreeMap<MailboxId, usize>,
     /// Groups whose posts are held, unless the mail that is being read says otherwise.
     held: BTreeSet<MailboxId>,
+    /// Those whose posts have been refused for that.
+    refused_as_held: BTreeSet<MailboxId>,
     alive: Alive,
     started: bool,
     /// Whether the whole outbox needs another look.
@@ -101,6 +103,7 @@ impl Sender {
             parts: Turns::default(),
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
+            refused_as_held: BTreeSet::new(),
             alive: Alive::default(),
             started: false,
             stale: true,
@@ -184,7 +187,15 @@ impl Sender {
             for mailbox in std::mem::take(&mut self.held) {
                 if tx.outgoing().way(&mailbox)? == Way::Held {
                     tx.outgoing().hold(&mailbox)?;
+                    self.refused_as_held.insert(mailbox);
                 }
+            }
+        }
+        for mailbox in self.refused_as_held.clone() {
+            if tx.outgoing().way(&mailbox)? != Way::Held {
+                // That verdict is out of date, so whoever waits for one must wait for the next.
+                tx.retry_refused()?;
+                self.refused_as_held.remove(&mailbox);
             }
         }
         Ok(())

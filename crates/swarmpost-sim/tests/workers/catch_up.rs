@@ -148,13 +148,7 @@ fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
 
 #[test]
 fn a_slow_download_is_never_taken_for_a_lost_one() {
-    assert_usually_within((31..36).map(share_of_a_slow_download), 1.22, 1.25);
-}
-
-#[test]
-#[should_panic(expected = "misses the target")]
-fn open_n521_a_slow_download_always_wastes_little() {
-    assert_always_within((31..111).map(share_of_a_slow_download), 1.22);
+    assert_usually_within((31..36).map(share_of_a_slow_download), 1.22, 1.22);
 }
 
 fn share_of_a_slow_download(seed: u64) -> f64 {

@@ -84,3 +84,21 @@ fn a_map_that_takes_longer_than_any_link_lasts_comes_all_the_same() {
         assert!(has_map);
     }
 }
+
+#[test]
+fn commands_that_last_five_seconds_each_get_to_the_name() {
+    let mut world = world_of(863, Layout { relays: 9, ..Layout::default() });
+    world.insist(Request::SetDnsName(Some("mail.example:443".to_owned())));
+    world.run(5 * SECOND);
+    let ((alice, _, id), old) = (away(&mut world), world.nodes(NodeRole::Relay));
+    replace(&mut world, &old);
+    world.point_name_at(relays(&world, Duty::Send)[0]);
+    world.set_receive(alice, Receive::Manual);
+    for _ in 0..2 {
+        world.crash_worker(alice);
+        world.set_online(alice, true);
+        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+        world.run(5 * SECOND);
+    }
+    assert_eq!(delivered(&world, alice), [id]);
+}
