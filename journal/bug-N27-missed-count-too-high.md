@@ -17,5 +17,8 @@ Status: partly fixed
 **Posts from before one joined** were counted too, since a page says only how many are gone. But all mail lives equally long, so until the invitation would have expired, whatever has expired in the group is older than it.
 The first page of such a group now counts none. An invitation that follows mail which expired unread may be a repeat, and earns no such trust. `posts_that_expired_before_one_joined_are_not_counted` had been expected to fail.
 
-**What is left.** A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). The total is right. That was not attempted: it takes a list of expired runs in each shard's snapshot and index,
-and a member of 0.3.0 stops serving a shard whose snapshot it cannot read. `open_n27_mail_that_expired_before_a_later_drop_is_counted_as_expired` shows it.
+**Mail that expired before a later drop** was called dropped (K18), since a swarm kept one number for all that was ever dropped. It now keeps a mailbox's last 16 such runs, and ends a page with each.
+The test is `mail_that_expired_before_a_later_drop_is_counted_as_expired`. A snapshot with such a run is at version 3, and a member of 0.3.0 that is filled from one does not serve that shard until it is upgraded.
+Hiding the runs in version 2, as extra mailboxes, was rejected: an old member would keep them, and could then disagree on a mailbox's numbers.
+
+**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801). A held file that expired before a drop is still said to have been dropped.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_wire::mail::ItemId;
 
 use super::keys::Generation;
+use super::mailbox::Lapses;
 use super::saving::tally;
 use super::{Header, Ledger, Mailbox, Place, Saved, Slot};
 use crate::command::{LANES, Lanes};
@@ -14,7 +15,7 @@ pub struct Checkpoint {
     base: (Generation, Saved),
     header: Header,
     /// In the order of their places, each with the slots that the index lacks.
-    mailboxes: Vec<(Mailbox, Lanes<Vec<Slot>>)>,
+    mailboxes: Vec<(Mailbox, Lapses, Lanes<Vec<Slot>>)>,
     ids: Vec<((u32, ItemId), Place)>,
 }
 
@@ -23,7 +24,11 @@ impl Ledger {
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let changed = self.mailboxes.awake().map(|(_, mailbox)| mailbox).filter(|mailbox| mailbox.changed);
         let with_slots = |mailbox: &Mailbox| {
-            (mailbox.counters(), Lanes::from_fn(|lane| mailbox.lanes[lane].recent.clone()))
+            (
+                mailbox.counters(),
+                mailbox.lapses.clone(),
+                Lanes::from_fn(|lane| mailbox.lanes[lane].recent.clone()),
+            )
         };
         Some(Checkpoint {
             base: (self.generation, self.saved?),
@@ -39,12 +44,12 @@ impl Ledger {
 
     /// Moves a ledger that has just been loaded on to `checkpoint`. Says whether the two add up.
     pub fn resume(&mut self, checkpoint: Checkpoint) -> bool {
-        for (mut mailbox, mut slots) in checkpoint.mailboxes {
+        for (mut mailbox, lapses, mut slots) in checkpoint.mailboxes {
             for lane in LANES {
                 mailbox.lanes[lane].recent = std::mem::take(&mut slots[lane]);
             }
             let place = self.mailboxes.wake(mailbox.id);
-            self.mailboxes[place] = Mailbox { changed: true, ..mailbox };
+            self.mailboxes[place] = Mailbox { changed: true, lapses, ..mailbox };
         }
         (self.header, self.recent_ids) = (checkpoint.header, checkpoint.ids.into_iter().collect());
         tally(&self.mailboxes) == self.header.tally

@@ -1,6 +1,6 @@
 //! What a member keeps in memory for each mailbox.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
@@ -11,6 +11,11 @@ use super::heads::HeadCopy;
 use crate::clock::ShardTime;
 use crate::command::Lanes;
 
+/// Earlier ones count as dropped. Each takes an absence of the whole retention by the device that drops.
+const LAPSES_MAX: usize = 16;
+
+pub type Lapses = Vec<Range<u64>>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mailbox {
     pub id: MailboxId,
@@ -19,6 +24,9 @@ pub struct Mailbox {
     pub last_claimed_part: u64,
     pub unclaimed: Unclaimed,
     pub lease: Option<Box<Lease>>,
+    /// The numbers just before the heads that expired, and that a later drop has passed. Oldest first, and stored apart.
+    #[serde(skip)]
+    pub lapses: Lapses,
     /// Whether the index's copy of this is out of date.
     #[serde(skip)]
     pub changed: bool,
@@ -32,6 +40,7 @@ impl Mailbox {
             last_claimed_part: 0,
             unclaimed: Unclaimed::default(),
             lease: None,
+            lapses: Lapses::new(),
             changed: false,
         }
     }
@@ -39,7 +48,21 @@ impl Mailbox {
     /// A copy with no slots or heads.
     pub fn counters(&self) -> Self {
         let counters = |lane| Sequence { recent: Vec::new(), heads: VecDeque::new(), ..self.lanes[lane] };
-        Self { lanes: Lanes::from_fn(counters), lease: self.lease.clone(), ..*self }
+        Self {
+            lanes: Lanes::from_fn(counters),
+            lease: self.lease.clone(),
+            lapses: self.lapses.clone(),
+            ..*self
+        }
+    }
+
+    /// Before a drop moves [`Sequence::dropped`] past the heads that have expired since the last.
+    pub fn note_lapse(&mut self) {
+        let Sequence { dropped, gone, .. } = self.lanes.main;
+        if dropped < gone {
+            self.lapses.push(dropped..gone);
+            self.lapses.drain(..self.lapses.len().saturating_sub(LAPSES_MAX));
+        }
     }
 
     /// What counts against its quota: heads, and the parts that they claim. An unfinished upload does not.

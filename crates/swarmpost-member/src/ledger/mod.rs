@@ -440,6 +440,9 @@ impl Ledger {
 
     fn drop_through(&mut self, mailbox: MailboxId, through: Lanes<u64>) -> Result<(), Fault> {
         let mailbox = self.mailboxes.wake(mailbox);
+        if through.main > self.mailboxes[mailbox].lanes.main.gone {
+            self.mailboxes[mailbox].note_lapse();
+        }
         for lane in LANES {
             let sequence = &mut self.mailboxes[mailbox].lanes[lane];
             if through[lane] > sequence.gone {

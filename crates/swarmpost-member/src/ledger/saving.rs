@@ -61,7 +61,7 @@ impl Batch {
         let mailboxes = self.mailboxes.iter();
         let counters = mailboxes
             .clone()
-            .map(move |(place, mailbox)| (generation.mailbox_key(*place), codec::encode(mailbox)));
+            .map(move |(place, mailbox)| (generation.mailbox_key(*place), encode_mailbox(mailbox)));
         let slots = mailboxes.flat_map(move |(place, mailbox)| {
             LANES.into_iter().flat_map(move |lane| slot_rows(generation, *place, mailbox, lane))
         });
@@ -70,6 +70,22 @@ impl Batch {
             .iter()
             .map(move |(&(place, item), at)| (generation.id_key(place, item), codec::encode(at)));
         [header].into_iter().chain(counters).chain(slots).chain(ids)
+    }
+}
+
+/// Its lapses follow it, if it has any.
+fn encode_mailbox(mailbox: &Mailbox) -> Vec<u8> {
+    if mailbox.lapses.is_empty() {
+        codec::encode(mailbox)
+    } else {
+        codec::encode(&(mailbox, &mailbox.lapses))
+    }
+}
+
+fn decode_mailbox(bytes: &[u8]) -> Option<Mailbox> {
+    match codec::decode_prefix(bytes).ok()? {
+        (mailbox, []) => Some(mailbox),
+        (mailbox, rest) => Some(Mailbox { lapses: codec::decode(rest).ok()?, ..mailbox }),
     }
 }
 
@@ -114,7 +130,7 @@ impl Ledger {
         let mut mailboxes = Vec::new();
         let [from, through] = [0, u32::MAX].map(|place| generation.mailbox_key(place));
         index.scan(&from[..]..=&through[..], &mut |_, value| {
-            codec::decode(value).map(|mailbox| mailboxes.push(mailbox)).is_ok()
+            decode_mailbox(value).map(|mailbox| mailboxes.push(mailbox)).is_some()
         })?;
         let mut ledger = Self::new(index, generation, header, mailboxes);
         if tally(&ledger.mailboxes) != ledger.header.tally {

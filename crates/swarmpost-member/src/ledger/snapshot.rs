@@ -4,11 +4,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_base::codec::{self, DecodeError};
 
+use super::mailbox::Lapses;
 use super::{Lease, Mailbox};
 use crate::clock::ShardTime;
 use crate::command::{Lanes, Rules};
 
 const VERSION: u8 = 2;
+/// The same, and then the lapses of each mailbox that has any, by its place. Only such a snapshot is closed to 0.3.0.
+const VERSION_WITH_LAPSES: u8 = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -28,6 +31,8 @@ pub struct Remains {
     dropped: Lanes<u64>,
     forgiven: Lanes<u64>,
     lease: Option<Box<Lease>>,
+    #[serde(skip)]
+    lapses: Lapses,
 }
 
 /// As release 0.1.0 wrote it: the rules, the expiry indexes, and how many items are gone from each mailbox.
@@ -35,7 +40,11 @@ type Version1 = (Option<Rules>, Lanes<u64>, Vec<(MailboxId, Lanes<u64>)>);
 
 impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(VERSION, self)
+        let lapses = self.mailboxes.iter().map(|mailbox| &mailbox.lapses).enumerate();
+        match Vec::from_iter(lapses.filter(|(_, lapses)| !lapses.is_empty())) {
+            lapses if lapses.is_empty() => codec::encode_versioned(VERSION, self),
+            lapses => codec::encode_versioned(VERSION_WITH_LAPSES, &(self, lapses)),
+        }
     }
 
     /// A new shard's is empty.
@@ -47,6 +56,13 @@ impl Snapshot {
                 let mailboxes =
                     gone.into_iter().map(|(id, gone)| Remains { gone, ..Remains::of(&Mailbox::new(id)) });
                 Ok(Self { rules, expired, mailboxes: mailboxes.collect(), ..Self::default() })
+            }
+            [VERSION_WITH_LAPSES, rest @ ..] => {
+                let (mut snapshot, all): (Self, Vec<(usize, Lapses)>) = codec::decode(rest)?;
+                for (place, lapses) in all {
+                    snapshot.mailboxes.get_mut(place).ok_or(DecodeError::Malformed)?.lapses = lapses;
+                }
+                Ok(snapshot)
             }
             _ => codec::decode_versioned(VERSION, bytes),
         }
@@ -61,6 +77,7 @@ impl Remains {
             dropped: Lanes::from_fn(|lane| mailbox.lanes[lane].dropped),
             forgiven: Lanes::from_fn(|lane| mailbox.lanes[lane].forgiven),
             lease: mailbox.lease.clone(),
+            lapses: mailbox.lapses.clone(),
         }
     }
 
@@ -72,6 +89,6 @@ impl Remains {
             forgiven: self.forgiven[lane],
             ..Default::default()
         });
-        Mailbox { lanes, lease: self.lease, changed: true, ..Mailbox::new(self.id) }
+        Mailbox { lanes, lease: self.lease, lapses: self.lapses, changed: true, ..Mailbox::new(self.id) }
     }
 }

@@ -123,7 +123,7 @@ impl IndexMut<u32> for Table {
 impl Resting {
     /// `None` if the mailbox has more to remember.
     fn of(place: u32, mailbox: &Mailbox, time: ShardTime) -> Option<Self> {
-        let Mailbox { id, lanes, last_claimed_part, unclaimed, lease, changed } = mailbox;
+        let Mailbox { id, lanes, last_claimed_part, unclaimed, lease, lapses, changed } = mailbox;
         let is_spent = |lane: &Sequence| {
             lane.gone == lane.last
                 && lane.recent.is_empty()
@@ -132,6 +132,7 @@ impl Resting {
         };
         let is_idle = !changed
             && lease.is_none()
+            && lapses.is_empty()
             && unclaimed.bytes_at(time) == 0
             && *last_claimed_part <= lanes.bulk.gone
             && LANES.into_iter().all(|lane| is_spent(&lanes[lane]));

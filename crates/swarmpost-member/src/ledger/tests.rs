@@ -255,3 +255,26 @@ fn empty_mailboxes_rest_and_keep_their_counts_ids_and_places() {
         assert_eq!(counts(made_up(201)), None);
     }
 }
+
+#[test]
+fn what_expired_before_a_drop_is_known_from_a_snapshot_the_index_and_a_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let index: Arc<dyn Index> = Arc::new(FjallIndex::open(folder.path()).unwrap());
+    let mut ledger = Ledger::from_snapshot(index.clone(), GENERATION, (0, 0), &[]).unwrap();
+    (1..=3).for_each(|number| append(&mut ledger, &mail(number)).unwrap());
+    append(&mut ledger, &Command::Expire(Lanes { main: 2, bulk: 2 })).unwrap();
+    assert_eq!(ledger.snapshot()[0], 2, "0.3.0 can read it");
+    save(&mut ledger);
+    append(&mut ledger, &Command::Drop { mailbox: MAILBOX, through: Lanes { main: 3, bulk: 0 } }).unwrap();
+
+    let mut resumed = Ledger::load(index.clone(), GENERATION).unwrap();
+    assert!(resumed.resume(
+        swarmpost_base::codec::decode(&swarmpost_base::codec::encode(&ledger.checkpoint().unwrap())).unwrap()
+    ));
+    save(&mut ledger);
+    let loaded = Ledger::load(index.clone(), GENERATION).unwrap();
+    let filled = Ledger::from_snapshot(index, Generation(2), (5, 1), &ledger.snapshot()).unwrap();
+    for ledger in [ledger, resumed, loaded, filled] {
+        assert_eq!(ledger.mailbox(&MAILBOX).unwrap().lapses.first(), Some(&(0..2)));
+    }
+}

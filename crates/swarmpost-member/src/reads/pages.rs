@@ -79,8 +79,14 @@ impl Pages {
         if after == last && self.at_end {
             return Ok(Next::AwaitMail);
         }
-        let gone_through = gone.clamp(after, through);
-        let wanted_through = through.min(gone_through + u64::from(self.left));
+        // A page has dropped items and then expired ones, so it ends with any that expired before a drop.
+        // A reader who asks for no items gets one page, which must reach the first that is held.
+        let lapses = mailbox.iter().flat_map(|mailbox| &mailbox.lapses);
+        let lapse = lapses.filter(|_| self.left > 0).find(|lapse| lapse.end > after).cloned();
+        let (dropped, gone_end) = lapse.map_or((dropped, gone), |lapse| (lapse.start, lapse.end));
+        let gone_through = gone_end.clamp(after, through);
+        let wanted = if gone_end < gone { 0 } else { self.left };
+        let wanted_through = through.min(gone_through + u64::from(wanted));
         // The first page lets the reader ask for the backlog.
         let page_bytes = if after > cursor.number { FIRST_FRAME_BYTES } else { PAGE_BYTES };
         let slots = slots(source, gone_through..wanted_through, page_bytes)?;

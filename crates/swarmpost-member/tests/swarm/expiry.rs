@@ -198,8 +198,7 @@ fn dropped_mail_is_counted_apart_from_expired_mail_after_a_move_too() {
 }
 
 #[test]
-#[should_panic(expected = "called dropped")]
-fn open_n27_mail_that_expired_before_a_later_drop_is_counted_as_expired() {
+fn mail_that_expired_before_a_later_drop_is_counted_as_expired() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=5));
     fleet.age(DAY * 16);
@@ -208,6 +207,14 @@ fn open_n27_mail_that_expired_before_a_later_drop_is_counted_as_expired() {
     let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
     assert_eq!(pages.iter().map(|page| page.gone()).sum::<u64>(), 8);
     assert_eq!(pages.iter().map(|page| page.expired).sum::<u64>(), 5, "they are called dropped");
+
+    fleet.store(LEADER, &ada, &texts(9..=10));
+    fleet.age(DAY * 16);
+    fleet.store(LEADER, &ada, &texts(11..=12));
+    assert_eq!(fleet.drop(LEADER, &ada, 11), Reply::Dropped);
+    let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
+    let counts = Vec::from_iter(pages.iter().map(|page| (page.dropped, page.expired, page.items.len())));
+    assert_eq!(counts, [(0, 5, 0), (3, 2, 0), (1, 0, 1)]);
 }
 
 #[test]
