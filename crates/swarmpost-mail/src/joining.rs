@@ -27,8 +27,8 @@ impl Tx<'_> {
         let known = groups()?;
         take()?;
         let Some(group) = groups()?.into_iter().find(|group| !known.contains(group)) else { return Ok(()) };
-        // An invitation is repeated if the first expired unread, and then posts may have since.
-        if mailbox.expired > 0 {
+        // An invitation is repeated if the first expired unread or was dropped, and then posts may have expired since.
+        if mailbox.expired > 0 || mailbox.dropped > 0 {
             return Ok(());
         }
         let mut invited: Invited = self.setting(INVITED)?.unwrap_or_default();

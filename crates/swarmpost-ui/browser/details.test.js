@@ -202,3 +202,31 @@ test("an urgent long text is not read by its placeholder", async (context) => {
   await page.waitForTimeout(2000);
   assert.equal(me.run("history")[0].urgent, true);
 });
+
+test("a click is not lost to a redraw between press and release", async (context) => {
+  const { me, amina, page, button, message, open } = await start(context);
+  me.run("low-data", "on");
+  amina.run("send", "Me", "Survey", "--file", file("survey.bin", Buffer.alloc(90_000)), "--no-compress", "--wait");
+  await open("Amina");
+  await message("Survey").getByRole("button", { name: "Fetch" }).waitFor();
+  await button("Delete").hover();
+  // The press sets no timer, so it lasts for as long as the file takes.
+  await page.evaluate(() => {
+    const start = window.setTimeout;
+    const onPress = () => {
+      window.setTimeout = /** @type {any} */ (() => 0);
+      start(() => (window.setTimeout = start));
+    };
+    window.addEventListener("pointerdown", onPress, { capture: true, once: true });
+  });
+  const pressed = await button("Delete").elementHandle();
+  await page.mouse.down();
+  me.run("low-data", "off");
+  me.run("sync");
+  await page.locator("#used", { hasNotText: "Low-data" }).waitFor();
+  await page.waitForTimeout(1500);
+  assert.ok(await pressed?.evaluate((element) => element.isConnected));
+  await page.mouse.up();
+  await page.getByRole("alertdialog").waitFor();
+  await message("Survey").locator(".save").waitFor();
+});

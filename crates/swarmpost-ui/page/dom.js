@@ -28,6 +28,28 @@ export function make(tag, properties, ...children) {
 /** @type {WeakMap<Element, string>} */
 const drawnFrom = new WeakMap();
 
+/** A release can go unheard, as under a menu. */
+const PRESS_MILLISECONDS_MAX = 1000;
+
+/**
+ * The button that is held down. A click is lost if that is drawn anew before its release, so its list waits.
+ * @type {Element | null}
+ */
+let pressed = null;
+/** @type {Map<HTMLElement, () => void>} */
+const putOff = new Map();
+
+function release() {
+  pressed = null;
+  [...putOff.values()].forEach((redraw) => redraw());
+}
+
+document.addEventListener("pointerdown", ({ target }) => {
+  const button = (pressed = target instanceof Element ? target.closest("button") : null);
+  setTimeout(() => pressed === button && release(), PRESS_MILLISECONDS_MAX);
+});
+document.addEventListener("click", release);
+
 /**
  * Makes `list` show `items`, and leaves unchanged ones alone, so that focus, selection and photos stay put.
  * @template Item
@@ -36,6 +58,8 @@ const drawnFrom = new WeakMap();
  * @param {(item: Item) => HTMLElement} draw
  */
 export function showAll(list, items, draw) {
+  putOff.delete(list);
+  if (list.contains(pressed)) return void putOff.set(list, () => showAll(list, items, draw));
   const stale = Map.groupBy(list.children, (child) => drawnFrom.get(child));
   // Times are drawn without their date on their own day.
   const today = new Date().toDateString();

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::PublicKey;
 
+use super::Membership;
 use crate::sent::echoes_of;
 use crate::{Loss, Result, Row, Tx};
 
@@ -81,6 +83,16 @@ impl Tx<'_> {
     /// Whether a message failed because its ID is taken, and not by damage. Unlike [`Tx::entry`], it opens nothing.
     pub fn is_id_taken(&self, row: Row) -> Result<bool> {
         Ok(self.db.messages().loss(row)? == Loss::IdTaken)
+    }
+
+    /// Whether [`Tx::take_group_events`] has anything of a group that the worker has been removed from.
+    pub fn has_untold_removal(&self) -> Result<bool> {
+        for key in self.column("SELECT DISTINCT conversation FROM group_events WHERE new", [])? {
+            if self.group(&PublicKey(key))?.is_some_and(|group| group.membership == Membership::Removed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether [`Tx::take_group_events`] has anything.

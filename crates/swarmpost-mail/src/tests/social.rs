@@ -125,8 +125,14 @@ fn posts_that_expired_before_one_joined_are_not_counted() {
 
 #[test]
 fn posts_that_were_missed_are_counted_though_a_sync_came_before_the_second_invitation() {
+    assert_eq!(missed_after(Page { expired: 1, ..Page::default() }), 4);
+    assert_eq!(missed_after(Page { dropped: 1, ..Page::default() }), 3);
+}
+
+/// What counts as expired if the first invitation went as `gone` says, and three posts expired before the second.
+fn missed_after(gone: Page) -> u64 {
     let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
-    device.with(|tx| device.page(tx, 0, 1, &[]));
+    device.fill(Page { end: true, ..gone });
     let invitation = device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)));
     device.receive(1, &[invitation]);
     let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
@@ -134,5 +140,5 @@ fn posts_that_were_missed_are_counted_though_a_sync_came_before_the_second_invit
         tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
         tx.incoming().take_page(&name, &Page { expired: 3, ..Page::default() })
     });
-    assert_eq!(device.with(|tx| tx.summary()).expired, 4);
+    device.with(|tx| tx.summary()).expired
 }

@@ -56,7 +56,7 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         Err(error) => Finding::Problem(error.to_string()),
     };
     if report.add("store", store)? {
-        let client = Client::open(&home, Options::default())?;
+        let client = super::suspending::watch(|| Client::open(&home, Options::default()))?;
         report.add("clock", clock(&client)?)?;
         if report.add("link", link(&client, patience).await)? {
             report.add("mailbox", mailbox(&client, patience).await)?;
@@ -156,9 +156,10 @@ async fn mailbox(client: &Client, patience: Patience) -> Finding {
 }
 
 fn outbox(client: &Client) -> anyhow::Result<Finding> {
-    let summary = client.read(|tx| tx.summary())?;
-    Ok(match summary.refused {
-        0 => Finding::Ok(format!("{} waiting, and none refused", summary.outbox)),
+    let (summary, unqueued) = client.read(|tx| Ok::<_, Error>((tx.summary()?, tx.unqueued()?)))?;
+    let not_sent = unqueued.iter().filter(|one| one.problem.is_some()).count() as u64;
+    Ok(match summary.refused + not_sent {
+        0 => Finding::Ok(format!("{} waiting, and none refused", summary.outbox + unqueued.len() as u64)),
         refused => {
             Finding::Problem(format!("{} refused; `swarmpost outbox` says why", count(refused, "message")))
         }

@@ -35,8 +35,8 @@ impl Session {
 
     fn open(&self, options: Options) -> anyhow::Result<Client> {
         rousing::watch(&self.folder);
-        let client = Client::open(&self.unlock()?, options)?;
-        suspending::watch(&client)?;
+        let home = self.unlock()?;
+        let client = suspending::watch(|| Client::open(&home, options))?;
         // What the chat page was given was written first, so it is queued first. If that fails, it waits and is listed.
         client.queue_unqueued().ok();
         Ok(client)

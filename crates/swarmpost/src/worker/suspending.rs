@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP, SIGURG};
 use signal_hook::{flag, iterator::Signals, low_level::raise};
-use swarmpost_client::{Client, WeakClient};
+use swarmpost_client::{Client, Error, WeakClient};
 
 /// How long a line that is larger than its pipe, or a file that is being written, may hold a suspension up.
 const PRINTING_WAIT: Duration = Duration::from_secs(5);
@@ -28,10 +28,16 @@ pub fn is_wanted() -> bool {
     WANTED.load(Ordering::SeqCst) == 1
 }
 
-pub fn watch(client: &Client) -> io::Result<()> {
-    if CLIENT.lock().unwrap_or_else(PoisonError::into_inner).replace(client.downgrade()).is_some() {
-        return Ok(());
+/// Opening a client writes to its store, so a suspension waits for that too.
+pub fn watch(open: impl FnOnce() -> Result<Client, Error>) -> anyhow::Result<Client> {
+    let mut current = CLIENT.lock().unwrap_or_else(PoisonError::into_inner);
+    if current.replace(WeakClient::default()).is_none() {
+        listen()?;
     }
+    Ok(open().inspect(|client| *current = Some(client.downgrade()))?)
+}
+
+fn listen() -> io::Result<()> {
     let mut requests = Signals::new([STOP_AGAIN])?;
     flag::register_usize(SIGCONT, WANTED.clone(), 0)?;
     if !leads_terminal() && !has_signal("self", "SigIgn:", SIGTSTP) {
@@ -72,6 +78,7 @@ fn suspend() {
         thread::sleep(CHECK_GAP);
         printing = PRINTING.try_lock();
     }
-    let client = CLIENT.lock().unwrap_or_else(PoisonError::into_inner).clone().unwrap_or_default();
+    let current = CLIENT.lock().unwrap_or_else(PoisonError::into_inner);
+    let client = current.clone().unwrap_or_default();
     client.between_transactions(|| is_wanted() && raise(SIGSTOP).is_ok());
 }

@@ -45,12 +45,15 @@ impl Warnings {
     pub fn tell(&mut self, client: &Client) -> Result<(), Error> {
         self.tell_missed(client)?;
         self.tell_failed(client)?;
+        self.tell_of_groups(client)?;
         self.tell_lasting(client)
     }
 
-    /// All but the mail that was missed, which is left for a command that fetches.
+    /// All but the mail that was missed, also by a removal, which is left for a command that fetches.
     pub fn tell_lasting(&mut self, client: &Client) -> Result<(), Error> {
-        self.tell_of_groups(client)?;
+        if !client.read(|tx| tx.has_untold_removal())? {
+            self.tell_of_groups(client)?;
+        }
         self.tell_crowded(client)?;
         self.tell_expiring(client)
     }

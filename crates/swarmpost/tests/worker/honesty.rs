@@ -160,6 +160,7 @@ fn what_the_page_left_goes_first_is_listed_and_is_not_deleted_unasked() {
     assert_eq!(texts(&outbox[..2]), ["first", "second"]);
     assert_eq!(outbox[2]["file"], "broken.png");
     assert_eq!([&me.status()["queued"], &me.status()["refused"]], [2, 1]);
+    assert!(me.run(&["doctor", "--timeout", "1"]).stdout.contains("1 message refused"));
     for row in ["1", "2"] {
         me.ok(&["cancel", row]);
     }
@@ -242,4 +243,22 @@ fn tries_that_are_still_under_way_do_not_fail_a_photo() {
     let preparing = std::fs::File::create(me.home.join("preparing.lock")).unwrap();
     preparing.lock().unwrap();
     assert_eq!(me.json(&["outbox"])[0]["state"], "queued");
+}
+
+#[test]
+fn status_leaves_the_news_of_a_removal_for_a_fetch() {
+    let world = World::running();
+    let [admin, worker] = ["admin", "worker"].map(|name| world.worker(name));
+    worker.ok(&["contact", "add", "admin", &admin.address]);
+    admin.ok(&["group", "create", "team", &worker.address, "--wait"]);
+    worker.ok(&["sync"]);
+    admin.ok(&["group", "remove", "team", &worker.address, "--wait"]);
+    let page = worker.start(&["ui"]);
+    eventually(|| {
+        let store = Home::unlock(&worker.home, None).unwrap().store(StoreMode::Shared).unwrap();
+        store.read(WallTime(0), |tx| tx.has_untold_removal()).unwrap()
+    });
+    drop(page);
+    worker.status();
+    assert!(worker.run(&["--json", "fetch"]).stderr.contains("\"loss\""));
 }

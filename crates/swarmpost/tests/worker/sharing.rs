@@ -223,3 +223,28 @@ fn ctrl_z_stops_no_command_that_ignores_it_or_that_no_shell_could_resume() {
         assert!(goes_on, "{start:?}");
     }
 }
+
+#[test]
+fn ctrl_z_waits_for_a_command_that_is_opening_its_store() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    // A command that finds a log takes this turn before it opens the store.
+    let _store = swarmpost_client::Home::unlock(&ann.home, None).unwrap().store(Default::default()).unwrap();
+    let turn = File::create(ann.home.join("turn.lock")).unwrap();
+    turn.lock().unwrap();
+    let mut command = Command::new(PROGRAM);
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
+    let mut follower = command.arg("--home").arg(&ann.home).args(["fetch", "--follow"]).spawn().unwrap();
+    let waiter = format!(" {} ", follower.id());
+    eventually(|| {
+        let locks = fs::read_to_string("/proc/locks").unwrap();
+        locks.lines().any(|lock| lock.contains("->") && lock.contains(&waiter))
+    });
+    kill_process(Pid::from_child(&follower), Signal::TSTP).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let was_stopped = is_stopped(&follower);
+    drop(turn);
+    eventually(|| is_stopped(&follower));
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert!(!was_stopped);
+}
