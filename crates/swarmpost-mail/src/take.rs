@@ -134,13 +134,18 @@ impl Tx<'_> {
     /// A printed ID is random, and goes with the message's row. Without it, this name cannot test a guess at the text.
     pub(crate) fn remember_content(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         let is_note = record.to.is_some() && *conversation == self.identity().address().0;
-        if is_note && matches!(self.entry(row)?.state, State::Queued | State::Refused(_) | State::Cancelled) {
+        if record.to.is_some() && !self.may_be_stored(row) {
             return Ok(());
         }
         let can_come = is_note || !matches!(record.to, Some(To::Person));
         let label = label_name(conversation, record).filter(|_| is_note);
         let mut names = printed_name(conversation, record).filter(|_| can_come).into_iter().chain(label);
         Ok(names.try_for_each(|name| self.db.seen().add(&name, None))?)
+    }
+
+    fn may_be_stored(&self, outgoing: Row) -> bool {
+        let state = self.entry(outgoing).map(|entry| entry.state);
+        matches!(state, Ok(State::Sending | State::Unknown | State::Saved | State::Abandoned))
     }
 
     fn add_received(
@@ -242,7 +247,13 @@ impl Tx<'_> {
     /// either may arrive first.
     fn is_under_printed_id(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         let Some(name) = printed_name(conversation, record) else { return Ok(false) };
-        let first = labelled_as(record).map_or(Ok(None), |id| self.find(conversation, id, false))?;
+        let find =
+            |outgoing| labelled_as(record).map_or(Ok(None), |id| self.find(conversation, id, outgoing));
+        // This device's own post is not kept as received too.
+        let first = match find(true)? {
+            Some(own) if self.may_be_stored(own) && record.from == self.identity().address().0 => Some(own),
+            _ => find(false)?,
+        };
         let first = first.map_or(Ok(None), |row| self.intact(row))?;
         Ok(self.db.seen().contains(&name)?
             || first.is_some_and(|first| printed_name(conversation, &first) == Some(name)))

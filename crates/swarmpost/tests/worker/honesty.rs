@@ -262,3 +262,16 @@ fn status_leaves_the_news_of_a_removal_for_a_fetch() {
     worker.status();
     assert!(worker.run(&["--json", "fetch"]).stderr.contains("\"loss\""));
 }
+
+#[test]
+fn a_post_that_another_device_repeats_by_its_printed_id_is_once_on_the_first() {
+    let world = World::running();
+    let (first, second) = (world.worker("first"), world.newcomer("second"));
+    first.ok(&["group", "create", "team", "--wait"]);
+    second.run_with_input(&["restore", "--invite", &world.invite_file()], first.ok(&["phrase"]));
+    second.ok(&["sync"]);
+    let sent = first.json(&["send", "team", "once", "--wait"]).remove(0);
+    second.ok(&["send", "team", "once", "--id", sent["id"].as_str().unwrap(), "--wait"]);
+    assert!(first.fetch().is_empty());
+    assert_eq!(texts(&first.json(&["history", "team"])), ["once"]);
+}
