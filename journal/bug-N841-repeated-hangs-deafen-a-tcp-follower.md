@@ -12,7 +12,7 @@ One was of handshakes that never finished, which is all that a hung relay shows 
 **Fix.** Whoever is online with push is a follower, until four guards in a row refuse its pass. Its dials are at most 3.9 s apart while it lacks a link and a relay answers.
 Over TCP that includes relays that seem frozen. It then keeps a dial open to each of its guards, which goes through when one wakes. A sound link resets the count of handshakes.
 
-The other back-offs were looked at too. Those behind [N764](bug-N764-first-dial-cut-silently.md), [N765](bug-N765-tcp-follower-late-after-restarts.md) and [K29](bug-K29-follower-waits-over-five-seconds.md) are fixed, and [N960](bug-N960-follower-stays-with-a-cut-off-guard.md) is open.
+The other back-offs were looked at too. Those behind [N962](bug-N962-follower-on-tcp-waits-ever-longer.md), [N764](bug-N764-first-dial-cut-silently.md), [N765](bug-N765-tcp-follower-late-after-restarts.md) and [K29](bug-K29-follower-waits-over-five-seconds.md) are fixed, and [N960](bug-N960-follower-stays-with-a-cut-off-guard.md) is open.
 
 **Cost.** While every relay is frozen, a follower on TCP spends [3.1 MB an hour](bug-N520-loans-pass-the-budget.md). It was 10.8 until most of those dials left QUIC out.
 

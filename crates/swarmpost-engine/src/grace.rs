@@ -1,7 +1,8 @@
 //! How long a transfer over TCP may stand still before its guard is even probed.
 //!
 //! A proxy can hold one connection's bytes back while it answers every knock at once, and no probe passes them. That looks
-//! just like a dead guard, until it happens again. So each standstill that has cost a dial gives the next one longer.
+//! just like a dead guard, until it happens again. So each standstill that has cost a dial gives the next one longer,
+//! though a follower never waits more than 2 s.
 
 use std::time::Duration;
 

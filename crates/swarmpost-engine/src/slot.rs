@@ -237,8 +237,9 @@ impl GuardSlot {
         inquiry.forget_if_cut_off(now, rtt);
         let silent = self.link.as_ref().filter(|_| is_silent);
         self.grace.is_standing_still = silent.is_some_and(|link| link.is_in_tcp_transfer(owed));
+        let longest = if setting.is_following { timing::REST } else { HOLD };
         // TCP sends a lost packet again only after a timeout, while knocks pass at once.
-        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty).max(rtt);
+        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty).min(longest).max(rtt);
         if self.grace.is_standing_still && now < grace_until {
             (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
             return;

@@ -493,3 +493,20 @@ fn a_follower_still_hears_members_that_take_four_seconds_to_answer() {
     }
     assert_eq!(delivered(&world, alice), [id]);
 }
+
+#[test]
+fn guard_after_guard_hangs_in_the_middle_of_a_download_over_tcp() {
+    let (mut world, alice) = scene_over_tcp(1190, 9);
+    let bob = writer(&mut world);
+    world.set_profile(alice, Profile { down_kbit: 400, ..LAN });
+    file(&mut world, bob, alice, 5_000_000);
+    await_outbox(&mut world, bob, MINUTE);
+    assert_all_within_five_seconds((0..6).map(|_| {
+        world.run(3 * SECOND);
+        let hung = guard(&world, alice, Duty::Read);
+        world.set_paused(hung, true);
+        let delay = delay(&mut world, alice, bob);
+        world.set_paused(hung, false);
+        delay
+    }));
+}
