@@ -90,6 +90,8 @@ pub enum Request {
     Overloaded,
     /// Answered by [`Response::Committed`].
     Committed,
+    /// Has one directory node hear nothing from these others for a minute, so that they cannot lead while they are evicted.
+    Shun(Vec<NodeId>),
 }
 
 /// A good answer.

@@ -1,6 +1,6 @@
 //! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
 
-use std::{cmp, collections::BTreeSet, io};
+use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
@@ -27,6 +27,8 @@ const BALLAST_BYTES: u64 = 32 << 10;
 const READ_BYTES_MAX: usize = 4 << 20;
 /// Each entry replayed at a start costs a hash of the whole network.
 const ENTRIES_PER_SNAPSHOT: u64 = 128;
+/// Time for an election and an eviction. If the command ends before that, the node is heard again.
+const SHUN_TIME: Duration = Duration::from_secs(60);
 
 pub(crate) struct Seat {
     key: SigningKey,
@@ -43,6 +45,8 @@ pub(crate) struct Seat {
     told_lost: BTreeSet<NodeId>,
     /// Whether the operator has, meanwhile, let it go on from whatever logs remain.
     accepts_loss: bool,
+    /// See [`Request::Shun`].
+    shunned: (Vec<NodeId>, Moment),
     office: Option<Office>,
     lookout: Lookout,
     updates: Updates,
@@ -84,6 +88,7 @@ impl Seat {
             plan: Plan::default(),
             told_lost: BTreeSet::new(),
             accepts_loss: false,
+            shunned: Default::default(),
             office: None,
             lookout: Lookout::default(),
             updates: Updates::default(),
@@ -197,6 +202,10 @@ impl Seat {
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
             (Request::HasLog, _) => Answer::Good(Response::HasLog(self.replicas.history(GROUP).is_some())),
+            (Request::Shun(nodes), _) => {
+                self.shunned = (nodes, cx.now.moment + SHUN_TIME);
+                Answer::Good(Response::Done)
+            }
             (request, Some(office)) => {
                 return office.request(cx, Asked { call, caller, request }, &self.state);
             }
@@ -229,10 +238,17 @@ impl Seat {
                 );
             }
             (_, None) => Answer::Elsewhere(
-                leader.and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),
+                leader
+                    .filter(|&leader| !self.shuns(cx, leader))
+                    .and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),
             ),
         };
         answer(cx, call, &reply);
+    }
+
+    fn shuns(&self, cx: &Context<'_>, node: NodeId) -> bool {
+        let (nodes, until) = &self.shunned;
+        node != cx.me && cx.now.moment < *until && nodes.contains(&node)
     }
 
     fn is_fellow(&self, cx: &Context<'_>, node: NodeId) -> bool {
@@ -401,6 +417,9 @@ impl Seat {
 
 impl Role for Seat {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        if matches!(event, Event::Peer(from, _) if self.shuns(cx, from)) {
+            return;
+        }
         match self.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Control(bytes))) => {
                 if let Ok(control) = codec::decode(&bytes) {

@@ -156,6 +156,11 @@ impl Operator {
         self.directory = contacts.into_iter().chain(self.genesis.directory()).collect();
     }
 
+    /// Asks at no directory node but these, until it learns of more.
+    pub fn keep_to(&mut self, contacts: Vec<Contact>) {
+        (self.directory, self.last_to_answer) = (contacts, None);
+    }
+
     /// As [`Operator::learn_directory`], with the directory of `network`.
     pub fn learn_directory_of(&mut self, network: &Network) {
         self.learn_directory(network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact));

@@ -2,7 +2,7 @@
 
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::Request;
-use swarmpost_map::PassRecord;
+use swarmpost_map::{NodeRole, PassRecord};
 use swarmpost_service::{CallId, Event};
 
 use crate::*;
@@ -10,6 +10,20 @@ use crate::*;
 fn hand_over_to(seed: u8) -> Request {
     let key = SigningKey::from_seed([seed; 32]);
     Request::ReplaceOperator { key: key.public(), pass: PassRecord::derive(&key, 2) }
+}
+
+#[test]
+fn a_directory_leader_that_is_shunned_loses_the_lead_and_is_evicted() {
+    let mut world = World::new(1, Layout::default());
+    let (seized, caller) = (world.status().leader, world.operator_key());
+    for node in world.nodes(NodeRole::Directory).into_iter().filter(|node| *node != seized) {
+        let request = Request::Shun(vec![seized]).to_call();
+        world.inject(node, Event::Called { call: CallId(u64::MAX), caller, request });
+    }
+    world.run(seconds(10));
+    assert_ne!(world.status().leader, seized);
+    world.admin(Request::Evict(vec![seized])).unwrap();
+    assert!(!world.network().roster.nodes.contains_key(&seized));
 }
 
 #[test]

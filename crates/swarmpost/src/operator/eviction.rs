@@ -7,7 +7,9 @@ use serde_json::json;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
-use swarmpost_map::{Departure, Exclusion, NodeRole, NodeState};
+use swarmpost_local::Operator;
+use swarmpost_map::{Contact, Departure, Exclusion, NodeRole, NodeState, Signers};
+use tokio::task::JoinSet;
 
 use super::{nodes::Selection, recovery, session::Session, words};
 use crate::{exit::Exit, output::Output};
@@ -59,13 +61,16 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     output.result("evicted", &json!({ "nodes": nodes, "costs": costs }), text)
 }
 
-/// A directory node that is to go may lie. So the others are asked first, and only a signed map shows that it is done.
+/// A directory node that is to go may lie. So the others stop hearing it and are asked in its place, and only a signed map
+/// shows that it is done.
 async fn take_off_roster(session: &mut Session, nodes: &[NodeId]) -> anyhow::Result<()> {
-    let roster = session.network().await?.roster;
+    let network = session.network().await?;
     let (leaving, staying): (Vec<_>, Vec<_>) =
-        roster.with_role(NodeRole::Directory).partition(|(node, _)| nodes.contains(node));
+        network.roster.with_role(NodeRole::Directory).partition(|(node, _)| nodes.contains(node));
     if !leaving.is_empty() {
         session.operator.learn_directory(staying.iter().map(|(_, record)| record.contact));
+        let staying = staying.iter().map(|(_, record)| record.contact).collect();
+        shun(&mut session.operator, network.signers(), staying, nodes).await;
     }
     session.ask(Request::Evict(nodes.to_vec())).await?;
     if session.network().await?.roster.nodes.keys().any(|node| nodes.contains(node)) {
@@ -75,6 +80,25 @@ async fn take_off_roster(session: &mut Session, nodes: &[NodeId]) -> anyhow::Res
         ));
     }
     Ok(())
+}
+
+/// Has the directory nodes that stay go on without `nodes`, if enough of them run. If not, the leader will say who is missing.
+async fn shun(operator: &mut Operator, signers: &Signers, staying: Vec<Contact>, nodes: &[NodeId]) {
+    let ask_all = async |contacts: &[Contact], request: Request| {
+        let calls = JoinSet::from_iter(contacts.iter().map(|&contact| {
+            let (operator, request) = (operator.clone(), request.clone());
+            async move { operator.ask_at(contact, &request).await.ok().map(|_| contact) }
+        }));
+        let answered = Vec::from_iter(calls.join_all().await.into_iter().flatten());
+        let signing = answered.iter().filter(|contact| signers.keys.contains(&contact.key));
+        (signing.count() >= signers.majority()).then_some(answered)
+    };
+    // Nodes of 0.3.0 refuse the second request.
+    if let Some(running) = ask_all(&staying, Request::HasLog).await
+        && ask_all(&running, Request::Shun(nodes.to_vec())).await.is_some()
+    {
+        operator.keep_to(staying);
+    }
 }
 
 pub fn node_name(node: NodeId) -> String {
