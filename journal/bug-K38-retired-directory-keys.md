@@ -10,7 +10,8 @@ The thief must also be that worker's guard, or answer at the invite's name.
 **Why no fix is possible at the worker.** It holds the same keys, and is shown the same bytes, as if there had been no hand-over and those keys had honestly signed that map. Keys that expire would need its clock, which is never consulted,
 and would shut out a worker who has been away for long. A version [sealed by a member](bug-K38-withheld-maps.md) does not help, since the false map names the members.
 
-**Considered.** A directory node could erase its key when it retires. That was not built. It misses every backup, and every node that was lost or evicted, and a node can be told that it has retired by one other node's unsigned word.
-The operator's guide has the keys erased by hand.
+**Tried, and not kept.** A retiring directory node erased its key, once a signed map showed that it signs no longer. That worked on real processes. But it misses every backup of the key, which the guide asks for, and every node that was lost or evicted.
+And a network that goes back to before the hand-over needs those very keys: with backups of `data` alone it could never sign again. The test of such a restore stopped at the missing key.
+So the operator's guide still has the keys erased by hand.
 
 **Test**, expected to fail: `open_k38_retired_directory_keys_…` in `swarmpost-map`.

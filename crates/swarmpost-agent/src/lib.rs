@@ -14,7 +14,6 @@ mod overload;
 mod peers;
 mod progress;
 mod proofs;
-mod replays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
@@ -22,14 +21,14 @@ use std::{io, rc::Rc, sync::Arc};
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
 use swarmpost_disk::Disk;
-use swarmpost_map::{Duty, Genesis, Network, NodeRole, UpdateError};
+use swarmpost_map::{Genesis, Network, NodeRole, UpdateError};
 use swarmpost_onion::Keyring;
 use swarmpost_service::{
     Action, CallId, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
 };
 use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
-use swarmpost_wire::peer::{Back, Channel, PeerFrame};
+use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{
     Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, Progress, RoleReport, decode_call, disk_failure,
     encode_call,
@@ -86,7 +85,6 @@ pub struct Agent<R> {
     storing_addresses: BTreeMap<JobId, Option<CallId>>,
     machine: Machine,
     proofs: proofs::Proofs,
-    replays: replays::Replays,
 }
 
 impl<R: Role> Agent<R> {
@@ -132,7 +130,6 @@ impl<R: Role> Agent<R> {
             gossip: Gossip::default(),
             machine: Machine::default(),
             proofs: proofs::Proofs::default(),
-            replays: replays::Replays::default(),
         })
     }
 
@@ -183,15 +180,7 @@ impl<R: Role> Agent<R> {
 
     fn pass_to_role(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         if self.role.is_some() {
-            let (start, peeled) = (out.len(), self.keyring.peeled_total());
-            let is_unopened = matches!(event, Event::Peer(_, PeerFrame::Back(_, Back::Busy)));
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.handle(cx, event)));
-            // What a middle says at once of an onion, or of one that its member has dropped, is a refusal.
-            if (is_unopened || self.keyring.peeled_total() > peeled)
-                && self.me.is_some_and(|me| self.network.roster.duty(me) == Some(Duty::Middle))
-            {
-                self.replays.hold(now.moment, &self.keyring, out, start);
-            }
         } else if let Event::Link(link, LinkEvent::Opened(_)) = event {
             let notice = Notice::GoAway { retry_after_ms: STARTING_RETRY_MS };
             out.extend(
@@ -579,7 +568,6 @@ impl<R: Role> Service for Agent<R> {
         let published = self.me.and_then(|me| self.network.map.onion_key(me));
         [
             now.moment + (self.keyring.maintain(now.running, published, &mut self.random) - now.running),
-            self.replays.flush(now.moment, &mut self.keyring, &mut self.last_job, out),
             self.liaison.flush(now.moment, self.network.version, out),
             self.look_for_strays(now.moment, out),
             self.seek_confirmation(now.moment, out),

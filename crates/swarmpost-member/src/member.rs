@@ -207,11 +207,11 @@ impl Member {
             let read = Onion::Read(Box::new((circuit, unchecked)));
             self.queue.join(cx, &mut self.totals, place, Line::Mailbox(mailbox), read);
         } else if cx.now.moment < self.writes_from {
-            self.decline(cx, circuit, &Reply::Declined(Refusal::Busy { retry_after_ms: AFTER_STALL_MS }));
+            self.decline_write(cx, circuit, Refusal::Busy { retry_after_ms: AFTER_STALL_MS });
         } else if matches!(self.life, Life::Serving | Life::HandingOver) {
             self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
         } else {
-            self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+            self.decline_write(cx, circuit, placement::elsewhere(cx, shard));
         }
     }
 
@@ -228,6 +228,12 @@ impl Member {
     fn decline(&mut self, cx: &mut Context<'_>, circuit: Circuit, reply: &Reply) {
         self.totals.count_reply(reply);
         circuit.answer(cx, reply);
+    }
+
+    fn decline_write(&mut self, cx: &mut Context<'_>, circuit: Circuit, refusal: Refusal) {
+        let reply = Reply::Declined(refusal);
+        self.totals.count_reply(&reply);
+        self.errands.refusals.answer(cx, circuit, reply);
     }
 
     fn hear(&mut self, cx: &mut Context<'_>, from: NodeId, bytes: &[u8]) {
