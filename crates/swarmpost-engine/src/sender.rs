@@ -483,6 +483,12 @@ impl Sender {
             }
         };
         let mut attempt = job.attempts.remove(place);
+        if failure.is_none() {
+            // One answer is enough, and a refusal is certain only when no other attempt is open.
+            job.attempts
+                .extract_if(.., |other| other.is_opener)
+                .for_each(|other| network.close(other.stream));
+        }
         if !job.is_in_flight() {
             self.flying.remove(&id);
         }

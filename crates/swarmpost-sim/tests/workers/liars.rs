@@ -123,6 +123,21 @@ fn a_send_to_a_swarm_without_a_quorum_is_refused_though_a_middle_is_dead() {
     }
 }
 
+#[test]
+fn a_lost_probe_leaves_a_refusal_certain() {
+    let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
+    let mut world = world_of(41, Layout { policy, ..Layout::default() });
+    let [bob, carol] = [(); 2].map(|()| writer(&mut world));
+    (0..40).for_each(|_| _ = text(&mut world, carol, bob));
+    let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE });
+    world.run(5 * SECOND);
+    let mut is_first = true;
+    world.filter_onions(alice, move |_, _| !std::mem::take(&mut is_first));
+    let id = text(&mut world, alice, bob);
+    world.run(20 * SECOND);
+    assert_eq!(outcomes(&world, alice, id).last(), Some(&State::Refused(Refusal::MailboxFull)));
+}
+
 /// A follower whose read guard passes no more maps on.
 fn kept_in_the_dark() -> (World, Worker) {
     let mut world = world_of(42, Layout::default());
