@@ -8,7 +8,9 @@ Status: open
 own swarm is still put off. That test took "not put off" to mean "with the first read". It now checks, twenty times, that the send leaves with its own handshake's last packet.
 Two of the five medians already held every run to its first limit.
 
-**Open.** Six limits that are only targets are missed on some or all seeds. [The simulator's page](../docs/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
+**Open.** Eight limits that are only targets are missed on some or all seeds. [The simulator's page](../docs/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
 The two tests of 25 groups have always judged medians, and chance fails them on some other seeds.
 
-**Tests.** Five named `open_n521_…` in the simulator's worker tests are expected to fail, with the first limits. So is one in the group crate: joining a group of 20,000 takes 425 kB, and its limit of 400 had been raised by the size of the roll.
+Three of them came with [the probe before a send](bug-N540-lying-middle-delivers-refused.md).
+
+**Tests.** Seven named `open_n521_…` in the simulator's tests are expected to fail, with the first limits. So is one in the group crate: joining a group of 20,000 takes 425 kB, and its limit of 400 had been raised by the size of the roll.

@@ -18,3 +18,4 @@ A send is `unknown`, where it was `refused` or `queued`, if its member dies or i
 The changed timing put two more figures past [their targets](bug-N521-targets-hidden-by-tests.md) on the tests' seeds, though neither is a send's.
 
 **Tests.** `liars::no_lie_about_any_onion_…` and `a_head_that_a_relay_says_…` in the simulator. The second has the case that was expected to fail before.
+The first version of the fix left a lost probe open beside its retry, which made a refusal `unknown`. `a_lost_probe_…` failed until that was mended.
