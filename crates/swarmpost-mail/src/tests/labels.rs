@@ -143,8 +143,9 @@ fn a_file_that_the_second_release_packed_is_known_on_another_device_or_once_it_i
         device.with(|tx| Ok(tx.released_id(tx.identity().message_id(&to, "x"), Some(digest.into()))))
     };
     let lines =
-        |seed: u64| (0..9000u64).map(move |line| format!("line {} of {line}\n", (line * line + seed) % 997));
+        |seed| swarmpost_base::testing::noise(seed, 9000).into_iter().map(|level| format!("level {level}\n"));
     let [survey, other] = [1, 2].map(|seed| Message::file("survey.txt", String::from_iter(lines(seed))));
+    assert_eq!(swarmpost_pack::Codec::smallest(&survey.data).unwrap().0, swarmpost_pack::Codec::Ppmd);
     for (sent_then, state) in [(&survey, State::Saved), (&other, State::Failed)] {
         let restored = Device::new();
         let (then, row) =
