@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Until that voter returns or is replaced, the shard has one member less to spare.
 
-**Tests.** `a_successor_on_the_same_host_…`, in `swarmpost-replica`, and `regressions/known/two_voters_on_one_host`.
+**Tests.** `a_successor_on_the_same_host_…`, in `swarmpost-replica`, and `two_voters_on_one_host` and `host_fails_in_move`, in `regressions/known`.

@@ -516,6 +516,23 @@ async fn a_log_is_never_laid_over_a_backup() {
 }
 
 #[tokio::test]
+async fn a_log_is_not_laid_over_a_backup_from_just_after_a_deletion() {
+    let (_folder, home) = new_home(None);
+    let [_, deleted] = [0, 1].map(|number| queue(&open(&home).unwrap(), number));
+    let store = home.store(Default::default()).unwrap();
+    store.write(WallTime(0), |tx| tx.delete(deleted)).unwrap();
+    let backup = copy_of(&home);
+    (2..10).for_each(|number| commit(&store, number));
+    store.move_log();
+    commit(&store, 10);
+    let crashed = copy_of(&home);
+    fs::copy(backup.path().join("mail.db"), crashed.path().join("mail.db")).unwrap();
+    let home = Home::unlock(crashed.path(), None).unwrap();
+    assert_eq!(outbox(&home).unwrap(), [message(0)]);
+    assert!(Home::set_aside(home.path()).iter().any(|file| file.ends_with("damaged-1-mail.db-wal")));
+}
+
+#[tokio::test]
 async fn a_home_is_not_opened_while_another_machine_has_it() {
     let (_folder, home) = new_home(None);
     let path = home.path().join("machine.lock");

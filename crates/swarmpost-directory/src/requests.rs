@@ -78,8 +78,9 @@ impl Draft {
         if !about.operator.is_some_and(|operator| history.is_by(operator, &self.map.salt)) {
             return Err("the history is not signed by the operator's key".to_owned());
         }
-        // One that started far ahead could not be followed by the next.
-        if history.start.abs_diff(History::start_at(self.now)) > History::start_at(WallTime(CLOCK_ERROR_MAX))
+        // One that started far ahead could not be followed by the next. But the last may have, if every clock was fast.
+        let (now, error) = (History::start_at(self.now), History::start_at(WallTime(CLOCK_ERROR_MAX)));
+        if !(now.saturating_sub(error)..=now.max(self.version).saturating_add(error)).contains(&history.start)
         {
             return Err(
                 "this machine's clock is over an hour from the directory's; put it right first".to_owned()

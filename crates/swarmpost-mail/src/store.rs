@@ -168,16 +168,20 @@ impl Store {
             .disk
             .as_ref()
             .is_some_and(|disk| disk.is_durable() && !disk.has_empty_log() && disk.is_in_place())
-            && let Err(error) = self.database.empty_log_soon()
+            && let Err(error) = self.database.empty_log_soon(|| self.has_empty_log())
         {
             tracing::debug!(%error, "the latest commits stay in the store's log for now");
         }
     }
 
+    fn has_empty_log(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.has_empty_log())
+    }
+
     /// The transaction that has just ended may be what kept a deleted message in the files.
     fn finish_erasing(&self) {
         if self.disk.is_some()
-            && let Err(error) = self.database.finish_erasing()
+            && let Err(error) = self.database.finish_erasing(|| self.has_empty_log())
         {
             tracing::debug!(%error, "what was deleted stays in the store's files until a later transaction");
         }

@@ -170,7 +170,23 @@ impl Config {
             ..NodeCard::new(self.role, &self.host, Contact { key, address: self.address })
         };
         card.check().map_err(|reason| anyhow!(reason))?;
-        Ok(card.after(self.last_card().as_ref(), Clock::new(Default::default(), self.role).now().wall))
+        let last = self.last_card();
+        let mut card = card.after(last.as_ref(), Clock::new(Default::default(), self.role).now().wall);
+        if last.is_none() {
+            // The clock may have been fast when the admitted card was made.
+            card.serial =
+                card.serial.max(self.admitted_serial(key).map_or(0, |serial| serial.saturating_add(1)));
+        }
+        Ok(card)
+    }
+
+    /// By the maps that the node has cached.
+    fn admitted_serial(&self, key: PublicKey) -> Option<u64> {
+        let genesis = self.genesis().ok()?;
+        let folders = [self.data_folder(), self.keys_folder()].into_iter().filter(|folder| folder.is_dir());
+        let maps = folders
+            .filter_map(|folder| swarmpost_agent::cached_network(&RealDisk::new(folder).ok()?, &genesis));
+        maps.filter_map(|map| Some(map.roster.nodes[&map.node_with(key)?].serial)).max()
     }
 
     fn last_card(&self) -> Option<NodeCard> {

@@ -50,6 +50,9 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
     let Ok(network) = session.network().await else { return false };
     let start = network.map.about.history_start();
+    if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
+        return true;
+    }
     let noted = read(session, COMMITS_FILE).filter(|(then, _): &(u64, Commits)| *then == start);
     let noted = noted.map(|(_, commits)| commits).unwrap_or_default();
     let is_behind = |version, commits: &Commits| {
@@ -65,9 +68,6 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     // A restored network goes on counting, and soon passes the numbers that were seen.
     if is_behind(version, &commits) || maps.iter().any(|map| network.has_forked_from(map)) {
         write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.history_start())));
-        return true;
-    }
-    if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
         return true;
     }
     write(session, VERSION_FILE, &version);

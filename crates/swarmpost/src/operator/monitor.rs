@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{log, overview, swarms};
+use super::{going_back, log, overview, swarms};
 use crate::{exit::Exit, output::Output};
 
 /// Public keys, in the operator's folder. Versions cannot say which is the later, since a restored directory may skip some.
@@ -113,8 +113,12 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
             Ok(status) => {
                 is_blind = false;
                 let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
+                let mut findings = Findings::of(&status).with_overloaded(&overloaded);
+                if going_back::is_seen(&mut session, &status).await {
+                    findings.add_restore();
+                }
                 let targets = Some(targets(&status, &mut addresses));
-                pages.send_replace(Pages { metrics: metrics(Some((&status, &overloaded))), targets });
+                pages.send_replace(Pages { metrics: metrics(Some((&status, &findings))), targets });
             }
             Err(error) => {
                 pages.send_modify(|pages| pages.metrics = metrics(None));
@@ -144,7 +148,7 @@ fn targets(status: &Status, addresses: &mut BTreeMap<NodeId, SocketAddr>) -> Val
     targets.collect()
 }
 
-fn metrics(status: Option<(&Status, &[NodeId])>) -> String {
+fn metrics(status: Option<(&Status, &Findings)>) -> String {
     let mut text = String::new();
     let mut gauge = |name: &str, series: Vec<(String, usize)>| {
         let _ = writeln!(text, "# TYPE swarmpost_{name} gauge");
@@ -153,8 +157,7 @@ fn metrics(status: Option<(&Status, &[NodeId])>) -> String {
         }
     };
     gauge("network_status_known", vec![(String::new(), status.is_some().into())]);
-    let Some((status, overloaded)) = status else { return text };
-    let findings = Findings::of(status).with_overloaded(overloaded);
+    let Some((status, findings)) = status else { return text };
     let kinds = findings.kinds(Verdict::Degraded).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
     gauge("network_degraded", [(String::new(), 0)].into_iter().chain(kinds).collect());
     let relays_fail = findings.kinds(Verdict::Failing).contains("relays");

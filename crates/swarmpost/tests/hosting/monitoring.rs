@@ -90,6 +90,19 @@ async fn a_critical_alert_names_the_swarm_when_it_or_every_relay_is_dead_and_wit
     });
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_monitor_reports_a_network_that_is_behind_what_its_folder_has_seen() {
+    let fleet = Fleet::start().await;
+    let monitor = Monitor::start(&fleet).await;
+    let salt = data_encoding::HEXLOWER.encode(&fleet.network.operator.genesis.salt);
+    // The monitor may be writing the same file.
+    eventually("it reports a restore", || {
+        fs::write(monitor.folder.join("version-seen"), format!("{salt} 100000\n")).unwrap();
+        monitor.metrics().contains("network_degraded{kind=\"restored\"} 1")
+    })
+    .await;
+}
+
 #[test]
 fn the_shipped_rules_pass_their_own_tests() {
     let mut command = Command::new("promtool");

@@ -156,6 +156,24 @@ fn every_node_changes_its_address_at_once() {
 }
 
 #[test]
+fn a_card_from_a_fast_clock_is_replaced_though_the_folder_has_lost_it() {
+    let mut site = Site::with_workers();
+    let card: swarmpost_map::NodeCard = site.readdress(9).trim().parse().unwrap();
+    let fast = swarmpost_map::NodeCard { serial: card.serial + 1_000_000, ..card };
+    site.write("h9/card", &format!("{fast}\n"));
+    site.ok("network admit h9");
+    site.start([9]);
+    site.settle();
+    site.node(9).stop().unwrap();
+    let (old, new) = (site.address(9, 1), site.address(9, 2));
+    site.edit(9, &old.to_string(), &new.to_string());
+    fs::remove_file(site.path("h9/card")).unwrap();
+    site.ok("config check --dir h9");
+    site.ok("network admit h9");
+    assert_eq!(site.listed_address(9), new);
+}
+
+#[test]
 fn a_backup_from_before_a_new_key_comes_back_at_other_addresses() {
     let mut site = Site::with_workers();
     site.ok("--home ann send Bob waiting --wait");
