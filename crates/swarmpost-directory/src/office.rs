@@ -197,6 +197,10 @@ impl Office {
                 let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
+            // The fleet may yet bring it a later map.
+            Request::Committed if !self.is_sure(cx, state) => {
+                answer(cx, asked.call, &Answer::Good(Response::Done))
+            }
             Request::Committed => {
                 let plans = (0..).map(ShardId).zip(&state.network.roster.shards);
                 let marks =

@@ -42,7 +42,7 @@ fn read_map(session: &Session) -> Option<Network> {
 ///
 /// A folder that cannot be read or written only has less to go by.
 pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
-    if !is_sure(status) {
+    if !is_informed(status) {
         return false;
     }
     let seen = read(session, VERSION_FILE).unwrap_or(0);
@@ -59,11 +59,13 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
         version < highest || commits.iter().any(|(shard, commit)| Some(commit) < noted.get(shard))
     };
 
-    let (mut version, mut commits) = (status.version, ask_commits(session).await);
+    let Some(mut commits) = ask_commits(session, status).await else { return false };
+    let mut version = status.version;
     if is_behind(version, &commits) {
         // Another command may have noted more since this status was made.
-        let Some(fresh) = session.status().await.ok().filter(is_sure) else { return false };
-        (version, commits) = (fresh.version, ask_commits(session).await);
+        let Some(fresh) = session.status().await.ok().filter(is_informed) else { return false };
+        let Some(fresh_commits) = ask_commits(session, &fresh).await else { return false };
+        (version, commits) = (fresh.version, fresh_commits);
     }
     // A restored network goes on counting, and soon passes the numbers that were seen.
     if is_behind(version, &commits) || maps.iter().any(|map| network.has_forked_from(map)) {
@@ -78,15 +80,15 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     false
 }
 
-fn is_sure(status: &Status) -> bool {
-    !status.leaderless && !status.listening && status.awaited.is_empty() && status.settled
+fn is_informed(status: &Status) -> bool {
+    !status.leaderless && !status.listening && status.awaited.is_empty() && status.founded
 }
 
-/// An earlier release's directory tells of none.
-async fn ask_commits(session: &mut Session) -> Commits {
+/// `None` until the directory is sure that it has the newest map. An earlier release's tells of no commits, and shows that only by being settled.
+async fn ask_commits(session: &mut Session, status: &Status) -> Option<Commits> {
     match session.operator.ask(&Request::Committed).await {
-        Ok(Response::Committed(commits)) => commits,
-        _ => Commits::new(),
+        Ok(Response::Committed(commits)) => Some(commits),
+        _ => status.settled.then(Commits::new),
     }
 }
 

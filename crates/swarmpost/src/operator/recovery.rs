@@ -211,6 +211,9 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
 
 /// Comes before a new pass. A network that has been restored would give it a number that is used, and perhaps revoked.
 pub async fn catch_up_passes(session: &mut Session, output: Output) -> anyhow::Result<()> {
+    // Repeating the lost changes can make the very same maps, so a restore is noted first.
+    let status = session.glance().await?;
+    going_back::is_seen(session, &status).await;
     for map in going_back::known_maps(session)? {
         put_passes_back(session, &map, output).await?;
     }

@@ -284,6 +284,26 @@ fn the_status_sees_a_restore_of_everything_though_the_map_has_passed_the_number_
 }
 
 #[test]
+fn the_status_sees_a_restore_while_a_shard_is_moving() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    (1..=30).for_each(|quota| _ = site.ok(&format!("network set --mailbox-bytes {quota}00000000")));
+    site.restore(ALL);
+    site.start(ALL);
+    site.copy_operator_to("other");
+    site.ok("network set --copy-bytes-per-second 1000 --dir other --timeout 60s");
+    site.write("file", &(0..20_000).map(|_| format!("{:x}", rand::random::<u64>())).collect::<String>());
+    site.ok("--home ann send Bob --file file --wait --timeout 60s");
+    let card = site.add("storage", 1);
+    site.write("card", &card);
+    site.ok("network admit card --dir other");
+    site.start_from(15);
+    site.until("network status --dir other", "moving");
+    let status = site.run("network status").out;
+    assert!(status.contains("moving") && status.contains("gone back to a backup"), "{status}");
+}
+
+#[test]
 fn a_change_that_is_noted_after_a_statuss_roll_call_is_no_sign_of_a_restore() {
     let site = Site::with_workers();
     // The status stops at this file, which it reads between its roll call and the folder's maps.
@@ -429,6 +449,7 @@ fn a_new_pass_or_key_before_the_new_history_brings_back_no_revoked_pass_and_outl
         site.fails("network invite --timeout 60s", 3, "new-history");
         let handed_out = site.ok(&format!("network {change} --timeout 60s"));
         assert!(!is_let_in(&stolen));
+        site.until("network status", "gone back to a backup");
         site.ok("network new-history --yes --timeout 60s");
         site.settle();
         assert!(is_let_in(&handed_out) && is_let_in(&site.ok("network invite")) && !is_let_in(&stolen));
