@@ -9,7 +9,8 @@ Status: partly fixed
 **Cause.** A copy waits at a damaged entry, and only a new history reported that.
 
 **Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns, the mail expires or the operator acts.
-Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
+Sending a blank in its place was tried. The refill ended and the new member voted, but its ledger refused the next entry, which no longer followed, so it served nothing. Two copies also held different entries at one index.
+Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
 Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it.
 
 `accept-loss` now [gives such an entry up](bug-N654-backup-unpacked-over-the-folder.md), and the refill ends. Nothing does so unasked, since a member that was declared lost may still come back with it.

@@ -22,7 +22,7 @@ Keeping every jump was rejected on paper: the list is written with many a batch.
 **An accepted loss.** A later disk also brings its map, and the sound members gave way to the history that this named. The directory now keeps the time at which it last heard of each shard's progress.
 It takes no map from the fleet that gave a history up before that time. A member stops at such a map, as before, but keeps its log until the directory has shown that it has the map. The status asks for `new-history`, which resumes the shard with all its mail.
 Having members ignore such a map was rejected on paper: three that return after a real loss would go on acknowledging.
-It costs version 2 of the directory's `progress`, and survivors of an accepted loss are refilled only while a directory node can be reached. If the clock is wrong, the map is taken as before, or `new-history` is asked for needlessly.
+It costs version 2 of the directory's `progress`, and survivors of an accepted loss are refilled only while a directory node can be reached. If the clock is wrong, the map is taken as before, or [a sound one is ignored](bug-N952-fast-clock-stops-restored-directory.md).
 
 **Left.** The restored members may jump onto a term of that future, or within a smaller gap, which is one time in some thousands.
 

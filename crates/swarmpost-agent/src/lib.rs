@@ -499,6 +499,7 @@ impl<R: Role> Agent<R> {
 
 impl<R: Role> Service for Agent<R> {
     fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        self.progress.forget_wrong_times(now.wall);
         self.adopt_network(now, out);
         match event {
             // An evicted node's frames may have been on their way.

@@ -29,6 +29,8 @@ pub(crate) struct ProgressRecord {
     is_stale: bool,
     writing: Option<JobId>,
     next_write: Moment,
+    /// No time in `heard_at` is later, once it has been looked through.
+    last_heard_at: Option<WallTime>,
 }
 
 impl ProgressRecord {
@@ -108,6 +110,16 @@ impl ProgressRecord {
         }
     }
 
+    /// Times that have yet to come were read from a clock that has been put right since.
+    pub fn forget_wrong_times(&mut self, now: WallTime) {
+        if self.last_heard_at.is_none_or(|last| last > now) {
+            let known = self.heard_at.len();
+            self.heard_at.retain(|_, heard_at| *heard_at <= now);
+            self.is_stale |= self.heard_at.len() < known;
+        }
+        self.last_heard_at = Some(now);
+    }
+
     pub fn owns(&self, job: JobId) -> bool {
         self.writing == Some(job)
     }
@@ -154,4 +166,12 @@ fn a_record_without_times_is_read_whole() {
     let (_, record) =
         ProgressRecord::decode(&codec::encode_versioned(TIMELESS_VERSION, &(id, &known))).unwrap();
     assert_eq!(record.known, known);
+}
+
+#[test]
+fn a_time_from_a_clock_that_was_fast_is_forgotten() {
+    let heard_at = BTreeMap::from([(ShardId(0), WallTime(1000)), (ShardId(1), WallTime(9000))]);
+    let mut record = ProgressRecord { heard_at, ..ProgressRecord::default() };
+    [9500, 2000, 9600].into_iter().for_each(|now| record.forget_wrong_times(WallTime(now)));
+    assert!(record.is_stale && record.heard_at.keys().eq([&ShardId(0)]));
 }

@@ -401,6 +401,21 @@ fn a_middle_joins_only_a_relay_to_a_storage_node() {
 }
 
 #[test]
+fn a_middle_passes_nothing_to_a_lost_member_once_a_loss_has_been_accepted() {
+    let mut bench = Bench::new();
+    let set_state = |bench: &mut Bench, state| {
+        bench.network.change(|_, roster| roster.nodes.get_mut(&NodeId(1)).unwrap().state = state);
+    };
+    set_state(&mut bench, swarmpost_map::NodeState::Lost);
+    assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+    bench.network.change(|_, roster| roster.shards[0].history = 7);
+    let (output, mut reader) = bench.pass_on(7, 1);
+    assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Unreachable));
+    set_state(&mut bench, swarmpost_map::NodeState::Active);
+    assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+}
+
+#[test]
 fn a_middle_reports_a_member_that_falls_silent_until_it_speaks_again() {
     let mut bench = Bench::new();
     let (output, mut reader) = bench.pass_on(7, 1);

@@ -219,7 +219,8 @@ fn a_copy_whose_old_segment_is_deleted_or_was_spoilt_while_it_was_stopped_counts
             (path, _) if is_deleted => disk.remove(path).unwrap(),
             (path, _) => disk.open(path).unwrap().write_at(&[0; 4000], 1000).unwrap(),
         }
-        cluster.counts_copies = false;
+        // Applying the log again would meet the damage, but a member has its index.
+        (cluster.counts_copies, cluster.applies) = (false, false);
         if is_stopped {
             cluster.start([2]);
         } else {

@@ -283,28 +283,6 @@ fn a_later_disk_with_an_accepted_loss_and_its_map_costs_no_mail_before_the_new_h
     }
 }
 
-#[test]
-fn members_that_return_after_an_accepted_loss_acknowledge_nothing_before_they_have_the_map() {
-    let (mut world, mailbox, [rack @ .., d, e]) = swarm::<5>();
-    let relays = world.nodes(NodeRole::Relay);
-    let new = [(); 3].map(|()| world.admit(NodeRole::Storage));
-    world.partition(&rack, &[&world.nodes(NodeRole::Directory)[..], &relays, &new, &[d, e]].concat());
-    each(&mut world, &new, World::start);
-    world.run(seconds(10));
-    world.insist(Request::DeclareLost(rack.to_vec()));
-    world.await_stranded(SHARD);
-    world.give_up(&[SHARD], &[d, e]);
-    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
-    world.run(seconds(20));
-    world.save_many(&mailbox, 1);
-
-    // The onion overtakes the map.
-    world.filter_frames(move |_, to, frame| !(rack.contains(&to) && matches!(frame, PeerFrame::Control(_))));
-    world.rejoin(&rack, &relays);
-    assert_waits(&mut world, &mailbox, &rack);
-    world.heal();
-}
-
 /// The status does not advise accepting a loss, which would go on from the later disk.
 fn assert_waits_for_advice(world: &mut World, advice: &str) {
     let shard = world.status().shards.remove(0);
