@@ -13,7 +13,10 @@ behind all mail.
 **Test.** `losses::a_device_that_is_restored_after_its_list_was_lost_is_invited_again` in the simulator's tests of groups, seen to fail without the
 fix. On real processes: `known/k14_restored_device_has_no_groups`.
 
-**Left.** If the shard of a worker's list alone has a loss, no admin hears of it. The list then comes back only from another device of the worker's,
-or by `group add`. A device cannot tell a lost list from none, so its `sync` exits 0, with the general warning of a loss.
+**The rest.** If the shard of the list alone had a loss, no admin heard of it, and the worker had to be added again. The entries now have a spare copy in another
+mailbox. If both are gone, as after a restore of everything, the first `sync` of a restored device that finds no group exits 3 and says why. **Cost:** a second
+write for each change of seats, and a second read after a restore. Somebody who never had a group gets that exit once too.
+`losses::a_restored_device_finds_its_group_though_…` and `losses::a_device_whose_list_and_seat_were_both_lost_…` show these.
 
-`losses::open_k14_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
+**Left.** If both copies' shards have a loss and the group's has none, an admin must still add the worker again. A device that finds some groups is not told that others
+may be missing, beyond the general warning of a loss.

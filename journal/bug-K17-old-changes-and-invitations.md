@@ -14,5 +14,8 @@ device sends one notice to each member whom they added long ago, behind all mail
 
 **Test.** `standing::an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost` in the simulator's tests of groups, seen to fail without the fix.
 
-**Left.** Other admins do not repeat the invitations of one who never returns. A backup still makes its changes: holding those past some age would have a device's
-clock decide, and is a guess either way. That was not built. `standing::open_k17_…` shows it, and is expected to fail.
+**The rest.** Every admin of the time now does that, whoever added the person. **Cost:** a newcomer gets one more invitation from each. A home that finds itself in a new file holds
+the changes that were waiting, unless the record lists them. So one that was only moved to another disk asks too. `standing::an_invitation_that_expired_comes_again_from_another_admin`,
+`standing::a_copy_asks_before_…` and `groups/backup_makes_old_change` show these.
+
+**Left, and why it cannot be fixed.** A disk image, or a backup that is written into the old file, is bit for bit a device that has been offline. `standing::open_k17_…` shows it, and is expected to fail.

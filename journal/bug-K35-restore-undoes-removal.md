@@ -16,7 +16,10 @@ has chosen. Two new requests, which 0.3.0's nodes do not answer. A group whose n
 **Test.** The module `losses` in the simulator's tests of groups, for a restore and for an accepted loss; those of the hold were seen to fail without
 the fix. On real processes: `known/k35_restore_undoes_removal` and `known/k35b_former_admin_takes_over`.
 
-**Left.** Programs of 0.3.0 post without the check. A former admin who confirms, or runs an older program, can still put the real one out, who must
+Programs of 0.3.0 at first posted without the check. The swarm now refuses their posts after a loss until the record is marked, as `groups/old_poster_outruns_lost_removal` shows.
+**Cost:** if an admin is on 0.3.0 too, those members cannot post until they upgrade.
+
+**Left.** A former admin who confirms, or runs an older program, can still put the real one out, who must
 then make a new group; members' posts wait. One who runs an altered program can forge the mark: a record that removes A and one that removes B look
 alike to whoever saw neither, and only a time signed by the swarm could order them. A removal is lost for good if every device that knew of it is, and
 a loss that the operator never declares starts no era. Having each admin vouch with a record of their own was the first plan, but an admin who knew

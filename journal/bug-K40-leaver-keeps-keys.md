@@ -1,18 +1,21 @@
-# A leaver's keys work until an admin connects
+# A leaver's keys worked until an admin connected
 
-Status: open
+Status: partly fixed
 
-**Found by** an earlier issue and the documents' caveats. After `group leave --wait`, a copy of the leaver's home reads new posts, and no poster is
-told. An admin who stepped down can sign records meanwhile.
+**Found by** an earlier issue and the documents' caveats. After `group leave --wait`, a copy of the leaver's home read new posts, and no poster was
+told. An admin who stepped down could sign records meanwhile.
 
-**Cause.** Only an admin can make a record, and a new key must be sealed for everybody but the leaver. The tree's keys are all symmetric, and a member
-holds only those on their own way to the root. So whatever a leaver or another member could seal for the rest, a copy of the leaver's home opens too.
+**Cause.** Only an admin could make a record, and an admin's own leave kept the admin secret.
 
-**What was weighed.** Holding posts until an admin connects closes the hole, but lets one leave stop a large group for days, and lets any member do so
-at will. A spare record, sealed in advance for each possible leaver, must be made again at every change: 20,000 of them in a large group. Public keys
-in the tree would let any member make the new key, but the swarm would have to take records from members, who could then put anybody out. That is a
-new protocol, and it was not tried.
+**Fix.** A leaver adds a [rider](../docs/protocol/groups.md#leaving-with-no-admin) to the record, with a new key for everybody else. No post waits. An admin who
+goes makes a new admin secret and forgets it. **Cost:** a leaver uploads 81 bytes for each member, and each reader fetches that. An admin's going writes the
+whole tree twice, and uses two of the 1,000 successions. Members on 0.3.0 read and post nothing between a leave and an admin's next record, and an admin on
+0.3.0 must upgrade if another has. With an altered program a member can, by leaving, make others wait for an admin.
 
-**Test.** `known/k35c_leaver_reads_on`, which is expected to fail.
+**What failed.** A first design had the rider change the read key too. Any member could then have stopped the group again and again, unnamed.
 
-`standing::open_k40_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
+**Left.** A rider seals to each address. Members of a group of over 200 have no addresses, and 20,000 sealings would be 1.6 MB for each reader. That takes public keys
+in the tree, which was not built. The same is left once a record has no room for riders, after a loss, and until an admin of this release has changed the group.
+
+**Test.** `standing::a_copy_of_a_leavers_home_reads_nothing_after_the_leave` in the simulator's tests of groups, which was expected to fail before, and `rider::tests` in
+`swarmpost-group`. On real processes: `known/k35c_leaver_reads_on`. `rider::tests::open_k40_…` shows what is left.

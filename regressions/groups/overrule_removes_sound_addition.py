@@ -17,9 +17,6 @@ restore()
 change(absent, "add", "team", newcomer.address)
 sync(newcomer)
 codes = [worker("sync").code for worker in 2 * [founder, leaver, absent]]
-if "adding" in founder("outbox").out:
-    # The former admin could have forged it, so it is taken back, and whoever does that is asked.
-    change(founder, "confirm", "team")
 need(founder.send("team", "after"), "the group did not go on")
 verdict(
     "after" in newcomer.fetch(),

@@ -1,6 +1,6 @@
 """After a loss, a removed person reads no new post while the device that removed them is only offline, and nobody has run `group join`.
 Its owner steps down from their other device, which never heard of the removal. Promise: G4, promises.md ("An admin who may have had
-several devices must also run `group join`"). Control: that device only syncs."""
+several devices must also run `group vouch`"). Control: that device only syncs."""
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore

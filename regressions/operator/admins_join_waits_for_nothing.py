@@ -1,4 +1,4 @@
-"""After `new-history`, a restored admin is told that everybody's posts wait for their `group join`. Once that has exited 0 with
+"""After `new-history`, a restored admin is told that everybody's posts wait for their `group vouch`. Once that has exited 0 with
 `--wait`, a member's post must go. Promises: G3, G15. Control: the admin also syncs afterwards."""
 
 from fleet import found, op, say
@@ -11,8 +11,8 @@ first("sync").must()
 admin = first.restored()
 admin("sync").must()
 op("network", "new-history", "--yes").must()
-need("group join" in admin("sync").err, "the admin was not asked")
-joined = admin("group", "join", "team", "--wait").must()
+need("group vouch" in admin("sync").err, "the admin was not asked")
+joined = admin("group", "vouch", "team", "--wait").must()
 say(joined.out, admin("outbox").out)
 if CONTROL:
     admin("sync").must()

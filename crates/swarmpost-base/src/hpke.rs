@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{HpkeSecret, hpke_seal};
+use crate::crypto::{HpkeSecret, hpke_seal, hpke_seal_from};
 
 /// The one-use public key that starts a sealed message.
 pub const ENCAPSULATED_BYTES: usize = 32;
@@ -19,6 +19,16 @@ impl SealingKey {
     /// Returns the encapsulated key followed by the ciphertext. Fails only for a small-order key.
     pub fn seal(&self, info: &[u8], plaintext: &[u8]) -> Result<Vec<u8>, HpkeError> {
         hpke_seal(&self.0, info, plaintext).ok_or(HpkeError)
+    }
+
+    /// The same, such that whoever has the secret `seed` and the plaintext can check the result by making it again.
+    pub fn seal_repeatably(
+        &self,
+        seed: &[u8; 32],
+        info: &[u8],
+        plaintext: &[u8],
+    ) -> Result<Vec<u8>, HpkeError> {
+        hpke_seal_from(seed, &self.0, info, plaintext).ok_or(HpkeError)
     }
 }
 

@@ -6,10 +6,11 @@ use rand::CryptoRng;
 use swarmpost_base::{SigningKey, codec};
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession};
+use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_RIDERS};
 
 use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
+use crate::fork::STOPGAP;
 use crate::group::{post_key, read_key, seal_body};
 use crate::review::Review;
 use crate::tree::{Holder, Shape, Tree};
@@ -51,6 +52,8 @@ impl Group {
             state: State { name, announce, admins, ..State::default() },
             shape: Shape::default(),
             key: (0, Secret([0; 32])),
+            signed_key: Secret([0; 32]),
+            riders: Vec::new(),
             admin_secret: Some(first_admin_secret(founder, &nonce)),
         }
     }
@@ -65,20 +68,22 @@ impl Group {
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
-        self.change_with_mark(me, intents, self.mark(), oldest, random)
+        self.change_with_mark(me, intents, self.mark(), None, oldest, random)
     }
 
-    /// The same, with a `mark` on the next record. A new one calls for a record by itself.
+    /// The same, with a `mark` on the next record. A new one calls for a record by itself. A `signer` signs its step.
     pub(crate) fn change_with_mark(
         &self,
         me: Address,
         intents: &[Intent],
         mark: Option<Mark>,
+        signer: Option<&Identity>,
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
         let (mut changed, review) = (Changed::default(), Review::new(self, intents));
-        let mut work = if self.is_admin() { Some(Work { mark, ..Work::on(self, me)? }) } else { None };
+        let mut work =
+            if self.is_admin() { Some(Work { mark, signer, ..Work::on(self, me)? }) } else { None };
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
@@ -133,6 +138,7 @@ impl Group {
                 || !changed.carried.is_empty()
                 || self.state.needs_renewal
                 || self.lacks_roll()
+                || self.has_leavers()
                 || mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, None, changed.carried.clone(), oldest, random)?);
@@ -178,7 +184,7 @@ impl Turn {
 }
 
 /// The group as the wishes so far leave it.
-struct Work {
+struct Work<'a> {
     me: Address,
     number: u32,
     state: State,
@@ -191,11 +197,12 @@ struct Work {
     new_key: bool,
     new_admin_secret: bool,
     mark: Option<Mark>,
+    signer: Option<&'a Identity>,
 }
 
-impl Work {
+impl Work<'_> {
     fn on(group: &Group, me: Address) -> Option<Self> {
-        let holders = group.holders()?;
+        let holders = group.holders_in_tree()?;
         let numbered = || holders.iter().zip(0..=u16::MAX);
         let mut work = Self {
             me,
@@ -210,7 +217,9 @@ impl Work {
             new_key: false,
             new_admin_secret: group.state.needs_renewal,
             mark: None,
+            signer: None,
         };
+        group.leavers().for_each(|leaver| work.unseat(leaver));
         if work.number == 1 {
             work.new_key = true;
             work.seat(me);
@@ -325,7 +334,7 @@ impl Work {
         if self.is_admin(person) {
             self.state.admins.retain(|admin| admin.address != *person);
             self.to_write.extend(self.leaves.get(person));
-            // Nobody can be locked out by a secret of their own choosing.
+            // An altered program could keep a secret of its own choosing, so the next admin replaces it.
             if *person == self.me { self.state.needs_renewal = true } else { self.new_admin_secret = true }
         }
     }
@@ -346,7 +355,15 @@ impl Work {
     ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
         draft.put_mark(self.mark);
+        // A lost record may have given the key to somebody whom no admin remembers.
+        self.new_key |= self.mark != group.mark();
         let mut admin_secret = group.admin_secret.clone()?;
+        // It shuts out their other devices and backups now. Room is kept for every admin's going.
+        let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;
+        if self.state.needs_renewal && !self.new_admin_secret && has_room {
+            self.new_admin_secret = true;
+            draft.flags.push(STOPGAP);
+        }
         if self.new_admin_secret {
             let old = admin_key(&std::mem::replace(&mut admin_secret, Secret::generate(random)));
             let succession = Succession::new(mailbox, &old, admin_key(&admin_secret).public());
@@ -366,12 +383,21 @@ impl Work {
             .then(|| std::mem::replace(&mut key, (self.number, Secret::generate(random))))
             .filter(|_| self.number > 1);
         let step = Step { number: self.number, by: self.me, events: self.events, intents, old_key };
+        for rider in &group.riders {
+            draft.put_ancestor(rider.parent, &rider.step.seal(&rider.key));
+        }
         draft.put_history(&step.seal(&key.1), oldest);
+        if let Some(author) = self.signer {
+            group.sign_step(&mut draft, &step, &key.1, author);
+        }
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
         self.state.count = self.leaves.len() as u32;
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
+        if !self.state.listed.is_empty() && !self.state.closed {
+            draft.flags.push(TAKES_RIDERS);
+        }
         let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);
         let poster = match self.state.closed {
             true => post_key(&Secret::generate(random), None),

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use swarmpost_base::{MailboxId, PublicKey, SigningKey, codec};
 use swarmpost_wire::held::{Held, Slots};
-use swarmpost_wire::record::{HISTORY, Record, SHELVES, SUMS, ShelfSum, Shelves, SignedRecord, Slot};
+use swarmpost_wire::record::{
+    HISTORY, Record, RecordId, SHELVES, SUMS, ShelfSum, Shelves, SignedRecord, Slot,
+};
 
 /// A record lists at least this many ancestors, so it can be put back over any of them.
 const ANCESTORS_MIN: u32 = 64;
@@ -12,13 +14,15 @@ pub(crate) struct Draft<'a> {
     parent: &'a Held,
     pub number: u32,
     pub slots: Slots,
+    /// The types of its extras, which are empty.
+    pub flags: Vec<u8>,
     written: Shelves,
 }
 
 impl<'a> Draft<'a> {
     pub fn after(parent: &'a Held) -> Self {
         let number = parent.id().number.saturating_add(1);
-        Self { parent, number, slots: parent.slots().clone(), written: Shelves::default() }
+        Self { parent, number, slots: parent.slots().clone(), flags: Vec::new(), written: Shelves::default() }
     }
 
     pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
@@ -33,9 +37,12 @@ impl<'a> Draft<'a> {
 
     /// Lists the parent with a `note`, and forgets the ancestors before `oldest` that need not be kept.
     pub fn put_history(&mut self, note: &[u8], oldest: u32) {
-        let parent = self.parent.id();
-        self.put(HISTORY, parent.number, [&parent.tag, note].concat());
+        self.put_ancestor(self.parent.id(), note);
         self.slots.trim(HISTORY, oldest.min(self.number.saturating_sub(ANCESTORS_MIN)));
+    }
+
+    pub fn put_ancestor(&mut self, id: RecordId, note: &[u8]) {
+        self.put(HISTORY, id.number, [&id.tag, note].concat());
     }
 
     pub fn sign(
@@ -56,8 +63,8 @@ impl<'a> Draft<'a> {
             self.put(SUMS, shelf.into(), codec::encode(&ShelfSum { first, hash: self.slots.hash(shelf) }));
         }
         let (number, sums) = (self.number, self.slots.hash(SUMS));
-        let record =
-            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: Vec::new() };
+        let extras = self.flags.iter().map(|&kind| (kind, Bytes::new())).collect();
+        let record = Record { number, reader, poster: Some(poster), sums, body: body.into(), extras };
         let changed = self.slots.since(number - 1, Shelves::ALL);
         self.parent.clone().followed_by(SignedRecord::new(mailbox, record, admin), changed)
     }

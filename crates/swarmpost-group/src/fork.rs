@@ -18,6 +18,9 @@ use crate::{Admin, EventKind, Group, Intent, Seat, Step, Wish};
 
 /// So many fit one slot.
 const BRIDGE_LINKS_MAX: usize = 80;
+/// The type of the extra which says that a record's admin key was chosen by an admin as they stepped down. No other may
+/// have seen it, and so none could bridge a fork from it.
+pub(crate) const STOPGAP: u8 = 4;
 const REDO: &str = "swarmpost 2 group redo";
 
 /// The changes that a group has lost.
@@ -73,7 +76,7 @@ impl Group {
         self.follow_removals(after, readmitted, false);
     }
 
-    /// The record after `fork` that gives nobody more than this state does, under a new admin key with a bridge to it.
+    /// The record after `fork` that gives nobody more than this state, or a step that one of its admins signed, does. It is under a new admin key with a bridge to it.
     /// Whatever else was lost is made again by [`Group::undone_by`].
     pub fn overrule(
         &self,
@@ -83,11 +86,24 @@ impl Group {
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
         let members = BTreeSet::from_iter(self.roster()?.into_iter().map(|(person, _)| person));
-        let outsiders = fork.roster()?.into_iter().map(|(person, _)| person);
-        let admins = fork.state.admins.iter().map(|admin| admin.address);
+        let after = self.last_shared_with(fork);
+        let was_out = self.named_after(after, &[EventKind::Removed, EventKind::Left, EventKind::Demoted]);
+        let mut sound = fork.signed_steps();
+        sound.retain(|step| step.number > after && self.has_admin(&step.by));
+        let is_given = |kind, person: &Address, number: u32| {
+            let mut events = sound.iter().filter(|step| step.number == number).flat_map(|step| &step.events);
+            !was_out.contains(person)
+                && events.any(|event| event.kind == kind && event.people.contains(person))
+        };
+        let (mut outsiders, mut admins) = (fork.roster()?, fork.state.admins.clone());
+        outsiders
+            .retain(|(one, seat)| !members.contains(one) && !is_given(EventKind::Joined, one, seat.joined));
+        admins.retain(|one| {
+            !self.has_admin(&one.address) && !is_given(EventKind::Promoted, &one.address, one.since)
+        });
         let mut wishes = vec![
-            Wish::Remove(outsiders.filter(|person| !members.contains(person)).collect()),
-            Wish::Demote(admins.filter(|person| !self.has_admin(person)).collect()),
+            Wish::Remove(outsiders.into_iter().map(|(person, _)| person).collect()),
+            Wish::Demote(admins.into_iter().map(|admin| admin.address).collect()),
         ];
         if self.usurped_steps(fork).any(|step| step.number == fork.state.named_in) {
             wishes.push(Wish::Rename(self.state.name.clone()));
@@ -110,10 +126,6 @@ impl Group {
         let shared = listed(&self.held).filter(|&old| new.held.descends_from(old)).last();
         let first = listed(&self.held).next().map_or(0, |old| old.number);
         shared.map_or(first.saturating_sub(1).min(new.held.id().number), |shared| shared.number)
-    }
-
-    fn has_admin(&self, person: &Address) -> bool {
-        self.state.admins.iter().any(|admin| admin.address == *person)
     }
 
     /// The steps of `fork` that are by someone whom the lost records had demoted or removed.
@@ -192,7 +204,7 @@ impl Group {
     }
 
     /// Gives a new seat to those who were added again, so that no removal or leave from before that counts. And asks about
-    /// what an overrule took back from an admin in good standing, since only their own word says that it was theirs.
+    /// what an overrule took back from an admin in good standing, if no signature showed that it was theirs.
     fn returns_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
         let [had, has] = self.seats_here_and_in(new, after)?;
         let is_back =
@@ -257,12 +269,14 @@ fn listed(held: &Held) -> impl Iterator<Item = RecordId> {
     held.slots()
         .on(HISTORY)
         .filter_map(|slot| Some(RecordId { number: slot.index, tag: *slot.data.first_chunk()? }))
+        .chain(held.riders().into_iter().map(|(parent, _)| parent))
 }
 
 /// Whether the admin key of `old` has handed on to that of `new`, so that nobody whom it shut out can have signed `new`.
 pub(crate) fn may_follow(mailbox: &MailboxId, old: &Held, new: &Held) -> bool {
     let chain = BTreeSet::from_iter(successions(new).into_iter().map(|link| link.key).chain([mailbox.0]));
-    let mut trusted = vec![old.admin(mailbox)];
+    let stopgaps = usize::from(old.record().is_some_and(|record| record.has_extra(STOPGAP)));
+    let mut trusted = vec![successions(old).iter().rev().nth(stopgaps).map_or(mailbox.0, |link| link.key)];
     for link in bridge(new) {
         if !chain.contains(&trusted[0]) && trusted.iter().any(|key| link.is_signed_by(mailbox, key)) {
             trusted.push(link.key);

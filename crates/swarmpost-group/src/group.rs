@@ -7,6 +7,7 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Shelves, SignedRecord};
 
 use crate::charter::admin_key;
+use crate::rider::Ridden;
 use crate::tree::{self, Holder, Shape, Tree};
 use crate::{Seat, Secret, Step, history};
 
@@ -68,6 +69,9 @@ pub struct Group {
     pub(crate) shape: Shape,
     /// The key of posts, with the number of the record that made it.
     pub(crate) key: (u32, Secret),
+    /// That key before any rider. The keys that fetch and send come from it.
+    pub(crate) signed_key: Secret,
+    pub(crate) riders: Vec<Ridden>,
     pub(crate) admin_secret: Option<Secret>,
 }
 
@@ -90,9 +94,15 @@ impl Group {
             None => Some(secret),
         };
         let root = leaf_key.and_then(|key| tree::climb(held.slots(), shape, leaf, key));
-        let body = root.and_then(|root| root.open(&("body", record.record.number), sealed));
+        let riders = held.riders();
+        let number = riders.first().map_or(held.id(), |(parent, _)| *parent).number;
+        let body = root.and_then(|root| root.open::<((u32, Secret), State)>(&("body", number), sealed));
         let (key, state) = body.ok_or(Shut::Unreadable)?;
-        Ok(Self { mailbox, held, seat, state, shape, key, admin_secret })
+        let signed_key = key.1.clone();
+        let mut group =
+            Self { mailbox, held, seat, state, shape, key, signed_key, riders: Vec::new(), admin_secret };
+        riders.iter().try_for_each(|(parent, rider)| group.ride(me, *parent, rider))?;
+        Ok(group)
     }
 
     /// Whether this member may change it.
@@ -107,14 +117,14 @@ impl Group {
 
     /// The key that fetches from the mailbox.
     pub fn read_key(&self) -> SigningKey {
-        read_key(&self.key.1)
+        read_key(&self.signed_key)
     }
 
     /// The key that signs sends, if this member may post.
     pub fn post_key(&self) -> Option<SigningKey> {
         let admin_secret = self.admin_secret.as_ref().filter(|_| self.state.announce);
         let may = !self.state.closed && (admin_secret.is_some() || !self.state.announce);
-        may.then(|| post_key(&self.key.1, admin_secret))
+        may.then(|| post_key(&self.signed_key, admin_secret))
     }
 
     /// The keys of every post that has not expired, oldest first, each with the number of the record that made it.
@@ -126,7 +136,9 @@ impl Group {
 
     /// The changes that the record still lists, oldest first.
     pub fn steps(&self) -> Vec<Step> {
-        history::steps(&self.held, &self.key.1)
+        let mut steps = history::steps(&self.held, &self.signed_key);
+        steps.extend(self.riders.iter().map(|rider| rider.step.clone()));
+        steps
     }
 
     /// Every member with their seat, if this is an admin who has the whole tree.
@@ -138,7 +150,17 @@ impl Group {
         Some(holders.filter_map(seated).collect())
     }
 
+    pub(crate) fn has_admin(&self, person: &Address) -> bool {
+        self.state.admins.iter().any(|admin| admin.address == *person)
+    }
+
     pub(crate) fn holders(&self) -> Option<Vec<Option<Holder>>> {
+        let stays = |holder: &Holder| self.leavers().all(|leaver| *leaver != holder.address);
+        Some(self.holders_in_tree()?.into_iter().map(|holder| holder.filter(stays)).collect())
+    }
+
+    /// Those who have left by a rider are still there.
+    pub(crate) fn holders_in_tree(&self) -> Option<Vec<Option<Holder>>> {
         let admin_secret =
             self.admin_secret.as_ref().filter(|_| self.held.lacking() == Shelves::default())?;
         Tree { mailbox: &self.mailbox, admin_secret, shape: self.shape }.holders(self.held.slots())

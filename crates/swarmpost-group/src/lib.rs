@@ -14,8 +14,10 @@ mod intent;
 mod list;
 mod mark;
 mod review;
+mod rider;
 mod roll;
 mod secret;
+mod signed;
 pub mod tracker;
 mod tree;
 
@@ -26,10 +28,10 @@ pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
 pub use list::{Choice, Entry, List, Reserved};
-pub use mark::Mark;
 pub use review::{Cause, Question};
 pub use roll::Authors;
 pub use secret::Secret;
+pub use swarmpost_wire::held::Mark;
 
 /// The most members of one group.
 pub const MEMBERS_MAX: usize = 65_536;

@@ -77,7 +77,15 @@ pub struct List {
 impl List {
     /// The list of `me`.
     pub fn of(me: &Identity) -> Self {
-        let secret = Secret(me.derive_secret("swarmpost 2 list of groups", &[]));
+        Self::from_secret(Secret(me.derive_secret("swarmpost 2 list of groups", &[])))
+    }
+
+    /// The second copy of its entries.
+    pub fn spare_of(me: &Identity) -> Self {
+        Self::from_secret(Secret(me.derive_secret("swarmpost 4 spare list of groups", &[])))
+    }
+
+    fn from_secret(secret: Secret) -> Self {
         Self { key: secret.signing_key("swarmpost 2 list of groups key", &()), secret }
     }
 

@@ -1,40 +1,24 @@
 //! What a record says of the last loss in its swarm.
 
-use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
-use swarmpost_wire::mail::Era;
-use swarmpost_wire::record::{SHELVES, SUMS};
+use swarmpost_wire::held::{MARK_SLOT, Mark};
+use swarmpost_wire::record::SUMS;
 
 use crate::Group;
 use crate::draft::Draft;
 
-/// Its slot, after those that sum the shelves. Every release carries that over to its next record, and none reads it.
-const SLOT: u32 = SHELVES as u32;
-/// Its type among a record's extras, where it was at first.
-const EXTRA: u8 = 1;
-
-/// A record without one is vouched for only until its network's first loss. New variants go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mark {
-    /// Every admin has put back all that they knew from before this era.
-    Vouched(Era),
-    /// An admin was put out in this era who had not done so.
-    Disputed(Era),
-}
-
 impl Group {
     /// The mark on its record.
     pub fn mark(&self) -> Option<Mark> {
-        let extra = self.held.record()?.record.extras.iter().find(|(kind, _)| *kind == EXTRA);
-        codec::decode(extra.map(|(_, mark)| mark).or(self.held.slots().get(SUMS, SLOT))?).ok()
+        self.held.mark()
     }
 }
 
 impl Draft<'_> {
     pub(crate) fn put_mark(&mut self, mark: Option<Mark>) {
         let data = mark.as_ref().map(codec::encode).unwrap_or_default();
-        if self.slots.get(SUMS, SLOT).map_or(&[][..], |old| old) != data {
-            self.put(SUMS, SLOT, data);
+        if self.slots.get(SUMS, MARK_SLOT).map_or(&[][..], |old| old) != data {
+            self.put(SUMS, MARK_SLOT, data);
         }
     }
 }
@@ -44,6 +28,8 @@ mod tests {
     use rand::SeedableRng;
     use swarmpost_base::Random;
     use swarmpost_envelope::Identity;
+    use swarmpost_wire::held::MARK_EXTRA;
+    use swarmpost_wire::mail::Era;
     use swarmpost_wire::record::SignedRecord;
 
     use super::*;
@@ -52,7 +38,7 @@ mod tests {
     const VOUCHED: Option<Mark> = Some(Mark::Vouched(Era { maps: 7, loss: None }));
 
     fn marked(group: &Group, me: &Identity, mark: Option<Mark>) -> Group {
-        let changed = group.change_with_mark(me.address(), &[], mark, 0, &mut Random::seed_from_u64(1));
+        let changed = group.change_with_mark(me.address(), &[], mark, None, 0, &mut Random::seed_from_u64(1));
         Group::open(group.mailbox, changed.unwrap().next.unwrap().0, me, 0).unwrap()
     }
 
@@ -75,7 +61,7 @@ mod tests {
         let me = Identity::from_seed([1; 32]);
         let group = marked(&Group::founding(&me, [0; 16], "team", false), &me, None);
         let mut record = group.held.record().unwrap().record.clone();
-        record.extras.push((EXTRA, codec::encode(&VOUCHED.unwrap()).into()));
+        record.extras.push((MARK_EXTRA, codec::encode(&VOUCHED.unwrap()).into()));
         let key = admin_key(group.admin_secret.as_ref().unwrap());
         let held = group.held.clone().followed_by(SignedRecord::new(&group.mailbox, record, &key), []);
         assert_eq!(Group { held, ..group }.mark(), VOUCHED);

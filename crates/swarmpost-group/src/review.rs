@@ -37,6 +37,8 @@ pub enum Cause {
     PostsWait,
     /// It is a stepping down, by an admin whose other devices may know of a removal that its swarm has lost.
     OwnWord,
+    /// It was waiting when the device's store was copied, so its author may since have thought better of it.
+    Inherited,
 }
 
 /// A group's recent past, against which one device's intents are judged.
@@ -44,7 +46,8 @@ pub(crate) struct Review<'a> {
     group: &'a Group,
     steps: Vec<Step>,
     roster: Option<BTreeMap<Address, Seat>>,
-    /// Steps that carried only this device's intents, which its later ones reckon with.
+    /// Steps that carried only this device's intents, which its later ones reckon with. Riders count too: like a leave
+    /// that waits in an admin's mailbox, they are no other admin's decision.
     own: BTreeSet<u32>,
 }
 
@@ -53,7 +56,7 @@ impl<'a> Review<'a> {
         let (steps, ids) = (group.steps(), BTreeSet::from_iter(intents.iter().map(|intent| intent.id)));
         let is_own = |step: &&Step| step.intents.iter().all(|(id, _)| ids.contains(id));
         let own = steps.iter().filter(|step| !step.intents.is_empty()).filter(is_own);
-        let own = own.map(|step| step.number).collect();
+        let own = own.chain(group.riders.iter().map(|rider| &rider.step)).map(|step| step.number).collect();
         Self { group, steps, roster: group.roster().map(BTreeMap::from_iter), own }
     }
 

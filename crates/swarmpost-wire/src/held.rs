@@ -16,6 +16,21 @@ use crate::record::{
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
 pub const UPLOADS_MAX: usize = 4;
 
+/// The slot of the shelf [`SUMS`] that holds a record's [`Mark`]. Every release carries it over to its next record.
+pub const MARK_SLOT: u32 = SHELVES as u32;
+/// Its type among a record's extras, where it was at first.
+pub const MARK_EXTRA: u8 = 1;
+
+/// What a group's record says of the last loss in its swarm. One without it is vouched for only until the first. New
+/// variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    /// Every admin has put back all that they knew from before this era.
+    Vouched(Era),
+    /// An admin was put out in this era who had not done so.
+    Disputed(Era),
+}
+
 /// Why a swarm turns down a request that names a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
@@ -193,6 +208,12 @@ impl Held {
         &self.slots
     }
 
+    /// The record's mark.
+    pub fn mark(&self) -> Option<Mark> {
+        let extra = self.record()?.record.extras.iter().find(|(kind, _)| *kind == MARK_EXTRA);
+        codec::decode(extra.map(|(_, mark)| mark).or(self.slots.get(SUMS, MARK_SLOT))?).ok()
+    }
+
     /// The shelves that are not as the record names them.
     pub fn lacking(&self) -> Shelves {
         self.lacking
@@ -218,7 +239,13 @@ impl Held {
     /// Whether `id` is no record, this record, or an ancestor that it still lists.
     pub fn descends_from(&self, id: RecordId) -> bool {
         let listed = || self.slots.get(HISTORY, id.number).is_some_and(|data| data.starts_with(&id.tag));
-        id.number == 0 || id == self.id || (id.number < self.id.number && listed())
+        let is_ridden = || self.riders().iter().any(|(parent, _)| *parent == id);
+        id.number == 0 || id == self.id || (id.number < self.id.number && (listed() || is_ridden()))
+    }
+
+    /// See [`SignedRecord::riders`].
+    pub fn riders(&self) -> Vec<(RecordId, Bytes)> {
+        self.record.as_ref().map(SignedRecord::riders).unwrap_or_default()
     }
 
     /// Whether a reader has nothing to learn, and nothing to give back.
@@ -255,10 +282,10 @@ impl Held {
     }
 
     /// The same, where `record` may be an ancestor. A post that the posting key in force has signed is sealed for the
-    /// members in force, whatever else has changed.
+    /// members in force, whatever else has changed, unless a rider has.
     pub fn check_post_since(&self, record: RecordId, signer: Option<PublicKey>) -> Result<(), RecordError> {
-        let is_same_key =
-            signer.is_some() && signer == self.record.as_ref().and_then(|one| one.record.poster);
+        let unridden = self.record.as_ref().filter(|one| !one.has_riders());
+        let is_same_key = signer.is_some() && signer == unridden.and_then(|one| one.record.poster);
         if is_same_key && self.descends_from(record) { Ok(()) } else { self.check_post(Some(record), signer) }
     }
 

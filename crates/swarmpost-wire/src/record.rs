@@ -36,7 +36,13 @@ pub const PAGE_BYTES_MAX: usize = 8 * 1024;
 pub const SUCCESSIONS_MAX: usize = 1000;
 /// How long a record outlives the last [`Put`] that was taken, by the shard's clock.
 pub const LEASE: Duration = Duration::from_hours(400 * 24);
+/// The type of the extra by which an admin lets a record's readers add riders. See [`SignedRecord::with_rider`].
+pub const TAKES_RIDERS: u8 = 2;
+/// The most riders on one admin's record.
+pub const RIDERS_MAX: usize = 16;
 
+const RIDER: u8 = 3;
+const RIDERS_BYTES_MAX: usize = 48 * 1024;
 const RECORD_PURPOSE: &str = "swarmpost 2 record";
 const SUCCESSION_PURPOSE: &str = "swarmpost 2 record succession";
 
@@ -86,8 +92,59 @@ impl SignedRecord {
         RecordId { number: self.record.number, tag: *hash.first_chunk().expect("a hash has 32 bytes") }
     }
 
+    /// Whether it has an extra of this type.
+    pub fn has_extra(&self, kind: u8) -> bool {
+        self.record.extras.iter().any(|(one, _)| *one == kind)
+    }
+
+    /// The next record, which differs only by a **rider**: data that any reader may add, and that no admin has signed.
+    /// Posts must name it, as if the keys had changed. `None` if this record takes no such rider.
+    pub fn with_rider(&self, data: Bytes) -> Option<Self> {
+        let mut next = self.clone();
+        next.record.number = next.record.number.checked_add(1)?;
+        next.record.extras.push((RIDER, data));
+        next.fits().then_some(next)
+    }
+
+    /// Its riders in order, each with the record that it was added to.
+    pub fn riders(&self) -> Vec<(RecordId, Bytes)> {
+        let count = self.rider_extras().len().min(RIDERS_MAX);
+        let extras = &self.record.extras;
+        (1..=count)
+            .rev()
+            .map(|back| (self.before(back).id(), extras[extras.len() - back].1.clone()))
+            .collect()
+    }
+
+    pub(crate) fn has_riders(&self) -> bool {
+        !self.rider_extras().is_empty()
+    }
+
     pub(crate) fn is_signed_by(&self, mailbox: &MailboxId, admin: &PublicKey) -> bool {
-        admin.verify(RECORD_PURPOSE, &codec::encode(&(mailbox, &self.record)), &self.signature).is_ok()
+        let signed = codec::encode(&(mailbox, self.before(self.rider_extras().len()).record));
+        self.fits() && admin.verify(RECORD_PURPOSE, &signed, &self.signature).is_ok()
+    }
+
+    fn rider_extras(&self) -> &[(u8, Bytes)] {
+        let extras = &self.record.extras;
+        &extras[extras.iter().rposition(|(kind, _)| *kind != RIDER).map_or(0, |last| last + 1)..]
+    }
+
+    /// The record as it was without its last `riders`.
+    fn before(&self, riders: usize) -> Self {
+        let mut earlier = self.clone();
+        earlier.record.extras.truncate(self.record.extras.len() - riders);
+        earlier.record.number = self.record.number.saturating_sub(riders as u32);
+        earlier
+    }
+
+    fn fits(&self) -> bool {
+        let (Record { number, body, extras, .. }, riders) = (&self.record, self.rider_extras());
+        *number as usize > riders.len()
+            && body.len() + codec::encoded_len(&extras[..extras.len() - riders.len()]) <= SLOT_BYTES_MAX
+            && (riders.is_empty() || self.has_extra(TAKES_RIDERS))
+            && riders.len() <= RIDERS_MAX
+            && codec::encoded_len(riders) <= RIDERS_BYTES_MAX
     }
 }
 
@@ -258,16 +315,15 @@ impl Put {
 
     /// Whether it is within the limits. This needs nothing of the mailbox.
     pub fn is_valid(&self) -> bool {
-        let Record { number, body, extras, .. } = &self.record.record;
+        let number = self.record.record.number;
         let fits = |slot: &Slot| {
             slot.shelf < SHELVES
                 && slot.data.len() <= SLOT_BYTES_MAX
-                && slot.written <= *number
+                && slot.written <= number
                 && (slot.shelf != SUCCESSIONS || (slot.index as usize) < SUCCESSIONS_MAX)
         };
-        *number > 0
+        self.record.fits()
             && self.successions.len() <= SUCCESSIONS_MAX
-            && body.len() + codec::encoded_len(extras) <= SLOT_BYTES_MAX
             && self.slots.iter().all(fits)
             // A piece is kept until the last comes, and counts only by its slots.
             && (self.last || !self.slots.is_empty())

@@ -479,6 +479,7 @@ def vouch():
     """After a loss, posts wait for this."""
     for name, group in groups.items():
         group["admin"]("sync", "--timeout", 5)
+        group["admin"]("group", "vouch", name)
         group["admin"]("group", "join", name)
         group["admin"]("sync", "--timeout", 5)
 

@@ -3,9 +3,11 @@
 #[cfg_attr(not(feature = "portable-crypto"), path = "aws_lc.rs")]
 #[cfg_attr(feature = "portable-crypto", path = "portable.rs")]
 mod backend;
+mod repeatable;
 
 pub use backend::sha512;
 pub(crate) use backend::{Ed25519, HpkeSecret, ed25519_verify, hpke_seal};
+pub(crate) use repeatable::hpke_seal_from;
 
 /// Whether every message has its signature, by a key that is not of small order. Sixteen take half the time of each alone.
 ///

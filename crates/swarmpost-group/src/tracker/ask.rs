@@ -148,10 +148,13 @@ impl Tracker {
         };
         if self.founding.is_none() {
             self.reconcile_move(cx, &group);
+            self.hold_inherited(cx, &group);
         }
         let (me, mark) = (cx.me.address(), self.mark_change(cx, &group));
         self.hold_going(cx, &group);
-        let Some(changed) = group.change_with_mark(me, &cx.archive.intents, mark, self.oldest, cx.random)
+        let signer = Some(cx.me).filter(|_| !self.is_sound());
+        let Some(changed) =
+            group.change_with_mark(me, &cx.archive.intents, mark, signer, self.oldest, cx.random)
         else {
             self.wanted_whole = Some(group.shelves());
             return;

@@ -154,9 +154,10 @@ impl Tracker {
         self.keys.extend(keys);
         self.view = Some(View {
             known: Known { id, shelves: Shelves(group.shelves().0 & !(missing.0 & lost.0)) },
-            // A missing roll calls for a record just as a stale admin secret does.
+            // A missing roll, or a leaver in the tree, calls for a record just as a stale admin secret does.
             state: State {
-                needs_renewal: group.state.needs_renewal || group.is_admin() && group.lacks_roll(),
+                needs_renewal: group.state.needs_renewal
+                    || group.is_admin() && (group.lacks_roll() || group.has_leavers()),
                 ..group.state.clone()
             },
             is_admin: group.is_admin(),
@@ -183,6 +184,7 @@ impl Tracker {
         }
         self.review_questions(cx, Some(&group));
         self.vouch(cx, &group);
+        self.plan_rider(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.wanted_whole) = (Some(Trouble::Lost), Some(group.shelves()));
@@ -273,18 +275,20 @@ impl Tracker {
     }
 }
 
-/// The device that added somebody may be lost before they have answered. The history says who did, as far as it goes.
+/// The device that added somebody may be lost before they have answered, so every admin of that time sees to it.
 fn take_over_invitations(cx: &mut Context<impl CryptoRng>, group: &Group) {
     let (me, known) = (cx.me.address(), cx.archive.held.id().number);
-    let Some(mut roster) = cx.has_other_devices.then(|| group.roster()).flatten() else { return };
+    let Some(mut roster) = group.roster() else { return };
+    let since = group.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
     let of_others =
         BTreeSet::from_iter(group.steps().iter().filter(|step| step.by != me).map(|step| step.number));
+    let is_owed = |joined| if of_others.contains(&joined) { joined > since } else { cx.has_other_devices };
     let invited = BTreeSet::from_iter(cx.effects.iter().filter_map(|effect| match effect {
         Effect::Invite(person, _) | Effect::InviteAgain(person, _) => Some(*person),
         _ => None,
     }));
     roster.retain(|(person, seat)| {
-        seat.joined > known && *person != me && !of_others.contains(&seat.joined) && !invited.contains(person)
+        seat.joined > known && *person != me && is_owed(seat.joined) && !invited.contains(person)
     });
     cx.effects.extend(roster.into_iter().map(|(person, seat)| Effect::AwaitAnswer(person, seat)));
 }

@@ -107,6 +107,26 @@ impl Tracker {
         !held.is_empty()
     }
 
+    /// Holds what a backup has brought back, unless the record shows that it is over, or it would change nothing.
+    pub(super) fn hold_inherited(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        if !group.is_admin() || cx.archive.intents.iter().all(|intent| !cx.inherited.contains(&intent.id)) {
+            return;
+        }
+        let review = Review::new(group, &cx.archive.intents);
+        for intent in std::mem::take(&mut cx.archive.intents) {
+            let is_open = cx.inherited.contains(&intent.id)
+                && review.listing(&intent.id).is_none()
+                && !matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
+            let question =
+                Question { wish: intent.wish.clone(), made_at: intent.made_at, cause: Cause::Inherited };
+            match review.what_is_left(question).filter(|_| is_open) {
+                Some(question) => cx.hold(question),
+                None => cx.archive.intents.push(intent),
+            }
+        }
+        self.count_intents(cx);
+    }
+
     pub(super) fn count_intents(&mut self, cx: &Context<impl CryptoRng>) {
         (self.intents, self.is_removing) = (cx.archive.intents.len() as u32, cx.has_removal());
     }

@@ -175,6 +175,11 @@ impl Archive {
         self.intents.iter().map(|intent| &intent.wish)
     }
 
+    /// The names of the intents that wait.
+    pub fn intent_ids(&self) -> impl Iterator<Item = IntentId> {
+        self.intents.iter().map(|intent| intent.id)
+    }
+
     /// Whether the device has made a record since it had `earlier`.
     pub fn has_attempt_after(&self, earlier: &Self) -> bool {
         self.attempt.as_ref().is_some_and(|new| Some(new.id()) != earlier.attempt.as_ref().map(Held::id))
@@ -193,6 +198,8 @@ pub struct Context<'a, R> {
     pub now: WallTime,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
+    /// The intents that were waiting when the device's store was last copied.
+    pub inherited: &'a BTreeSet<IntentId>,
     /// For new keys.
     pub random: &'a mut R,
     /// Where it leaves what it cannot do itself.
@@ -395,10 +402,11 @@ impl Tracker {
         self.intents + u32::from(self.is_leave_waiting())
     }
 
-    /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet.
+    /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet, or its rider is still to go.
     pub fn is_leave_waiting(&self) -> bool {
         self.standing == Standing::Leaving
-            || self.standing == Standing::Left && self.is_in_doubt() && self.told.is_empty()
+            || self.standing == Standing::Left
+                && (self.is_in_doubt() && self.told.is_empty() || self.may_ride())
     }
 
     /// The view by which to fetch posts, unless a fetch would be answered with the record again.

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, Shelves};
 
-use super::{Context, Standing, Tracker, Upload};
+use super::{Context, Standing, Tracker, Upload, View};
 use crate::{Group, Secret};
 
-/// The record by which an admin left, with the key that signs its upload, if the device still had that.
+/// The record by which the worker left, with the key that signs its upload, if the device still had that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parting(pub(super) Option<(Held, Secret)>);
 
@@ -35,6 +35,33 @@ impl Tracker {
             Standing::Removed if has_old_seat && group.is_admin() && group.state.admins.len() == 1 => true,
             _ => self.is_out() && has_old_seat && is_usurped,
         }
+    }
+
+    /// Has a leaver change the key themselves, if the record lets them. After a loss that would stand in the way of
+    /// records which others have yet to put back.
+    pub(super) fn plan_rider(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        if self.standing == Standing::Left
+            && self.upload.is_none()
+            && self.is_sound()
+            && let Some(next) = group.left_by(cx.me, cx.random)
+        {
+            let (record, base, reader) =
+                (next.id(), group.held.id().number, Secret(*group.read_key().seed()));
+            let (lacking, carried) = (Shelves::default(), Some(Vec::new()));
+            self.upload = Some(Upload { record, base, lacking, piece: 0, reader, carried });
+            cx.archive.attempt = Some(next);
+        }
+    }
+
+    /// Whether a leaver has told the admins, and has nothing more to do.
+    pub fn has_said_goodbye(&self) -> bool {
+        self.standing == Standing::Left && !self.told.is_empty() && !self.is_leave_waiting()
+    }
+
+    /// Whether a leaver's rider is on its way, or may be once the record has come.
+    pub(super) fn may_ride(&self) -> bool {
+        let is_listed = |view: &View| !view.is_admin && !view.state.listed.is_empty();
+        self.view.as_ref().is_some_and(is_listed) && (self.upload.is_some() || self.is_in_doubt())
     }
 
     /// Sends the worker's own leave again, if the swarm has gone back to its ancestor `base`. Returns whether it has.

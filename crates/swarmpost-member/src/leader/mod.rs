@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
-use swarmpost_wire::held::RecordError;
+use swarmpost_wire::held::{Mark, RecordError};
 use swarmpost_wire::mail::{Era, Lane, LossMark, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
@@ -178,11 +178,15 @@ impl Desk<'_> {
         let mailbox = &request.mailbox;
         match &request.op {
             Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
-            Op::Post { record, items } => self.judge_send(
-                mailbox,
-                items,
-                self.held(mailbox).check_post(Some(*record), request.signer()),
-            ),
+            Op::Post { record, items } => {
+                let held = self.held(mailbox);
+                // Its sender knows nothing of eras, so the swarm waits for the admins on their behalf.
+                let era = if let Some(Mark::Vouched(era)) = held.mark() { era } else { Era::default() };
+                let right = held
+                    .check_post(Some(*record), request.signer())
+                    .and_then(|()| self.check_era(era).map_err(|_| RecordError::Behind));
+                self.judge_send(mailbox, items, right)
+            }
             Op::PostIn { era, record, is_exact, items } => {
                 let (held, signer) = (self.held(mailbox), request.signer());
                 let right = self.check_era(*era).and_then(|()| match is_exact {

@@ -90,7 +90,7 @@ impl Story {
             let summary =
                 self.world.look(device, |tx| Ok(tx.conversations()?.into_iter().find_map(|one| one.group)));
             if summary.and_then(|one| one.waiting).is_some_and(|reason| reason.contains("wait for you")) {
-                self.attempt(device, |tx| tx.join_group(&group));
+                self.attempt(device, |tx| tx.vouch_for_group(&group));
             }
         }
         self.calm();

@@ -1,7 +1,12 @@
 //! After a swarm's loss, nothing is posted until the group's admins have vouched for its record.
 
+use std::collections::BTreeMap;
+
 use swarmpost_base::ShardId;
+use swarmpost_client::social::TaskName;
 use swarmpost_directory::admin::Request;
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::{Op, Reply};
 
 use super::standing::{ADD, PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
 use super::*;
@@ -60,7 +65,8 @@ fn connect(world: &mut World, worker: Worker) {
 
 pub fn is_held(world: &World, worker: Worker, row: Row) -> bool {
     let line = world.look(worker, |tx| tx.line(tx.entry(row)?));
-    line.state.is_unsent() && line.reason.is_some_and(|reason| reason.contains("group join"))
+    line.state.is_unsent()
+        && line.reason.is_some_and(|reason| reason.contains("group join") || reason.contains("group vouch"))
 }
 
 #[test]
@@ -262,8 +268,7 @@ fn open_k35_the_real_admin_overrules_a_former_one_who_insists() {
 }
 
 #[test]
-#[should_panic(expected = "it has no group")]
-fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
+fn a_device_whose_list_and_seat_were_both_lost_says_that_groups_may_be_missing() {
     let mut world = network(94);
     let (group, [admin]) = team(&mut world, 0);
     let bob = world.add_worker();
@@ -273,7 +278,43 @@ fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
     });
     let restored = world.restore_from_phrase(bob);
     world.sync(&[restored]);
-    assert!(!summaries(&world, restored).is_empty(), "it has no group, and calls the sync done");
+    assert!(world.command(restored, |tx| tx.groups().take_lost_list()).unwrap(), "it calls the sync done");
+}
+
+/// Answers a device's requests for its list from `swarm`. Returns the mailbox that it asked first.
+fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId, Held>) -> MailboxId {
+    let serve = |tx: &Tx| {
+        let mut first = None;
+        while let Some(task) = tx.groups().task(TaskName::List)? {
+            let held = swarm.entry(task.request.mailbox).or_default();
+            first.get_or_insert(task.request.mailbox);
+            match &task.request.op {
+                Op::GetRecord(known) => tx.groups().take_record(&task, held.pages(known, 0).collect())?,
+                Op::PutRecord(put) => {
+                    held.apply(put);
+                    tx.groups().take_reply(&task, &Reply::RecordPut)?;
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        Ok(first.unwrap())
+    };
+    world.command(worker, serve).unwrap()
+}
+
+#[test]
+fn a_restored_device_finds_its_group_though_the_shard_of_its_list_has_lost_everything() {
+    let mut world = network(94);
+    let (_, [_, bob]) = team(&mut world, 0);
+    go_offline(&mut world, &[bob]);
+    let mut swarm = BTreeMap::new();
+    world.command(bob, |tx| tx.groups().note_restored()).unwrap();
+    let list = serve_list(&mut world, bob, &mut swarm);
+    swarm.remove(&list);
+    let restored = world.restore_from_phrase(bob);
+    go_offline(&mut world, &[restored]);
+    serve_list(&mut world, restored, &mut swarm);
+    assert_eq!(summaries(&world, restored).len(), 1);
 }
 
 #[test]
@@ -292,7 +333,7 @@ fn an_admin_with_several_devices_vouches_only_when_they_say_so() {
         assert!(summaries(&world, spare).remove(0).waiting.unwrap().contains("your other devices"));
 
         world.sync(&[laptop]);
-        world.command(laptop, |tx| tx.join_group(&group)).unwrap();
+        world.command(laptop, |tx| tx.vouch_for_group(&group)).unwrap();
         [laptop, bob, spare, carol].into_iter().for_each(|worker| world.sync(&[worker]));
         assert_eq!([spare, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
     }

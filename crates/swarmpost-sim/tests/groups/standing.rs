@@ -416,8 +416,45 @@ fn a_change_that_waits_can_be_asked_for_again_and_is_made_once() {
 }
 
 #[test]
+fn a_copy_asks_before_it_makes_a_change_that_was_waiting() {
+    let mut world = world(148);
+    let (group, [admin]) = team(&mut world, 0);
+    let late = world.add_worker();
+    go_offline(&mut world, &[admin]);
+    queue(&mut world, admin, ADD, group, &[late]);
+    let backup = world.back_up_home(admin);
+    let copy = world.restore_home(&backup);
+    world.command(copy, |tx| tx.groups().note_copied()).unwrap();
+    world.sync(&[copy]);
+    assert_eq!(summaries(&world, copy)[0].member_count, 1);
+    world.command(copy, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[copy]);
+    assert_eq!(summaries(&world, copy)[0].member_count, 2);
+}
+
+#[test]
+fn an_invitation_that_expired_comes_again_from_another_admin() {
+    let mut world = world(149);
+    let (group, [admin, other]) = team(&mut world, 0);
+    let late = world.add_worker();
+    go_offline(&mut world, &[late]);
+    make(&mut world, admin, PROMOTE, group, &[other]);
+    make(&mut world, admin, ADD, group, &[late]);
+    go_offline(&mut world, &[admin]);
+    for _ in 0..3 {
+        world.sync(&[other]);
+        world.run(Duration::from_secs(5));
+        world.leap(8 * DAY);
+    }
+    world.run(Duration::from_secs(5));
+    world.sync(&[other]);
+    world.sync(&[late]);
+    assert!(!summaries(&world, late).is_empty(), "the newcomer has no group");
+}
+
+#[test]
 #[should_panic(expected = "the backup has made")]
-fn open_k17_a_backup_does_not_make_a_change_that_it_queued_long_ago() {
+fn open_k17_a_disk_image_does_not_make_a_change_that_it_queued_long_ago() {
     let mut world = world(140);
     let (group, [admin]) = team(&mut world, 0);
     let late = world.add_worker();
@@ -451,10 +488,17 @@ fn an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has read")]
-fn open_k40_a_copy_of_a_leavers_home_reads_nothing_after_the_leave() {
+fn a_copy_of_a_leavers_home_reads_nothing_after_the_leave() {
+    [false, true].into_iter().for_each(leave_while_the_admin_is_away);
+}
+
+fn leave_while_the_admin_is_away(is_admin_too: bool) {
     let mut world = world(93);
     let (group, [admin, bob, leaver]) = team(&mut world, 0);
+    if is_admin_too {
+        make(&mut world, admin, PROMOTE, group, &[leaver]);
+        world.sync(&[leaver]);
+    }
     go_offline(&mut world, &[admin]);
     let backup = world.back_up_home(leaver);
     make(&mut world, leaver, LEAVE, group, &[]);
@@ -463,4 +507,11 @@ fn open_k40_a_copy_of_a_leavers_home_reads_nothing_after_the_leave() {
     let (copy, stored) = (world.restore_home(&backup), world.stored_posts(bob));
     let opens = world.look(copy, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[0]));
     assert!(!opens, "the copy has read the post");
+    world.sync(&[copy]);
+    assert!(texts(&world, copy, group).is_empty() && summaries(&world, bob)[0].member_count == 2);
+
+    let newcomer = world.add_worker();
+    make(&mut world, admin, ADD, group, &[newcomer]);
+    world.sync(&[newcomer]);
+    assert_eq!([admin, newcomer].map(|worker| texts(&world, worker, group)), [["after the leave"]; 2]);
 }

@@ -198,8 +198,8 @@ fn a_strangers_invitation_is_answered_only_once_the_worker_takes_it_up() {
         let inviter = world.address(stranger);
         world.sync(&[bob]);
         world.run(Duration::from_secs(10));
-        // The one mailbox is that of his own list.
-        assert_eq!(mailboxes_written(&world, bob, 0), 1);
+        // The two mailboxes are those of his own list and its spare.
+        assert_eq!(mailboxes_written(&world, bob, 0), 2);
 
         world.command(bob, |tx| take_up(tx, &group, &inviter)).unwrap();
         world.sync(&[bob]);
@@ -224,11 +224,13 @@ fn a_stranger_who_hands_a_group_over_gets_no_record_made_until_it_is_joined() {
     world.sync(&[stranger]);
     world.sync(&[bob]);
     let summary = summaries(&world, bob).remove(0);
-    assert!(summary.you_are_admin && summary.member_count == 2 && writes(&world, bob, seen).is_empty());
+    assert!(summary.you_are_admin && summary.member_count == 1 && writes(&world, bob, seen).is_empty());
 
     world.command(bob, |tx| tx.join_group(&group)).unwrap();
     world.sync(&[bob]);
-    assert_eq!(summaries(&world, bob)[0].member_count, 1);
+    let followed = world.look(bob, |tx| tx.incoming().mailboxes());
+    let mailbox = followed.iter().find(|one| one.record.is_some()).unwrap().mailbox;
+    assert!(writes(&world, bob, seen).iter().any(|(_, written)| *written == mailbox));
 }
 
 #[test]

@@ -353,7 +353,7 @@ fn an_admins_spare_device_neither_steps_down_nor_leaves_before_they_have_vouched
         assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
 
         take_turns(&mut world, &[laptop, phone]);
-        let answer = |tx: &Tx| if is_leave { tx.join_group(&group) } else { tx.confirm_changes(&group) };
+        let answer = |tx: &Tx| if is_leave { tx.vouch_for_group(&group) } else { tx.confirm_changes(&group) };
         world.command(phone, answer).unwrap();
         take_turns(&mut world, &[phone, other, carol]);
         assert_eq!(world.look(other, |tx| tx.admins(&group)), [world.address(other)]);
@@ -363,7 +363,7 @@ fn an_admins_spare_device_neither_steps_down_nor_leaves_before_they_have_vouched
 }
 
 #[test]
-fn an_admin_who_overrules_a_sound_admins_addition_is_asked_to_make_it_again() {
+fn an_admin_who_overrules_a_fork_keeps_what_a_sound_admin_has_added() {
     let mut world = network(139);
     let (group, [ann, absent, former]) = team(&mut world, 0);
     make(&mut world, ann, PROMOTE, group, &[absent, former]);
@@ -371,8 +371,73 @@ fn an_admin_who_overrules_a_sound_admins_addition_is_asked_to_make_it_again() {
     let newcomer = world.add_worker();
     lose(&mut world, Loss::Restored, |world| make(world, ann, DEMOTE, group, &[former]));
     make(&mut world, absent, ADD, group, &[newcomer]);
+    let intruder = world.add_worker();
+    make(&mut world, former, ADD, group, &[intruder]);
     take_turns(&mut world, &[newcomer, ann, absent]);
-    world.command(ann, |tx| tx.confirm_changes(&group)).expect("she is asked");
-    take_turns(&mut world, &[ann, newcomer]);
+    assert_eq!([newcomer, intruder].map(|person| is_member(&world, ann, group, person)), [true, false]);
+    assert!(summaries(&world, ann)[0].questions.is_empty());
     assert_eq!(summaries(&world, newcomer)[0].state, Membership::Active);
+}
+
+#[test]
+fn an_admins_word_never_sends_their_posts_early_and_joining_gives_no_word() {
+    for is_word in [true, false] {
+        let mut world = network(141);
+        let (group, [first, other]) = team(&mut world, 0);
+        make(&mut world, first, PROMOTE, group, &[other]);
+        let second = world.restore_from_phrase(first);
+        take_turns(&mut world, &[second, other]);
+        lose(&mut world, Loss::Restored, |_| {});
+        let row = post(&mut world, second, group, "soon");
+        for _ in 0..2 {
+            take_turns(&mut world, &[second]);
+            world
+                .command(
+                    second,
+                    |tx| if is_word { tx.vouch_for_group(&group) } else { tx.join_group(&group) },
+                )
+                .unwrap();
+            take_turns(&mut world, &[second]);
+            assert_eq!(is_held(&world, second, row), is_word);
+        }
+        let row = post(&mut world, other, group, "later");
+        take_turns(&mut world, &[other]);
+        assert_eq!(is_held(&world, other, row), !is_word);
+    }
+}
+
+#[test]
+fn somebody_whose_seat_was_lost_without_trace_opens_no_later_post() {
+    let mut world = network(142);
+    let (group, [first, bob]) = team(&mut world, 0);
+    let guest = world.add_worker();
+    lose(&mut world, Loss::Restored, |world| {
+        let second = world.restore_from_phrase(first);
+        world.sync(&[second]);
+        make(world, second, ADD, group, &[guest]);
+        world.sync(&[guest]);
+        remove(world, second, group, guest);
+    });
+    post(&mut world, bob, group, "not for the guest");
+    take_turns(&mut world, &[first, bob]);
+    let stored = world.stored_posts(bob);
+    assert!(!world.look(guest, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[0])));
+}
+
+#[test]
+fn a_word_that_comes_before_a_restored_admin_knows_the_group_counts() {
+    for seed in 143..147 {
+        let mut world = network(seed);
+        let (group, [ann, max, bob]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[max]);
+        super::standing::drop_mail(&mut world, max);
+        lose(&mut world, Loss::Restored, |_| {});
+        take_turns(&mut world, &[ann]);
+        let restored = world.restore_from_phrase(max);
+        take_turns(&mut world, &[restored]);
+        world.command(restored, |tx| tx.vouch_for_group(&group)).unwrap();
+        let row = post(&mut world, bob, group, "all have vouched");
+        take_turns(&mut world, &[restored, bob]);
+        assert!(!is_held(&world, bob, row), "{seed}");
+    }
 }

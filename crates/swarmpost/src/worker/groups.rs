@@ -42,6 +42,8 @@ pub enum GroupCommand {
     },
     /// Confirm a group whose inviter is not a contact, that waits at a limit, or whose swarm has had a loss
     Join(Own),
+    /// As an admin, say that no device of yours knows of a removal which the group's swarm has lost
+    Vouch(Own),
     /// Leave a group, once your queued posts have gone
     Leave {
         #[command(flatten)]
@@ -122,7 +124,10 @@ enum Goal {
     Members(Vec<Address>, bool),
     Admins(Vec<Address>, bool),
     Named(String),
-    In,
+    /// Unless they were leaving already, and joined to let their last posts go.
+    In {
+        was_leaving: bool,
+    },
     Out,
 }
 
@@ -141,8 +146,9 @@ impl Goal {
             Self::Named(name) => {
                 Some(tx.look_up(name).is_ok_and(|named| named == *key)).filter(|_| is_active)
             }
-            // A leaver joins to let their last posts go.
-            Self::In => Some(!matches!(tx.membership(key)?, Some(Membership::Removed | Membership::Closed))),
+            Self::In { was_leaving } => {
+                Some(is_active || *was_leaving && tx.membership(key)? == Some(Membership::Left))
+            }
             Self::Out => Some(!is_active),
         })
     }
@@ -152,7 +158,9 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
     let (client, output) = (session.offline()?, session.output);
     // Whoever joins or leaves a group need not have confirmed it.
     let find = match command {
-        GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
+        GroupCommand::Join(_) | GroupCommand::Vouch(_) | GroupCommand::Leave { .. } => {
+            |tx: &Tx, name: &str| tx.look_up(name)
+        }
         _ => |tx: &Tx, name: &str| tx.resolve(name),
     };
     let queue = async |name: String, done, delivery: Delivery, work: &Work| {
@@ -248,8 +256,12 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             .await
         }
         GroupCommand::Join(Own { group, delivery }) => {
-            let join = |tx: &Tx, key: &PublicKey| tx.join_group(key).and_then(|()| tx.check_group(key));
-            queue(group, "Joined", delivery, &|tx, key| join(tx, key).map(|()| Some(Goal::In))).await
+            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).and_then(|()| stay_in(tx, key)))
+                .await
+        }
+        GroupCommand::Vouch(Own { group, delivery }) => {
+            let vouch = |tx: &Tx, key: &PublicKey| tx.vouch_for_group(key).and_then(|()| stay_in(tx, key));
+            queue(group, "Vouched for", delivery, &vouch).await
         }
         GroupCommand::Leave { own: Own { group, delivery }, close } => {
             let leave =
@@ -276,6 +288,11 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         error => error.into(),
     })?;
     carry_out(&client, output, queued).await
+}
+
+fn stay_in(tx: &Tx, key: &PublicKey) -> Result<Option<Goal>, Error> {
+    tx.check_group(key)?;
+    Ok(Some(Goal::In { was_leaving: tx.membership(key)? == Some(Membership::Left) }))
 }
 
 /// If a change was turned down by what the device last heard, tries to hear more. Returns whether it was.
@@ -350,7 +367,7 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
-        if is_alone || matches!(goal, None | Some(Goal::In)) || changes == 0 && is_met != Some(true) {
+        if is_alone || matches!(goal, None | Some(Goal::In { .. })) || changes == 0 && is_met != Some(true) {
             return Err(Exit::Refused.because(&failure.text));
         }
         tell_events(client, output)?;
@@ -365,7 +382,10 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         return Err(Exit::Refused
             .because(format!("another change to {name} has undone it; see `swarmpost group log`")));
     }
-    if delivery.wait && matches!(goal, Some(Goal::In)) && !client.read(|tx| tx.is_group_checked(&key))? {
+    if delivery.wait
+        && matches!(goal, Some(Goal::In { .. }))
+        && !client.read(|tx| tx.is_group_checked(&key))?
+    {
         return Err(Exit::Unknown.because(format!(
             "{name} is joined on this device, but its swarm has not said that you are still in it"
         )));

@@ -132,7 +132,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         outcomes(&client).await
     };
     let left = patience.run(&client, progress_bar(output), work).await?;
-    let after = client.read(|tx| tx.progress())?;
+    let (after, rejected) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.untold_rejections()?)))?;
     Warnings::new(output).tell(&client)?;
 
     let (sent, failed) = client.read(|tx| {
@@ -166,6 +166,8 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         0 if after.held > 0 => {
             Err(Exit::Refused.because(format!("{} held for your answer", count(after.held, "change"))))
         }
+        0 if rejected > 0 => Err(Exit::Refused
+            .because(format!("{} not made; see `swarmpost group log`", count(rejected, "change")))),
         0 if after.owed > 0 => {
             Err(Exit::Unknown.because("work for your groups is not done; `swarmpost outbox` lists it"))
         }
@@ -173,6 +175,9 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             "{} from the chat page not sent; `swarmpost ui` shows why",
             count(unqueued, "message")
         ))),
+        0 if client.write(|tx| tx.groups().take_lost_list())? => Err(Exit::Refused.because(
+            "the network has had a loss, and this device has found no groups. If you had any, each comes back when one of its admins, or another device of yours, connects",
+        )),
         0 => Ok(()),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))

@@ -302,14 +302,14 @@ fn a_removed_members_file_stops_waiting_and_comes_if_they_are_added_again() {
 }
 
 #[test]
-fn an_admins_word_after_a_loss_has_left_by_the_time_that_join_ends() {
+fn an_admins_word_after_a_loss_has_left_by_the_time_that_vouch_ends() {
     let world = World::running();
     let [first, member] = crate::groups::team(&world, ["admin", "member"]);
     let admin = crate::groups::from_phrase(&world, &first, "restored");
     admin.ok(&["sync"]);
     operate(&world, &["new-history", "--yes"]);
-    eventually(|| admin.run(&["sync"]).stderr.contains("group join"));
-    admin.ok(&["group", "join", "team", "--wait"]);
+    eventually(|| admin.run(&["sync"]).stderr.contains("group vouch"));
+    admin.ok(&["group", "vouch", "team", "--wait"]);
     member.ok(&["send", "team", "afterwards", "--timeout", "0"]);
     eventually(|| member.run(&["sync"]).code == 0);
 }

@@ -105,20 +105,15 @@ impl Tx<'_> {
     /// Takes up a stranger's group, or one that waits at a limit. For a group that is taken up already, it accepts a
     /// record that a former admin may have made, or that its admins have not vouched for since its swarm's loss.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
-        let (kept, me) = (self.groups().get(key)?, self.identity().address());
+        let kept = self.groups().get(key)?;
         let is_leaving =
             kept.as_ref().is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins());
-        let is_word = kept.as_ref().map_or(Ok(false), |kept| self.groups().awaits_own_word(kept))?;
         let membership = match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
             // Their leave waits behind their posts.
             Membership::Left if is_leaving => Membership::Active,
             membership => membership,
         };
         match membership {
-            Membership::Active if is_word => {
-                self.groups().update(key, |kept| kept.tracker.hear_word(me, kept.tracker.era()))?;
-                self.retry_refused()?;
-            }
             Membership::Active if crate::social::is_request(self, key)? => {}
             Membership::Active => {
                 self.groups().step_in(key, |tracker, cx| {
@@ -133,6 +128,20 @@ impl Tx<'_> {
             }
             _ => return Err(InputError::NotInGroup.into()),
         }
+        self.groups().take_up(key)
+    }
+
+    /// Gives this admin's word that none of their devices knows of a removal which the group's swarm has lost. Posts go once
+    /// every admin has. It says nothing of a loss that this device has yet to hear of.
+    pub fn vouch_for_group(&self, key: &PublicKey) -> Result<()> {
+        self.group(key)?.ok_or(InputError::NotAGroup)?;
+        let mut kept = self.groups().get(key)?.ok_or(InputError::KeysLost)?;
+        if !kept.tracker.view.as_ref().ok_or(InputError::KeysLost)?.is_admin {
+            return Err(InputError::NotAdmin.into());
+        }
+        kept.tracker.hear_word(self.identity().address(), kept.tracker.era());
+        self.groups().put(&mut kept)?;
+        self.retry_refused()?;
         self.groups().take_up(key)
     }
 
@@ -350,6 +359,7 @@ impl Tx<'_> {
         let mut tracker = Tracker::new(charter, &name, Standing::Member, self.wall());
         tracker.found(announce);
         self.put_about(&key, &About { name: Some(name), ..About::default() })?;
+        self.groups().note_founding(&key, Some(announce))?;
         // The worker's other devices hear of it by an invitation.
         self.queue_change(Kept::new(tracker, me), Wish::Add(vec![me])).map(|()| key)
     }

@@ -1,7 +1,9 @@
 //! Whether this is the only device that the worker has had. Any other may know of changes that this one never saw.
 
-use swarmpost_group::Reserved;
+use std::collections::BTreeSet;
+
 use swarmpost_group::tracker::Standing;
+use swarmpost_group::{IntentId, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::RecordId;
 
@@ -13,12 +15,13 @@ use crate::social::is_request;
 const MADE_HERE: &str = "records of the list that were made here";
 /// A swarm that goes further back than this seems to hold another device's.
 const MADE_HERE_MAX: usize = 256;
+const INHERITED: &str = "intents from before the copy";
 const BIRTH: &str = "birth of the file";
 
 impl Groups<'_> {
     /// Hears that this device was made from the recovery phrase.
     pub fn note_restored(self) -> Result<()> {
-        self.note_other_device().and_then(|()| self.read_list_again())
+        self.note_other_device().and_then(|()| self.find_groups())
     }
 
     /// Looks whether the store is still in the file in which it last dealt with a group.
@@ -26,9 +29,23 @@ impl Groups<'_> {
         let (known, birth) = (self.0.setting::<u128>(BIRTH)?, self.0.disk().and_then(|disk| disk.birth()));
         let Some(birth) = birth.filter(|birth| known != Some(*birth)) else { return Ok(()) };
         if known.is_some() {
-            self.note_other_device()?;
+            self.note_copied()?;
         }
         self.0.set_setting(BIRTH, &birth)
+    }
+
+    /// Hears that this store is a copy, which may be an old one.
+    pub fn note_copied(self) -> Result<()> {
+        let mut waiting = BTreeSet::new();
+        for kept in self.all()?.iter().filter(|kept| kept.tracker.is_changing() && !kept.must_move) {
+            waiting.extend(self.archive(&kept.key())?.intent_ids());
+        }
+        self.0.set_setting(INHERITED, &waiting)?;
+        self.note_other_device()
+    }
+
+    pub(super) fn inherited(self) -> Result<BTreeSet<IntentId>> {
+        Ok(self.0.setting(INHERITED)?.unwrap_or_default())
     }
 
     /// Whether another of the worker's devices may know more of a group. None has changed one that is a request, so

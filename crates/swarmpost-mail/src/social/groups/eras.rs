@@ -9,6 +9,11 @@ use super::{Groups, Kept};
 use crate::Result;
 use crate::social::is_request;
 
+/// The setting that holds admins' words for groups that this device has yet to hear of, oldest first.
+const EARLY: &str = "early words";
+/// Anyone can send them. One that is pushed out comes again in a week.
+const EARLY_MAX: usize = 1024;
+
 impl Groups<'_> {
     /// Hears that a mailbox's swarm has given something up.
     pub(crate) fn hear_of_loss(self, mailbox: &MailboxId) -> Result<()> {
@@ -20,6 +25,9 @@ impl Groups<'_> {
                     self.put(&mut kept)?;
                 }
             }
+        }
+        if !self.all()?.is_empty() {
+            self.doubt_spare()?;
         }
         self.check_list()
     }
@@ -76,7 +84,26 @@ impl Groups<'_> {
     }
 
     pub(super) fn hear_word(self, from: Address, key: &PublicKey, era: Era) -> Result<()> {
-        self.update(key, |kept| kept.tracker.hear_word(from, era))
+        if self.get(key)?.is_some() {
+            return self.update(key, |kept| kept.tracker.hear_word(from, era));
+        }
+        let mut early = self.early_words()?;
+        early.retain(|(of, admin, _)| (of, *admin) != (key, from));
+        early.push((*key, from, era));
+        self.0.set_setting(EARLY, &early[early.len().saturating_sub(EARLY_MAX)..].to_vec())
+    }
+
+    /// Hears what was said of a group before this device knew of it.
+    pub(super) fn hear_early_words(self, key: &PublicKey) -> Result<()> {
+        let (due, rest): (Vec<_>, Vec<_>) = self.early_words()?.into_iter().partition(|(of, ..)| of == key);
+        if !due.is_empty() {
+            self.0.set_setting(EARLY, &rest)?;
+        }
+        due.into_iter().try_for_each(|(_, admin, era)| self.hear_word(admin, key, era))
+    }
+
+    fn early_words(self) -> Result<Vec<(PublicKey, Address, Era)>> {
+        Ok(self.0.setting(EARLY)?.unwrap_or_default())
     }
 
     fn hear_era(self, kept: &mut Kept, era: Era) -> Result<()> {
@@ -90,7 +117,7 @@ impl Groups<'_> {
         self.put(kept)
     }
 
-    fn history(self) -> Result<u64> {
+    pub(super) fn history(self) -> Result<u64> {
         Ok(self.0.db.setting(crate::incoming::HISTORY)?.unwrap_or(0))
     }
 }

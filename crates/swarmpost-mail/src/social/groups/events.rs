@@ -93,6 +93,13 @@ impl Tx<'_> {
         self.db.groups().take_new_events()?.into_iter().map(|event| self.describe_event(event)).collect()
     }
 
+    /// How many of the events that [`Tx::take_group_events`] would return say that a change was not made.
+    pub fn untold_rejections(&self) -> Result<u64> {
+        let sql = "SELECT sealed FROM group_events WHERE new";
+        let events: Vec<Logged> = self.rows(sql, [], |found| self.unseal(found.get(0)?))?;
+        Ok(events.iter().filter(|event| event.kind == GroupEventKind::Rejected).count() as u64)
+    }
+
     pub(super) fn name_or_address(&self, person: &Address) -> Result<String> {
         self.name_of(person)?.map_or_else(|| self.address_text(person), Ok)
     }

@@ -12,6 +12,7 @@ use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
 
 const STATE: &str = "list of groups";
+const UNCONFIRMED: &str = "restored, and yet to sync";
 const RECORD: &str = "record of the list of groups";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -26,6 +27,23 @@ struct ListState {
 }
 
 impl Groups<'_> {
+    /// Whether this device was restored after a loss and has found no group, so that some may be missing. It says so once.
+    pub fn take_lost_list(self) -> Result<bool> {
+        if self.0.setting(UNCONFIRMED)? != Some(true) || self.is_list_owed()? {
+            return Ok(false);
+        }
+        self.0.set_setting(UNCONFIRMED, &false)?;
+        let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
+        let has_lost = own.is_some_and(|own| own.losses > 0) || self.history()? > 0;
+        Ok(has_lost && self.all()?.is_empty())
+    }
+
+    /// Has both copies of the list fetched.
+    pub(super) fn find_groups(self) -> Result<()> {
+        self.0.set_setting(UNCONFIRMED, &true)?;
+        self.doubt_spare().and_then(|()| self.read_list_again())
+    }
+
     /// Has the list fetched, as a device must that has just been restored.
     pub fn read_list_again(self) -> Result<()> {
         self.change_list(|state| state.doubts = state.doubts.wrapping_add(1))
@@ -59,14 +77,15 @@ impl Groups<'_> {
 
     /// Whether the list is to be fetched, or may lack something.
     pub(super) fn is_list_owed(self) -> Result<bool> {
-        self.list_state().map(|state| state.is_behind || state.doubts != state.doubts_answered)
+        Ok(self.list_state()?.is_behind || self.is_list_in_doubt()? || self.spare()?.is_in_doubt)
     }
 
     /// The next request, until the list and the device agree.
     pub(super) fn list_task(self) -> Result<Option<Task>> {
         let state = self.list_state()?;
         let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
-        if !is_time && !self.is_list_owed()? {
+        let spare = self.spare()?;
+        if !is_time && !spare.is_due(self.0.wall()) && !self.is_list_owed()? {
             return Ok(None);
         }
         let (list, held) = (List::of(self.0.identity()), self.list_record()?);
@@ -75,6 +94,9 @@ impl Groups<'_> {
         };
         if state.doubts != state.doubts_answered {
             return Ok(task(Op::GetRecord(Known { id: held.id(), shelves: Shelves::ALL }), None));
+        }
+        if spare.is_in_doubt {
+            return Ok(Some(self.read_spare()));
         }
         let mut all = self.all()?;
         all.retain(|kept| !kept.tracker.entry.seats.is_empty());
@@ -93,6 +115,7 @@ impl Groups<'_> {
         let next = next.or_else(|| (is_time && is_whole).then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
+            None if let Some(task) = self.write_spare(&entries)? => Ok(Some(task)),
             None => {
                 let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
                 self.0.db.set_setting(STATE, &ListState { is_behind: false, renewed_at, ..state })?;

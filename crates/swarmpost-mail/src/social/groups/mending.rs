@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::HEXLOWER;
 use swarmpost_base::PublicKey;
-use swarmpost_group::tracker::Archive;
-use swarmpost_group::{Entry, List};
+use swarmpost_group::tracker::{Archive, Standing, Tracker};
+use swarmpost_group::{Charter, Entry, List};
 use swarmpost_store::{Keys, To};
 
 use super::{Groups, Kept};
@@ -16,6 +16,7 @@ use crate::social::contacts::{About, Group};
 /// The setting that holds each group whose row was lost, until its record has been opened again, and whether a queued
 /// removal may have gone with it.
 const LOST: &str = "groups that were lost";
+const FOUNDING: &str = "groups without a record";
 
 /// Which tables have certainly lost nothing.
 #[derive(Clone, Copy)]
@@ -60,6 +61,14 @@ impl Groups<'_> {
             let has_archive = tx.db.groups().archive::<Archive>(&key)?.is_some();
             let may_lack_removal = !whole.settings || !whole.changes && !has_archive;
             *lost.entry(key).or_default() |= may_lack_removal;
+            if let (Some(group), Some(&announce)) = (about.group, self.founding()?.get(&key))
+                && group.membership == Membership::Active
+            {
+                let charter = Charter::new(tx.identity(), group.nonce);
+                let mut tracker = Tracker::new(charter, &name, Standing::Member, tx.wall());
+                tracker.found(announce);
+                self.step(&mut Kept::new(tracker, charter.founder), |_, _| {})?;
+            }
             let is_known = match (membership, listed.get(&key)) {
                 (Some(Membership::Left), Some(entry)) => {
                     self.take_entry(&Entry { left: entry.seats.clone(), ..entry.clone() }).map(|()| true)?
@@ -79,6 +88,20 @@ impl Groups<'_> {
             self.forget_list()?;
         }
         self.read_list_again().map(|()| (without_keys, without_changes))
+    }
+
+    /// Keeps, apart from its row, whether a group that has no record yet is for announcements. Nothing else could make it again.
+    pub(super) fn note_founding(self, key: &PublicKey, announce: Option<bool>) -> Result<()> {
+        let mut all = self.founding()?;
+        match announce {
+            Some(announce) => all.insert(*key, announce),
+            None => all.remove(key),
+        };
+        self.0.set_setting(FOUNDING, &all)
+    }
+
+    fn founding(self) -> Result<BTreeMap<PublicKey, bool>> {
+        Ok(self.0.setting(FOUNDING)?.unwrap_or_default())
     }
 
     /// Whether damage has taken a group's row, which has yet to come back.

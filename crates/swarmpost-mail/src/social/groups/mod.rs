@@ -19,6 +19,7 @@ mod released;
 mod renames;
 mod room;
 mod route;
+mod spare;
 mod strangers;
 mod tasks;
 
@@ -89,6 +90,11 @@ impl Kept {
         self.tracker.entry.charter.conversation()
     }
 
+    /// Whether its posts wait for somebody else.
+    fn is_blocked(&self) -> bool {
+        self.tracker.trouble.is_some() || !self.tracker.readmitted.is_empty() || self.tracker.awaits_admins()
+    }
+
     fn membership(&self) -> Membership {
         match self.tracker.standing {
             Standing::Invited => Membership::Invited,
@@ -136,7 +142,7 @@ impl Groups<'_> {
         before.0.parting = tx.setting(&setting(PARTING, &key))?.flatten();
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing == Standing::Gone;
-        let has_other_devices = self.may_know_less(kept)?;
+        let (has_other_devices, inherited) = (self.may_know_less(kept)?, self.inherited()?);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
@@ -144,6 +150,7 @@ impl Groups<'_> {
                 decisions: &mut decisions,
                 now: tx.wall(),
                 has_other_devices,
+                inherited: &inherited,
                 random,
                 effects: Vec::new(),
             };
@@ -177,7 +184,8 @@ impl Groups<'_> {
             }
             effects.retain(|effect| !matches!(effect, Effect::InviteAgain(..) | Effect::AwaitAnswer(..)));
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
-            if effects.iter().any(|effect| matches!(effect, Effect::Leave(..))) {
+            let is_told = effects.iter().any(|effect| matches!(effect, Effect::Leave(..)));
+            if is_told && was_gone || kept.tracker.has_said_goodbye() {
                 effects.retain(|effect| !was_gone || !matches!(effect, Effect::Leave(..)));
                 kept.tracker.set_aside();
             }
@@ -243,6 +251,9 @@ impl Groups<'_> {
             (Some(old), Standing::Gone) if old.standing == Standing::Removed => self.retract_removal(&key)?,
             _ => {}
         }
+        if !kept.tracker.is_founding() && old.as_ref().is_some_and(|old| old.tracker.is_founding()) {
+            self.note_founding(&key, None)?;
+        }
         if !kept.tracker.is_in() {
             self.close_epochs(&key)?;
         } else if kept.tracker.can_get_keys() && old.as_ref().is_some_and(|old| !old.tracker.can_get_keys()) {
@@ -250,6 +261,13 @@ impl Groups<'_> {
         }
         if old.as_ref().is_none_or(|old| old.tracker.entry != *entry) {
             self.list_is_behind()?;
+        }
+        if old.as_ref().is_some_and(Kept::is_blocked)
+            && !kept.is_blocked()
+            && tx.outgoing().has_mail(&MailboxId(key))?
+        {
+            // Its posts may count as refused, and a sync would end before they have gone.
+            tx.retry_refused()?;
         }
         let known = |kept: &Kept| kept.tracker.reading().map(|view| view.known);
         let is_read = known(kept).is_some() && !kept.is_read_out && !self.has_open_epoch(&key)?;

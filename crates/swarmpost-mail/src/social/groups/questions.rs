@@ -76,6 +76,7 @@ impl Tx<'_> {
             (Cause::OwnWord, _) => {
                 "the group's swarm has had a loss. Sync any of your other devices that has changed it, and check its members, before you confirm".to_owned()
             }
+            (Cause::Inherited, _) => "it was waiting when this home was copied, and may be out of date".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))

@@ -12,7 +12,7 @@ use crate::Result;
 use crate::social::Membership;
 
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has connected and answered what they are asked, or you go on with `group join`";
-const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group join`";
+const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 
 /// What is to be done with a group's queued posts.

@@ -151,6 +151,7 @@ impl Groups<'_> {
             (TaskName::Group(key), Some((known, pages))) => {
                 self.take_pages(&key, known, Some(task.doubts), pages)
             }
+            (TaskName::List, Some((_, pages))) if self.is_for_spare(task) => self.take_spare(pages),
             (TaskName::List, Some((known, pages))) => self.take_list(known, task.doubts, pages),
             _ => Ok(()),
         }
@@ -213,7 +214,10 @@ impl Groups<'_> {
                 self.step_in(&key, |tracker, cx| tracker.put_too_large(cx, put))?;
             }
             (TaskName::List, Op::PutRecord(put), _) if is_done || is_outdated => {
-                self.list_put_answered(put, is_done)?
+                match self.is_for_spare(task) {
+                    true => self.spare_put_answered(put, is_done)?,
+                    false => self.list_put_answered(put, is_done)?,
+                }
             }
             (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
             (TaskName::Notice(place), ..) if is_done || is_refused => {
@@ -243,6 +247,7 @@ impl Groups<'_> {
     ) -> Result<()> {
         self.note_turns(key, pages.iter().flat_map(RecordPage::turns).collect())?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        self.hear_early_words(key)?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 

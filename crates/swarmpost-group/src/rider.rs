@@ -1,0 +1,232 @@
+//! How a member leaves while no admin is connected: by a **rider** on the record, with a new key for everybody else.
+//!
+//! Any member can write anything there. So a rider counts only as a leave that its leaver has signed, and its key only
+//! if every admin can get it too. The next admin's record makes each rider an ordinary step.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Signature, codec};
+use swarmpost_envelope::{Address, Identity};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::RecordId;
+
+use crate::{Event, EventKind, Group, Secret, Shut, Step};
+
+const PURPOSE: &str = "swarmpost 4 group leave";
+
+/// It is sealed with the key of posts from before it.
+#[derive(Serialize, Deserialize)]
+struct Leave {
+    leaver: Address,
+    /// The new key, sealed to each member who stays, in the order of their list.
+    keys: Vec<Vec<u8>>,
+    signature: Signature,
+}
+
+/// What one rider has done.
+#[derive(Clone, Debug)]
+pub(crate) struct Ridden {
+    pub parent: RecordId,
+    pub step: Step,
+    /// The key of posts after it.
+    pub key: Secret,
+}
+
+impl Group {
+    /// The record by which `me` leaves, unless they are an admin, or this one takes no rider of that size.
+    pub fn left_by(&self, me: &Identity, random: &mut impl CryptoRng) -> Option<Held> {
+        let (leaver, parent, key) = (me.address(), self.held.id(), Secret::generate(random));
+        let keys = self
+            .staying(&leaver)?
+            .iter()
+            .map(|one| self.seal_key(parent, &key, one))
+            .collect::<Option<_>>()?;
+        self.with_leave(me, keys)
+    }
+
+    /// Whether somebody has left whose leaf an admin has yet to empty.
+    pub fn has_leavers(&self) -> bool {
+        self.leavers().next().is_some()
+    }
+
+    pub(crate) fn leavers(&self) -> impl Iterator<Item = &Address> {
+        self.riders.iter().flat_map(|rider| &rider.step.events).flat_map(|event| &event.people)
+    }
+
+    /// Moves on from record `parent` by the rider after it.
+    pub(crate) fn ride(&mut self, me: &Identity, parent: RecordId, rider: &[u8]) -> Result<(), Shut> {
+        let by = self.state.admins.first().ok_or(Shut::Unreadable)?.address;
+        let mut step =
+            Step { number: parent.number + 1, by, events: Vec::new(), intents: Vec::new(), old_key: None };
+        if let Some((Leave { leaver, keys, .. }, staying)) = self.open_leave(parent, rider) {
+            let place = staying.iter().position(|one| *one == me.address()).ok_or(Shut::NotMember)?;
+            let opened = me.opening_key().open(&self.key_info(parent), &keys[place]);
+            let own = opened.ok().and_then(|key| key.try_into().ok()).map(Secret);
+            let is_given = |key: &Secret, place: usize| {
+                self.seal_key(parent, key, &staying[place]).as_ref() == Some(&keys[place])
+            };
+            let admins = || (0..staying.len()).filter(|&place| self.has_admin(&staying[place]));
+            match own.filter(|key| admins().all(|place| is_given(key, place))) {
+                Some(key) => step.old_key = Some(std::mem::replace(&mut self.key, (step.number, key))),
+                // Then nobody has taken a key from it.
+                None if self.admin_secret.is_some() => {}
+                None => return Err(Shut::Unreadable),
+            }
+            step.events.push(Event { kind: EventKind::Left, people: vec![leaver], others: 0 });
+            (step.by, self.state.count, self.state.listed) = (leaver, staying.len() as u32, staying);
+        }
+        self.riders.push(Ridden { parent, step, key: self.key.1.clone() });
+        Ok(())
+    }
+
+    fn with_leave(&self, me: &Identity, keys: Vec<Vec<u8>>) -> Option<Held> {
+        let parent = self.held.id();
+        let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, &keys)));
+        let rider = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
+        Some(self.held.clone().followed_by(self.held.record()?.with_rider(rider.into())?, []))
+    }
+
+    fn open_leave(&self, parent: RecordId, rider: &[u8]) -> Option<(Leave, Vec<Address>)> {
+        let leave: Leave = self.key.1.open(&("rider", parent), rider)?;
+        let signed = codec::encode(&(self.mailbox, parent, &leave.keys));
+        leave.leaver.0.verify(PURPOSE, &signed, &leave.signature).ok()?;
+        let staying = self.staying(&leave.leaver).filter(|staying| staying.len() == leave.keys.len())?;
+        Some((leave, staying))
+    }
+
+    fn staying(&self, leaver: &Address) -> Option<Vec<Address>> {
+        let listed = &self.state.listed;
+        (listed.contains(leaver) && !self.has_admin(leaver))
+            .then(|| listed.iter().copied().filter(|one| one != leaver).collect())
+    }
+
+    /// Whoever has `key` can do the same, and so check what another member was given.
+    fn seal_key(&self, parent: RecordId, key: &Secret, member: &Address) -> Option<Vec<u8>> {
+        let seed = key.derive("swarmpost 4 group rider seed", &());
+        member.sealing_key()?.seal_repeatably(&seed.0, &self.key_info(parent), &key.0).ok()
+    }
+
+    fn key_info(&self, parent: RecordId) -> Vec<u8> {
+        codec::encode(&(PURPOSE, self.mailbox, parent))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_wire::held::RecordError;
+    use swarmpost_wire::record::{RIDERS_MAX, Shelves};
+
+    use super::*;
+    use crate::{Intent, Wish};
+
+    fn person(leaf: u16) -> Identity {
+        Identity::from_seed([leaf as u8; 32])
+    }
+
+    fn random() -> Random {
+        Random::seed_from_u64(1)
+    }
+
+    /// As its only admin has it. Each person's number is their leaf.
+    fn team(members: u16) -> Group {
+        let wish = Wish::Add((1..members).map(|leaf| person(leaf).address()).collect());
+        let founding = Group::founding(&person(0), [0; 16], "team", false);
+        let add = Intent { id: [0; 8], made_at: 0, wish };
+        let changed = founding.change(person(0).address(), &[add], 0, &mut random()).unwrap();
+        Group::open(founding.mailbox, changed.next.unwrap().0, &person(0), 0).unwrap()
+    }
+
+    fn seen_by(group: &Group, leaf: u16) -> Result<Group, Shut> {
+        Group::open(group.mailbox, group.held.clone(), &person(leaf), leaf)
+    }
+
+    /// What the admin finds once the swarm has taken `next`.
+    fn after(group: &Group, next: Held) -> Group {
+        let (mut held, signer) = (group.held.clone(), Some(next.reader(&group.mailbox)));
+        for put in next.upload(held.id().number, Shelves::default()) {
+            assert!(put.is_valid());
+            held = held.check(&group.mailbox, &put, signer).unwrap();
+        }
+        seen_by(&Group { held, ..group.clone() }, 0).unwrap()
+    }
+
+    fn leave(group: &Group, leaf: u16) -> Option<Group> {
+        let mut random = Random::seed_from_u64(u64::from(leaf) + 100);
+        Some(after(group, seen_by(group, leaf).unwrap().left_by(&person(leaf), &mut random)?))
+    }
+
+    fn renewed(group: &Group) -> Option<Group> {
+        let changed = group.change(person(0).address(), &[], 0, &mut Random::seed_from_u64(2)).unwrap();
+        Some(after(group, changed.next?.0))
+    }
+
+    #[test]
+    fn each_leave_changes_the_key_and_the_next_record_keeps_every_key_and_step() {
+        let start = team(4);
+        let left = leave(&leave(&start, 1).unwrap(), 2).unwrap();
+        assert_eq!([1, 2].map(|leaf| seen_by(&left, leaf).err()), [Some(Shut::NotMember); 2]);
+        assert_eq!((left.seal_keys().len(), left.state.count, left.roster().unwrap().len()), (3, 2, 2));
+        assert_eq!(seen_by(&left, 3).unwrap().seal_keys(), left.seal_keys());
+        let poster = left.post_key().map(|key| key.public());
+        assert_eq!(left.held.check_post_since(start.held.id(), poster), Err(RecordError::Stale));
+        assert_eq!(left.held.check_post_since(left.held.id(), poster), Ok(()));
+
+        let last = seen_by(&renewed(&left).unwrap(), 3).unwrap();
+        assert_eq!((&last.seal_keys()[..3], &last.steps()[..3]), (&left.seal_keys()[..], &left.steps()[..]));
+        assert!(
+            last.read_key().public() != left.read_key().public() && last.held.descends_from(start.held.id())
+        );
+        assert_eq!([1, 2].map(|leaf| seen_by(&last, leaf).err()), [Some(Shut::NotMember); 2]);
+    }
+
+    #[test]
+    fn a_rider_that_is_no_leave_changes_nothing_and_only_a_member_can_add_one() {
+        let mut group = team(3);
+        let (keys, state) = (group.seal_keys(), group.state.clone());
+        while let Some(record) = group.held.record().unwrap().with_rider("junk".into()) {
+            let next = group.held.clone().followed_by(record, []);
+            let put = next.upload(group.held.id().number, Shelves::default()).remove(0);
+            assert_eq!(group.held.check(&group.mailbox, &put, None), Err(RecordError::Forged));
+            group = after(&group, next);
+        }
+        let member = seen_by(&group, 1).unwrap();
+        assert_eq!((member.riders.len(), member.seal_keys(), member.state), (RIDERS_MAX, keys, state));
+        assert!(renewed(&group).is_none());
+    }
+
+    #[test]
+    fn nobody_posts_under_a_key_that_the_admin_was_not_given() {
+        let group = team(4);
+        let (parent, [key, other]) = (group.held.id(), [7, 8].map(|byte| Secret([byte; 32])));
+        let give = |key, leaf| group.seal_key(parent, key, &person(leaf).address()).unwrap();
+        let staying = group.staying(&person(1).address()).unwrap();
+        let leaf_of = |one: &Address| (0..4).find(|&leaf| person(leaf).address() == *one).unwrap();
+        for for_admin in [Vec::new(), give(&other, 0)] {
+            let keys = staying.iter().map(|one| match leaf_of(one) {
+                0 => for_admin.clone(),
+                leaf => give(&key, leaf),
+            });
+            let left = after(&group, group.with_leave(&person(1), keys.collect()).unwrap());
+            let known = renewed(&left).unwrap().seal_keys();
+            assert!(
+                seen_by(&left, 2)
+                    .ok()
+                    .is_none_or(|member| known.contains(member.seal_keys().last().unwrap()))
+            );
+        }
+    }
+
+    #[test]
+    fn three_of_200_can_leave_before_an_admin_connects() {
+        let left = (1..=3).try_fold(team(200), |group, leaf| leave(&group, leaf)).unwrap();
+        assert!(leave(&left, 4).is_none());
+    }
+
+    #[test]
+    #[should_panic(expected = "the leaver keeps the key")]
+    fn open_k40_one_of_201_leaves_with_no_admin() {
+        assert!(leave(&team(201), 1).is_some(), "the leaver keeps the key");
+    }
+}

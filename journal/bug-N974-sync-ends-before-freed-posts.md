@@ -1,0 +1,11 @@
+# `sync` could end before posts that it had just freed
+
+Status: fixed
+
+**Found by** the fixer of links (a model). In one schedule of the simulator, a post stayed refused though its group was in order again.
+
+**Cause.** A held post counts as settled, and nothing took that back when the record came.
+
+**Fix.** When a group stops waiting for others, its posts count as unsettled.
+
+**Test.** `trust::members_refuse_a_former_admins_fork_until_…` in the simulator's tests of groups. It showed the fault only under that schedule.
