@@ -20,3 +20,5 @@ write for each change of seats, and a second read after a restore. Somebody who 
 
 **Left.** If both copies' shards have a loss and the group's has none, an admin must still add the worker again. A device that finds some groups is not told that others
 may be missing, beyond the general warning of a loss.
+
+`losses::open_k14_…` shows what is left, and is expected to fail.

@@ -431,3 +431,14 @@ fn a_list_of_groups_is_mended_of_which_a_loss_blanked_an_early_record() {
         assert_eq!(summaries(&world, restored).len(), 2);
     }
 }
+
+#[test]
+#[should_panic(expected = "it has no group")]
+fn open_k14_a_restored_member_finds_their_group_though_both_copies_of_their_list_are_lost() {
+    let mut world = network(94);
+    let (_, [_, bob]) = team(&mut world, 0);
+    let restored = world.restore_from_phrase(bob);
+    go_offline(&mut world, &[restored]);
+    serve_list(&mut world, restored, &mut BTreeMap::new());
+    assert!(!summaries(&world, restored).is_empty(), "it has no group");
+}
