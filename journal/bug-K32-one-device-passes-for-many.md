@@ -17,7 +17,7 @@ So something must be kept for each. There are two ways round that:
 **Fix**, for most of the memory. An empty mailbox is put to rest at the index's next batch (`ledger/table.rs`). It then takes 52 bytes, and 39 in the snapshot, which a member also keeps in memory. Every answer and format is as before.
 The sizes are worked out from the types. That makes about 2 MB for a shard at once, 19 MB after a year's flood, and 41 MB after ten.
 
-**Left.** Those 90 bytes, and new workers' first mail. For that no rule can do better, as the cause shows.
+**Left.** Those 90 bytes, and new workers' first mail. Making new mailboxes 16 times cheaper was tried. It let the newcomer past the test's flood, but only by taking all of that flood, so a longer one would keep them out as before.
 
 **Meanwhile** the status [names the nodes](bug-K32-status-healthy-in-a-flood.md), and revoking the pass ends it.
 

@@ -12,6 +12,7 @@ Keeping a part of the room for small records would not do, since 5,000 small one
 **Cost.** A shard's snapshot may be 32 MiB larger. No format changed.
 
 **Left.** While the flood lasts it competes for that room. After it, a large record waits for hours, and smaller ones go first.
+A flat wait of a few minutes, whatever the size, was tried, and the test's large group was still refused.
 No rule can serve it much sooner. A flood's record looks like it, and none that was acknowledged may go for 400 days. So whatever hands out room for one such record in ten minutes has given the flood all 32 MiB within days.
 
 **Tests.** `records::a_shard_that_a_flood_has_filled_…`, which failed without the fix. `open_k32_a_large_group_…` is expected to fail.

@@ -15,6 +15,7 @@ A seized leader could also just sit on the request. So if a majority of the sign
 Evicting an honest leader therefore costs an election. Nodes of 0.3.0 refuse the request, and the command then goes on as before.
 
 **Left.** A thief who acts before the operator can take the lead, since Raft believes its members, and one entry then gives them the network. One who answers the command's first questions falsely can hold it up until their address is blocked.
+Having each node sign a new operator's key only if the operator had told it so was tried. The seized leader's entry is committed all the same, and the real operator was still refused. Nothing takes such an entry back.
 A fix needs the operator's signature on each request, and each signer to work every version out again for itself. That is another protocol, which 0.3.0's nodes and commands do not speak. The threat model now says that every directory node is trusted.
 
 **Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix, and `seized::a_directory_leader_that_is_shunned_…` in the simulator for the second. `seized::open_k38_a_seized_directory_leader_…` in the simulator is expected to fail.
