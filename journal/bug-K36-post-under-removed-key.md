@@ -22,3 +22,5 @@ seen to fail without that.
 an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.
 
 `roll::tests::open_k36_…`, in `swarmpost-group`, shows what is open, and is expected to fail.
+
+**Tried.** With no roll, only those whom the record names were let pass. The outsider was then refused, and so was a real member, whose posts would be lost. It was undone.

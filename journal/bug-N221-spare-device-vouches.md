@@ -21,7 +21,10 @@ real processes: `groups/second_device_vouches_for_lost_removal`.
 - A device could vouch before it had read the list that names another. It now waits for the list.
 - A restored device whose list was lost took itself for the only one. `restore` now says that it is not.
 
-**Left, and why it cannot be fixed.** The first device still vouches if the second left no trace: it was made after the network's backup, and the first
+**Left.** The first device still vouches if the second left no trace: it was made after the network's backup, and the first
 never read the list in between. So does a disk image, or a backup that is written into the old file, if the list has not changed since. That device and
 the network are then, bit for bit, what they would be had no other device existed. Only asking every admin, always, would cover that, and every group would
 then wait for a typed command after any loss. `vouching::open_n221_…` shows it, and is expected to fail.
+
+**Tried.** Always asking takes two lines, in `may_give_word` and `awaits_own_word`, and does close this. But no group then recovers from a loss until each admin has typed
+`group vouch`, and 18 of the simulator's 40 tests of losses failed with it. There was no time to rewrite and check those and the scripts, so it was undone.
