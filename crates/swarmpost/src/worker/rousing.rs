@@ -26,9 +26,9 @@ pub fn watch(home: &Path) {
         let mut gap = LOOK_GAP_MIN;
         loop {
             thread::sleep(gap);
-            holders(&home)
+            stopped_commands()
                 .iter()
-                .filter(|process| is_stopped_command(process))
+                .filter(|process| holds_up(&home, process))
                 .for_each(|process| rouse(process));
             gap = (2 * gap).min(LOOK_GAP_MAX);
         }
@@ -36,29 +36,42 @@ pub fn watch(home: &Path) {
     STARTED.call_once(|| _ = thread::Builder::new().spawn(look));
 }
 
-/// The processes that are writing to the store, or have the turn to print.
-fn holders(home: &Path) -> BTreeSet<String> {
+/// Whether a process is writing to the store, or has the turn to print. Reading all of `/proc/locks` would be slow.
+fn holds_up(home: &Path, process: &str) -> bool {
     let mut memory = home.join("mail.db").canonicalize().unwrap_or_default();
     memory.as_mut_os_string().push("-shm");
     let inodes = [memory, home.join(printer::LOCK_FILE)].map(|file| Some(file.metadata().ok()?.ino()));
-    let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, _, _, "WRITE", process, file, ..] => {
-            inodes.contains(&Some(file.rsplit(':').next()?.parse().ok()?)).then(|| process.to_owned())
-        }
-        _ => None,
+    let is_ours = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        ["lock:", _, _, _, "WRITE", _, file, ..] => file
+            .rsplit(':')
+            .next()
+            .and_then(|inode| inode.parse().ok())
+            .is_some_and(|inode| inodes.contains(&Some(inode))),
+        _ => false,
     };
-    fs::read_to_string("/proc/locks").unwrap_or_default().lines().filter_map(holder).collect()
+    let mut files = fs::read_dir(format!("/proc/{process}/fdinfo")).into_iter().flatten().flatten();
+    files.any(|file| fs::read_to_string(file.path()).unwrap_or_default().lines().any(is_ours))
 }
 
-/// Whether a process is stopped, runs this program, and listens for the request to stop again.
-fn is_stopped_command(process: &str) -> bool {
+/// The processes that run this program, are stopped, and listen for the request to stop again.
+fn stopped_commands() -> BTreeSet<String> {
     let read =
         |process: &str, name| fs::read_to_string(format!("/proc/{process}/{name}")).unwrap_or_default();
     // In a container, /proc may number processes otherwise than signals do.
-    fs::read_link("/proc/self").is_ok_and(|own| own.as_os_str() == std::process::id().to_string().as_str())
-        && read(process, "status").contains("State:\tT")
-        && read(process, "comm") == read("self", "comm")
-        && has_signal(process, "SigCgt:", STOP_AGAIN)
+    if !fs::read_link("/proc/self")
+        .is_ok_and(|own| own.as_os_str() == std::process::id().to_string().as_str())
+    {
+        return BTreeSet::new();
+    }
+    let program = read("self", "comm");
+    let is_one = |process: &String| {
+        process.parse::<u32>().is_ok()
+            && read(process, "comm") == program
+            && read(process, "status").contains("State:\tT")
+            && has_signal(process, "SigCgt:", STOP_AGAIN)
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().into_string().ok()).filter(is_one).collect()
 }
 
 fn rouse(process: &str) {
