@@ -91,6 +91,7 @@ One file for each decision: the problem, the options that were tried with their 
 ## Testing and measuring
 
 - [The baseline, and what changed since](baseline.md)
+- [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [How the lab makes its faults and spans machines](lab.md)
 - [A lab that tells the truth](honest-lab.md)
 - [The simulator](simulator.md)
@@ -107,34 +108,24 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Open
 
-- [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
-- [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
-- [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
 - [A wholly restored network answers a replaced operator's key](bug-K38-replaced-key-after-a-whole-restore.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
-- [A leaver's keys work until an admin connects](bug-K40-leaver-keeps-keys.md)
 - [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
-- [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
-- [A lying middle can deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
-- [An admin's `group join` left their posts waiting](bug-N628-admins-join-leaves-post-waiting.md)
-- [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
-- [N740: on a full disk that refuses overwrites, a killed member's log does not open](bug-N740-full-copying-disk-does-not-open.md)
-- [A new worker whose first dial is cut waits over five seconds](bug-N764-first-dial-cut-silently.md)
-- [After a spell of restarting guards, a follower on TCP once waited 17 s](bug-N765-tcp-follower-late-after-restarts.md)
-- [N782: behind a proxy with a deep buffer, new mail waits for a file](bug-N782-new-mail-waits-in-a-proxy.md)
-- [N824: `ok-to-stop` counts a copy whose segment has just been deleted](bug-N824-deleted-segment-counts.md)
-- [N840: with one middle dead, a send to a swarm without a quorum is `unknown`, not `refused`](bug-N840-unknown-with-a-dead-middle.md)
-- [N841: after repeated hangs of its guards, a follower behind a proxy waits 45 s](bug-N841-repeated-hangs-deafen-a-tcp-follower.md)
-- [N842: the row that `fetch` prints for a note to oneself is not in `history`](bug-N842-note-to-oneself-has-another-row.md)
+- [A member who was added again got a backlog out of order](bug-N903-readded-backlog-out-of-order.md)
+- [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
+- [N949: the runbook for an overloaded relay does nothing for a guard](bug-N949-new-guards-get-nobody.md)
+- [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
+- [N963: after a new history's founder is lost, `accept-loss` can be refused for good](bug-N963-loss-refused-for-good.md)
 
 ### Partly fixed
 
 - [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
+- [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
 - [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
@@ -142,20 +133,26 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
 - [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
-- [A follower could wait over five seconds](bug-K29-follower-waits-over-five-seconds.md)
+- [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
 - [A file for a full mailbox resumed after four minutes](bug-K31-file-for-full-mailbox.md)
+- [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
 - [A few large records kept new groups out of a shard for 400 days](bug-K32-records-fill-a-shard.md)
 - [A swarm's restore quietly undid a removal](bug-K35-restore-undoes-removal.md)
 - [A post could be shown under a removed person's key](bug-K36-post-under-removed-key.md)
 - [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
+- [A leaver's keys worked until an admin connected](bug-K40-leaver-keeps-keys.md)
+- [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
-- [N421: a message that another device sent again under its printed ID was shown twice](bug-N421-printed-id-on-another-device.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [An overrule undid a sound admin's addition, and nobody was asked](bug-N631-overrule-removes-sound-addition.md)
-- [N800: Ctrl-Z froze a command for good where no shell could resume it](bug-N800-ctrl-z-without-a-shell.md)
+- [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
+- [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
+- [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
+- [N948: after a history that fast clocks had begun, `new-history` was refused](bug-N948-history-from-a-fast-clock.md)
+- [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
+- [N991: a store's log could be laid over a backup from just after a deletion](bug-N991-log-after-a-deletion-not-counted.md)
 
 ### Fixed
 
@@ -178,6 +175,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [One full new node kept a sound one from getting any shard](bug-K22-full-newcomer-blocks-repair.md)
 - [K23: the store was upgraded under an earlier program](bug-K23-upgrade-under-older-program.md)
 - [A large record started again after each cut](bug-K25-record-starts-again.md)
+- [A follower could wait over five seconds](bug-K29-follower-waits-over-five-seconds.md)
 - [A flood of files filled the disks, and stopped everybody's mail](bug-K32-flood-fills-the-disks.md)
 - [One address could take all of a guard's links and buffers](bug-K32-one-address-takes-a-guard.md)
 - [One flood of sends took all of a guard's, a member's or a leader's queue](bug-K32-one-flood-fills-shared-queues.md)
@@ -372,6 +370,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N404: a resent file was called saved, though `accept-loss` had given up one of its parts](bug-N404-resent-file-saved-without-part.md)
 - [A list of groups that had lost a record was never mended](bug-N405-blanked-list-of-groups.md)
 - [N420: on a second device, a group's old name led to another's group](bug-N420-old-name-on-second-device.md)
+- [N421: a message that another device sent again under its printed ID was shown twice](bug-N421-printed-id-on-another-device.md)
 - [N424: `group remove` said that a member was not in the group](bug-N424-member-called-absent.md)
 - [N442: somebody who was removed before their 0.1.0 group had moved was never told](bug-N442-removed-before-the-move.md)
 - [N443: the key that a refused `replace-key` left behind became the operator's](bug-N443-left-over-key-becomes-the-operators.md)
@@ -381,6 +380,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A follower kept a lost future's map for as long as its link lasted](bug-N461-follower-keeps-a-lost-map.md)
 - [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
 - [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
+- [A lying middle could deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
 - [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
 - [N601: a message that its swarm had acknowledged was called `refused`](bug-N601-saved-head-called-refused.md)
 - [N603: a file that a restore took was said to have expired or been dropped](bug-N603-lost-file-called-expired.md)
@@ -392,8 +392,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A name led to one group on the phone, and to another on the laptop](bug-N625-renamed-groups-swap.md)
 - [After a restore, a member whose inviter had left was not invited again](bug-N626-invitation-lost-in-handover.md)
 - [A member's posts waited for a lost removal that had been taken back](bug-N627-waiting-for-an-undone-removal.md)
+- [An admin's `group join` left their posts waiting](bug-N628-admins-join-leaves-post-waiting.md)
 - [After a loss, somebody who had left and been added again left by themselves](bug-N629-readded-leaver-drops-out.md)
 - [An admin who had stepped down made none of their lost changes again](bug-N630-handover-lost-in-fork.md)
+- [An overrule undid a sound admin's addition, and nobody was asked](bug-N631-overrule-removes-sound-addition.md)
 - [N633: `group join --wait` exited 0 for somebody who had been removed](bug-N633-join-succeeds-when-removed.md)
 - [After a loss, an admin could go without vouching, and their lost removal with them](bug-N634-admin-goes-without-vouching.md)
 - [N650: a backup from before `replace-key` could not be restored at other addresses](bug-N650-restore-elsewhere-before-a-new-key.md)
@@ -412,13 +414,18 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N700: a `repair` that was killed never said what it had lost](bug-N700-killed-repair-gives-no-account.md)
 - [N701: a home whose making was cut short was taken for one that had lost its key](bug-N701-killed-restore-is-reclaimed.md)
 - [N702: mail that was missed after a swarm's loss was not counted](bug-N702-missed-after-a-loss-not-counted.md)
+- [N740: on a full disk that refuses overwrites, a killed member's log does not open](bug-N740-full-copying-disk-does-not-open.md)
 - [A follower kept asking a member that the middles could not reach](bug-N760-follower-sticks-to-a-cut-off-member.md)
 - [A clean restart of its guards left a follower deaf for 20 s](bug-N761-stopping-guards-passed-over.md)
 - [A guard that restarted in mid-handshake held a follower for 12 s](bug-N762-guard-restarts-in-a-handshake.md)
 - [A swarm that woke from a stall said that it had no quorum](bug-N763-no-quorum-after-a-stall.md)
+- [A new worker whose first dial is cut waits over five seconds](bug-N764-first-dial-cut-silently.md)
+- [After a spell of restarting guards, a follower on TCP once waited 17 s](bug-N765-tcp-follower-late-after-restarts.md)
 - [N780: the page called a text not sent that the program had stored](bug-N780-stored-text-called-not-sent.md)
 - [N781: the page offered a change to one who cannot make it, and counted a refused invitation as queued](bug-N781-answer-that-cannot-work.md)
+- [N782: behind a proxy with a deep buffer, new mail waits for a file](bug-N782-new-mail-waits-in-a-proxy.md)
 - [N783: a failed redraw could hide "Perhaps not sent"](bug-N783-redraw-hides-perhaps-not-sent.md)
+- [N800: Ctrl-Z froze a command for good where no shell could resume it](bug-N800-ctrl-z-without-a-shell.md)
 - [N801: posts that a member had missed were not counted](bug-N801-missed-posts-uncounted.md)
 - [N802: `group join --wait` exited 0 for a group that had been closed](bug-N802-join-succeeds-when-closed.md)
 - [N803: two sentences of the manual were untrue after fixes](bug-N803-two-outdated-sentences.md)
@@ -427,3 +434,46 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N821: a monitor's alarm for a restore never cleared](bug-N821-restore-alarm-never-clears.md)
 - [N822: `new-history` undid settings that were made after the restore](bug-N822-new-history-undoes-later-settings.md)
 - [N823: a `declare-lost` that was refused still told the storage nodes](bug-N823-refused-declaration-tells-storage.md)
+- [N824: `ok-to-stop` counts a copy whose segment has just been deleted](bug-N824-deleted-segment-counts.md)
+- [N840: with one middle dead, a send to a swarm without a quorum was `unknown`, not `refused`](bug-N840-unknown-with-a-dead-middle.md)
+- [N841: after repeated hangs of its guards, a follower behind a proxy waits 45 s](bug-N841-repeated-hangs-deafen-a-tcp-follower.md)
+- [N842: the row that `fetch` prints for a note to oneself is not in `history`](bug-N842-note-to-oneself-has-another-row.md)
+- [N901: a file that one history held twice put a backlog out of order](bug-N901-resent-file-reorders-backlog.md)
+- [N902: a move could put two voters on one host](bug-N902-two-voters-on-one-host.md)
+- [N920: a file that was sent on a page with a proxy went round it](bug-N920-page-file-goes-round-proxy.md)
+- [N921: commands that ran while a photo was prepared made it "Not sent", and it went all the same](bug-N921-commands-fail-a-photo.md)
+- [N922: a note to oneself came back after it was deleted](bug-N922-deleted-note-comes-back.md)
+- [N923: the browser kept typed mail on the disk in plain](bug-N923-browser-keeps-typed-text.md)
+- [N924: on a full disk the page said "Connected", and got nothing](bug-N924-page-connected-on-full-disk.md)
+- [N925: with a revoked invite the page said only "Offline"](bug-N925-page-hides-revoked-invite.md)
+- [N926: an urgent long text lost its mark unseen](bug-N926-urgent-long-text-read-unseen.md)
+- [N927: the page was dead in a browser that lets sites save nothing](bug-N927-page-dead-without-site-data.md)
+- [N928: `repair` replaced a link to a store whose disk was out](bug-N928-linked-store-repaired-away.md)
+- [N929: a note to oneself was shown twice by a second device that sent it again](bug-N929-note-resent-twice.md)
+- [N930: leaving on the page stranded the posts that were being prepared](bug-N930-leave-strands-prepared-posts.md)
+- [`group join --wait` exited 0 for somebody who had left](bug-N931-join-succeeds-when-left.md)
+- [N932: missed posts were not counted if the first invitation had been dropped](bug-N932-missed-posts-uncounted-after-drop.md)
+- [N933: Ctrl-Z on a command that was starting held up every other](bug-N933-ctrl-z-at-start.md)
+- [N935: clicks on Cancel did nothing while a file was uploaded](bug-N935-cancel-click-lost.md)
+- [N936: `doctor` overlooked a message from the page that was not sent](bug-N936-doctor-misses-not-sent.md)
+- [N937: `status` used up the notice of what a removal had cost](bug-N937-status-swallows-removal.md)
+- [N938: a post that another device sent again under its printed ID was twice on the first](bug-N938-post-resent-by-printed-id.md)
+- [N940: a change between a restore and `new-history` made it forget the retention and the DNS name](bug-N940-change-before-new-history-forgets-settings.md)
+- [N941: `pass rotate` between a restore and `new-history` started a revoked pass again](bug-N941-rotate-before-new-history.md)
+- [N942: after a restore, `replace-key` and `new-history`, no invite worked](bug-N942-replace-key-before-new-history.md)
+- [N943: the status was Healthy once nodes had their own disks back, though workers were shut out](bug-N943-own-disks-after-wrong-ones.md)
+- [N945: no alert fired for a restore of everything](bug-N945-monitor-misses-a-restore.md)
+- [A short `fetch` never got as far as the DNS name](bug-N946-name-is-called-too-late.md)
+- [N947: a card that a fast clock had made could not be replaced once `card` was deleted](bug-N947-card-from-a-fast-clock.md)
+- [N950: after a restore of everything, the status was Healthy while any shard moved](bug-N950-restore-hidden-by-a-move.md)
+- [N951: one `pass rotate` ended the alarm for a restore](bug-N951-rotate-hides-a-restore.md)
+- [A wait for the outbox ended on a refusal that no longer held](bug-N961-sync-ends-on-an-outdated-refusal.md)
+- [A follower on TCP waited ever longer for guards that died in mid-download](bug-N962-follower-on-tcp-waits-ever-longer.md)
+- [`sync` exited 0 when a queued change was rejected](bug-N970-sync-hides-rejected-change.md)
+- [Somebody whose seat was lost kept the key](bug-N971-lost-seat-keeps-key.md)
+- [An admin's word was dropped if it came early](bug-N972-early-word-dropped.md)
+- [A group that was made offline was never made after damage](bug-N973-repair-forgets-new-group.md)
+- [`sync` could end before posts that it had just freed](bug-N974-sync-ends-before-freed-posts.md)
+- [N980: the clumsy worker demanded a post that had expired](bug-N980-clumsy-worker-owes-expired-post.md)
+- [N981: K23's fix kept an idle follower from resting](bug-N981-idle-follower-wakes-for-locks.md)
+- [N990: a log that was taken back and set aside again was not taken back a second time](bug-N990-log-taken-back-is-forgotten.md)

@@ -14,4 +14,4 @@ Status: fixed, where the middle has the map
 
 **What cannot be known.** Relays and workers on the three's side of the cut see just what they would with the directory and two members down, when mail must flow. The guide says to switch such nodes off first.
 
-**Test.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`. A schedule for the simulator passed without the fix, since its probes have the newest map, and was dropped.
+**Test.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`. A schedule for the simulator passed without the fix, since its probes have the newest map, and was dropped. `regressions/record/load/returning_members_acknowledge.py` is the script that showed it.

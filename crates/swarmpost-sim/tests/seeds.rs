@@ -15,3 +15,9 @@ fn a_seed_replays_exactly() {
     run_seeds(0..12, |outcome| assert_eq!(*outcome, outcomes[outcome.seed as usize]));
     assert_ne!(outcomes[0].trace_digest, outcomes[1].trace_digest);
 }
+
+#[test]
+#[should_panic(expected = "for every shard to take mail")]
+fn open_n963_a_loss_is_accepted_after_the_founder_is_wiped() {
+    assert_eq!(swarmpost_sim::run_seed(81_343).failure, None);
+}

@@ -670,6 +670,8 @@ class Check:
                 self.events["end"]
                 and not cancels
                 and not self.options["quota"]
+                # Deleting a note to oneself takes both of its rows.
+                and not any(line["row"] in self.deleted[device] for _, line in self.seen[device].get(message, ()))
                 and (
                     message.to not in self.groups or self.membership(message.to, message.sender, message.written, NEVER)
                 )
@@ -827,7 +829,8 @@ class Check:
                 row, line = sights[0][1]["row"], max(sights, key=lambda sight: sight[1]["at"])[1]
                 if row in self.deleted[device] or message.is_ambiguous:
                     continue
-                self.expect(listed[row] == 1, "W19 history keeps all", f"{device} lists {message} {listed[row]} times")
+                rule = "W19 N842 a note to oneself" if message.sender == message.to else "W19 history keeps all"
+                self.expect(listed[row] == 1, rule, f"{device} lists {message} {listed[row]} times")
                 is_member = message.to == person or self.membership(message.to, person, last[0]["t0"], NEVER)
                 # Another device's post that this one sends again becomes its own, and whole.
                 is_own = any(
@@ -930,6 +933,7 @@ class Check:
                 and len(f["nodes"]) <= (1 if f["what"] == "relay" else 2)
                 for f in faults
             )
+            is_mild |= self.options.get("single", False)
             is_mild &= len(round["lanes"]) == 1 and len({node for f in faults for node in f["nodes"]}) <= 2
             if (
                 not is_mild

@@ -53,6 +53,10 @@ class Machine:
         ROUTER.run("tc -batch -", f"qdisc replace dev {self.wire} {shape}\n")
         self.run("tc -batch -", f"qdisc replace dev eth0 {shape}\n")
 
+    def unlimit(self):
+        ROUTER.run("tc -batch -", f"qdisc del dev {self.wire} root\n")
+        self.run("tc -batch -", "qdisc del dev eth0 root\n")
+
 
 ROUTER = Machine((WORKER_IP, OPERATOR_IP))
 _numbers = itertools.count(1)
@@ -79,6 +83,32 @@ def new_machine():
         f"route add default via {OPERATOR_IP} dev eth0 onlink src {private}",
     )
     return machine
+
+
+_tunnels, _making_tunnel = set(), threading.Lock()
+
+
+@contextmanager
+def delaying(machines, milliseconds, to=None):
+    """What these machines send to other nodes, or only to those in `to`, arrives so much later."""
+    name, program = f"late{milliseconds}", "/dev/shm/delay"
+    with _making_tunnel:
+        if not _tunnels:
+            subprocess.run(["cc", "-O1", "-o", program, Path(__file__).with_name("delay.c")], check=True)
+        if name not in _tunnels:
+            _tunnels.add(name)
+            ROUTER.ip(f"tuntap add mode tun name {name}", f"link set {name} txqueuelen 5000 up")
+            for interface in "all", name:
+                Path(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter").write_text("0")
+            subprocess.Popen([program, name, str(milliseconds)])
+            ROUTER.ip(f"route add default dev {name} table {1000 + milliseconds}")
+    targets = [f"to {machine.addresses[0]}" for machine in to] if to else [""]
+    rules = [f"iif {one.wire} {target} table {1000 + milliseconds}" for one in machines for target in targets]
+    ROUTER.ip(*(f"rule add {rule}" for rule in rules))
+    try:
+        yield
+    finally:
+        ROUTER.ip(*(f"rule del {rule}" for rule in rules))
 
 
 def one_way(senders, receivers, only=""):
@@ -152,8 +182,8 @@ class Node:
                 f"DISK_SYNCED={self.synced}",
             ]
         cluster.must("node", "init", "--dir", self.folder, *options.split())
-        with (self.folder / "node.toml").open("a") as settings:
-            settings.write(f'\nruntime = "{self.runtime}"\n')
+        settings = (self.folder / "node.toml").read_text().replace('log = "info"', f'log = "{cluster.log}"')
+        (self.folder / "node.toml").write_text(f'{settings}\nruntime = "{self.runtime}"\n')
 
     def start(self):
         with self.log.open("ab") as log:
@@ -215,7 +245,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, root, record):
+    def __init__(self, root, record, log="info"):
+        self.log = log
         self.root, self.record, self.nodes, self.gone = root, record, [], []
         self.invite, self.shim = root / "invite", root / "shim.so"
         subprocess.run(

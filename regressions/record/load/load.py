@@ -29,6 +29,7 @@ from cluster import (
     Node,
     Record,
     both_ways,
+    delaying,
     dropping,
     enter_sandbox,
     new_machine,
@@ -57,13 +58,16 @@ parser.add_argument("--copy-pace", type=int, default=3_000_000)
 parser.add_argument(
     "--also",
     default="",
-    help="stale: disks from before a loss may come back; wreck: one damaged disk survives it; moving: backups are from mid-move",
+    help="stale: disks from before a loss may come back; wreck: one damaged disk survives it; moving: backups are from mid-move; shaky: members fail while a loss is accepted",
 )
 parser.add_argument("--long", type=float, nargs="*", default=[], help="further lengths of a fault, in seconds")
 parser.add_argument("--expect-nodes", type=int, default=24, help="480 gives the default 960 shards")
 parser.add_argument("--directory", type=int, default=3)
 parser.add_argument("--file-bytes", type=int, default=600_000, help="the largest file")
 parser.add_argument("--far", type=float, default=0, help="the share of devices behind a proxy with a long round trip")
+parser.add_argument("--wan", type=int, default=0, help="milliseconds from each of the first nodes to any other")
+parser.add_argument("--log", default="info", help="the level of every node's log")
+parser.add_argument("--single", action="store_true", help="one fault a round, on two nodes at most, so mail must flow")
 options = parser.parse_args()
 WITHOUT = set(options.without.split(","))
 enter_sandbox()
@@ -71,7 +75,7 @@ signal(SIGINT, default_int_handler)  # A shell's `&` would leave it ignored in e
 ROOT = options.folder.resolve()
 ROOT.mkdir(parents=True)
 record = Record(ROOT / "record.jsonl")
-cluster = Cluster(ROOT, record)
+cluster = Cluster(ROOT, record, options.log)
 stopping, labels, commands = threading.Event(), itertools.count(1), itertools.count(1)
 people, groups, threads = {}, {}, []
 
@@ -536,6 +540,7 @@ class Faults:
 
     @contextmanager
     def taking(self, what, nodes, count, bad=False):
+        count = min(count, 2) if options.single else count
         with self.lock:
             free = [node for node in nodes if node not in self.busy and node.process]
             taken = self.draw.sample(free, min(count, len(free), 2 - self.bad if bad else count))
@@ -551,7 +556,7 @@ class Faults:
                 self.busy -= set(taken)
 
     def hold(self):
-        time.sleep(self.draw.choice([0.2, 1, 2, 4, 7, 12, *options.long]))
+        time.sleep(self.draw.choice(options.long if options.single else [0.2, 1, 2, 4, 7, 12, *options.long]))
 
     def some(self, what, bad=False):
         return self.taking(what, self.target, self.draw.choice([1, 2, 2]), bad)
@@ -921,9 +926,13 @@ class Faults:
             self.flip_entries(nodes[-1]) if is_wreck else None
             self.hold()
             [node.start() for node in nodes]
-            for _ in range(25):
+            for attempt in range(25):
                 time.sleep(3)
                 self.accept_losses()
+                if "shaky" in options.also and attempt < 4:
+                    self.draw.choice([self.bounce, self.freeze, self.sever, partial(self.bounce, reboot=True)])(
+                        self.draw.sample(nodes, self.draw.choice([1, 2, len(nodes)]))
+                    )
                 if self.is_healthy():
                     break
             record(
@@ -1004,6 +1013,135 @@ class Faults:
                 cluster.gone.append(node)
                 shutil.rmtree(node.folder / "data", ignore_errors=True)
 
+    def stutter(self):
+        """Members run in short bursts, as on a machine that swaps."""
+        with self.taking("stutter", self.target, self.draw.choice([1, 2, 3, 5])) as nodes:
+
+            def limp(node):
+                deadline, off = now() + self.draw.uniform(4, 14), self.draw.choice([0.5, 1.1, 1.4, 2.2])
+                while now() < deadline:
+                    node.signal(SIGSTOP)
+                    time.sleep(off * self.draw.uniform(0.7, 1.3))
+                    node.signal(SIGCONT)
+                    time.sleep(self.draw.choice([0.002, 0.02, 0.2, 0.6]))
+
+            each(limp, nodes, 40)
+
+    def crash_loop(self):
+        """Nodes are stopped again while they start, open their logs, or take their seats."""
+        pool = self.draw.choice([self.target, self.target, cluster.of("directory"), cluster.of("relay")])
+        with self.taking("crash_loop", pool, self.draw.choice([1, 2, 3, 5])) as nodes:
+
+            def loop(node):
+                for _ in range(self.draw.randrange(3, 14)):
+                    node.stop(self.draw.choice([SIGKILL, SIGKILL, SIGTERM]))
+                    if self.draw.random() < 0.25:
+                        shutil.rmtree(node.runtime, ignore_errors=True)
+                    node.start()
+                    time.sleep(self.draw.choice([0.05, 0.1, 0.3, 0.8, 1.5]))
+
+            each(loop, nodes, 40)
+
+    def resets(self):
+        """A firewall resets some of the connections that reach these nodes."""
+        with self.taking("resets", self.target + cluster.of("relay"), self.draw.choice([2, 5, 12])) as nodes:
+            rule = f"ip protocol tcp tcp flags != rst numgen random mod 1000 < {self.draw.choice([3, 20, 100])} reject with tcp reset\n meta mark 77"
+            with dropping([(node.machine, rule) for node in nodes]):
+                self.hold(), self.hold()
+
+    def small_packets(self):
+        """Large packets vanish on the way to these members, and small ones pass."""
+        with self.some("small_packets") as nodes, dropping([(node.machine, "meta length > 1200") for node in nodes]):
+            self.hold(), self.hold()
+
+    def narrow(self):
+        with self.some("narrow") as nodes:
+            [node.machine.limit(self.draw.choice([20_000, 100_000])) for node in nodes]
+            self.hold(), self.hold()
+            [node.machine.unlimit() for node in nodes]
+
+    def distant(self):
+        """Other faults may strike the same nodes meanwhile."""
+        nodes = self.draw.sample(self.target, self.draw.choice([1, 2, 5])) + self.draw.sample(cluster.nodes, 4)
+        with self.taking("distant", [], 0), delaying({n.machine for n in nodes}, self.draw.choice([40, 150, 400])):
+            self.hold(), self.hold(), self.hold()
+
+    def far_members(self):
+        with self.some("far_members") as nodes:
+            with delaying([node.machine for node in nodes], self.draw.choice([500, 1100, 2500])):
+                self.hold(), self.hold()
+
+    def slow_members(self):
+        """Reads and writes are made on the node's thread."""
+        delays = partial(self.draw.choices, [0, 20_000, 300_000], k=4)
+        with self.some("slow_members") as nodes, self.dialled(nodes, "slow", delays):
+            self.hold(), self.hold()
+
+    def unheard(self):
+        """Running members cannot reach the directory, and are declared lost while they still serve."""
+        with self.taking("unheard", self.target, self.draw.choice([1, 2]), bad=True) as nodes:
+            with dropping(both_ways([n.machine for n in nodes], [n.machine for n in cluster.of("directory")])):
+                for _ in range(4 * bool(nodes)):
+                    time.sleep(2)
+                    if cluster.operate("node", "declare-lost", *(node.id for node in nodes))[0] == 0:
+                        break
+                self.hold()
+
+    def second_thoughts(self):
+        """A retirement is cancelled in mid-move, a few times."""
+        staying = [node for node in cluster.of("storage") if node.id and not node.leaving]
+        with self.taking("second_thoughts", staying, self.draw.choice([1, 2, 5])) as nodes:
+            for _ in range(self.draw.randrange(1, 4)):
+                ids = [node.id for node in nodes]
+                retiring = subprocess.Popen(
+                    [PROGRAM, "node", "retire", *ids], cwd=ROOT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                )
+                time.sleep(self.draw.uniform(1.5, 6))
+                retiring.kill(), retiring.wait()
+                for node in nodes:
+                    while (code := cluster.operate("node", "retire", "--cancel", node.id)[0]) in (4, 5):
+                        time.sleep(1)
+                    node.leaving = node.leaving or code != 0
+                time.sleep(self.draw.uniform(0, 3))
+
+    def swap(self, role):
+        old = self.draw.choice([node for node in cluster.of(role) if node.id and not node.leaving])
+        with self.taking(f"swap_{role}", [old], 1) as nodes:
+            for node in nodes:
+                duty = ["--duty", node.duty.split("_")[0].split()[0].lower()] if node.duty else []
+                cluster.enrol([Node(cluster, role)], "admit", *duty)
+                time.sleep(self.draw.uniform(2, 6))
+                node.leaving, words = True, ["node", "retire", node.id]
+        for node in nodes:
+            self.retirements.append((words, [node], cluster.operate(*words)[0]))
+
+    def swap_relay(self):
+        self.swap("relay")
+
+    def swap_directory(self):
+        self.swap("directory")
+
+    def onion_keys(self):
+        """Nodes come back without their onion keys and maps."""
+
+        def spoil(node):
+            for path in [
+                *node.folder.glob("keys/onion-*"),
+                *list(node.folder.glob("*/map")) * (self.draw.random() < 0.5),
+            ]:
+                path.unlink()
+
+        with self.taking("onion_keys", self.target + cluster.of("relay"), self.draw.choice([1, 3, 6])) as nodes:
+            self.bounce(nodes, meanwhile=spoil)
+
+    def settings(self):
+        with self.taking("settings", [], 0):
+            days, pace = self.draw.choice([1, 14, 90]), self.draw.choice([200_000, 3_000_000])
+            longer = [] if options.retention else ["--retention", f"{days}d", "--yes"]
+            cluster.operate("network", "set", "--copy-bytes-per-second", pace, *longer)
+            self.hold()
+            cluster.operate("network", "set", "--copy-bytes-per-second", options.copy_pace)
+
     def back_up(self):
         for node in self.draw.sample(cluster.of("storage"), 4) + [self.draw.choice(cluster.of("directory"))]:
             shutil.rmtree(node.folder / "old", ignore_errors=True)
@@ -1023,6 +1161,8 @@ class Faults:
         lanes = (
             [lanes[0][:1]] if lanes[0][0] in ALONE else [[kind for kind in lane if kind not in ALONE] for lane in lanes]
         )
+
+        lanes = [lanes[0][:1]] if options.single else lanes
 
         def run(lane):
             for kind in lane:
@@ -1069,6 +1209,9 @@ def main():
         options.quota,
     ] * bool(options.quota)
     cluster.found(options.directory, options.relays, options.storage, *settings)
+    if options.wan:
+        wan = delaying([node.machine for node in cluster.nodes], options.wan)
+        wan.__enter__()
     record("options", **{key: str(value) if key == "folder" else value for key, value in vars(options).items()})
     draw = random.Random(options.seed)
     for number in range(options.people):
@@ -1147,6 +1290,7 @@ def main():
     for node in cluster.nodes + cluster.gone:
         log = node.log.read_text(errors="replace")
         secrets = [WORKER_IP, *(person.address for person in people.values())]
+        secrets += [f"{device.machine.addresses[0]}:" for device in devices if device.link]
         record(
             "log",
             node=node.name,
