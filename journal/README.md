@@ -119,7 +119,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
 - [N949: the runbook for an overloaded relay does nothing for a guard](bug-N949-new-guards-get-nobody.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
-- [N963: after a new history's founder is lost, `accept-loss` can be refused for good](bug-N963-loss-refused-for-good.md)
 
 ### Partly fixed
 
@@ -469,6 +468,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N951: one `pass rotate` ended the alarm for a restore](bug-N951-rotate-hides-a-restore.md)
 - [A wait for the outbox ended on a refusal that no longer held](bug-N961-sync-ends-on-an-outdated-refusal.md)
 - [A follower on TCP waited ever longer for guards that died in mid-download](bug-N962-follower-on-tcp-waits-ever-longer.md)
+- [N963: after a new history's founder is lost, `accept-loss` can be refused for good](bug-N963-loss-refused-for-good.md)
 - [`sync` exited 0 when a queued change was rejected](bug-N970-sync-hides-rejected-change.md)
 - [Somebody whose seat was lost kept the key](bug-N971-lost-seat-keeps-key.md)
 - [An admin's word was dropped if it came early](bug-N972-early-word-dropped.md)

@@ -17,7 +17,6 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "for every shard to take mail")]
-fn open_n963_a_loss_is_accepted_after_the_founder_is_wiped() {
+fn a_loss_is_accepted_after_the_founder_is_wiped() {
     assert_eq!(swarmpost_sim::run_seed(81_343).failure, None);
 }

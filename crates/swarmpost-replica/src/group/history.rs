@@ -52,10 +52,8 @@ impl Group {
     /// Says whether `note` may be acted on. If it is of another history, the copy of the earlier one gives way.
     pub fn admits(&mut self, node: &mut Node, from: NodeId, note: &Note) -> bool {
         let (mine, theirs, lacks_voters) = (self.history(), note.history, !self.has_enough_voters(node));
-        let is_bid = matches!(
-            note.body,
-            Body::Heartbeat(_) | Body::Append(_) | Body::SnapshotPart(_) | Body::Canvass(_)
-        );
+        let is_leaders = matches!(note.body, Body::Heartbeat(_) | Body::Append(_) | Body::SnapshotPart(_));
+        let is_bid = is_leaders || matches!(note.body, Body::Canvass(_));
         if theirs == mine {
             // A backup from when the history had few voters can elect itself, and has missed all the mail since.
             if note.lacks_voters && !lacks_voters && is_bid {
@@ -91,10 +89,11 @@ impl Group {
         // A copy that is itself being filled may have less than this one, and nobody left to fill it.
         let may_have_less = matches!(note.standing, Standing::Refilling(_)) && !is_bid;
         // A copy that makes way for no refill can wait until the new history no longer hangs on its founder.
+        // So can one that was taken back, until a leader comes to fill it: it would only be taken back again.
         // Damaged entries are served only from what is set aside.
         let can_wait = note.lacks_voters
             && !matches!(note.body, Body::Fetch { .. })
-            && !self.plan.target.contains(&self.me);
+            && (!self.plan.target.contains(&self.me) || (self.has_best_log && !is_leaders));
         let is_kept = self.is_superseded() && (may_have_less || can_wait || node.are_plans_secondhand);
         if (theirs.number > mine.number || is_outdone) && self.knows(from) && !is_kept {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
