@@ -245,11 +245,18 @@ def old_intents(town: Town, draw: random.Random) -> None:
     for _ in range(40):
         ann.change("add", "team", eve)
         ann.change("remove", "team", eve)
-    late.flush()
+    # The history no longer shows that the addition was made, so this copy must ask.
+    asked = late.run("sync")
+    held = [line["people"] for line in asked.lines if line.get("held")]
+    town.expect(
+        (asked.code, held) == (3, [[dan.address]]), "an old backup's change is held", asked.said
+    )
     late.deliver("team")
     bob.deliver("team")
     everyone_reads(ann, soon, late, bob, cat, dan)
     agree(town, "team", "ann* bob cat", ann, soon, late, bob, cat)
+    late.must("group", "cancel", "team")
+    late.flush()
 
     # A file waits through a change of keys.
     cat.must("low-data", "on")

@@ -74,17 +74,19 @@ impl Groups {
         &self.0[&group].group
     }
 
-    /// Puts each person's list of their groups in its swarm.
+    /// Puts each person's list of their groups, and its spare copy, in their swarms.
     pub async fn put_lists(
         &self,
         depot: &Depot,
         all: impl Iterator<Item = (Identity, &[usize])>,
     ) -> Result<()> {
         let put = |(member, groups): (Identity, &[usize])| {
-            let (list, records) = self.list(&member, groups);
+            let lists = self.lists(&member, groups);
             depot.run(move |courier| async move {
-                for (base, held) in (0..).zip(records) {
-                    upload(&courier, list.mailbox(), &held, base, list.key()).await?;
+                for (list, records) in lists {
+                    for (base, held) in (0..).zip(records) {
+                        upload(&courier, list.mailbox(), &held, base, list.key()).await?;
+                    }
                 }
                 Ok(())
             })
@@ -94,10 +96,13 @@ impl Groups {
 
     /// Gives a client its list and the keys of `groups`, by answering its requests as the swarms would.
     pub fn hand_over(&self, client: &Client, groups: &[usize]) -> Result<()> {
-        let (list, records) = self.list(client.identity(), groups);
-        let Some(listed) = records.last() else { return Ok(()) };
+        let lists = self.lists(client.identity(), groups);
+        if lists[0].1.is_empty() {
+            return Ok(());
+        }
+        let listed = lists.iter().filter_map(|(list, records)| Some((list.mailbox(), records.last()?)));
         let records = groups.iter().map(|&group| self.get(group)).map(|group| (group.mailbox, &group.held));
-        let records: HashMap<_, _> = records.chain([(list.mailbox(), listed)]).collect();
+        let records: HashMap<_, _> = records.chain(listed).collect();
         client.write(|tx| {
             let founders = groups.iter().map(|group| (group, self.0[group].charter.founder));
             for (group, founder) in founders.filter(|(_, founder)| *founder != tx.identity().address()) {
@@ -105,6 +110,7 @@ impl Groups {
             }
             // A real device would have put its contacts' names on the list long before the measured time.
             swarmpost_client::social::testing::forget_chosen_names(tx)?;
+            tx.groups().doubt_spare()?;
             tx.groups().read_list_again()?;
             while let names = tx.groups().tasks(0)?
                 && !names.is_empty()
@@ -129,8 +135,8 @@ impl Groups {
         })
     }
 
-    /// A member's list, and each of its records in turn. They come out the same every time.
-    fn list(&self, member: &Identity, groups: &[usize]) -> (List, Vec<Held>) {
+    /// A member's list and its spare copy, each with its records in turn. They come out the same every time.
+    fn lists(&self, member: &Identity, groups: &[usize]) -> [(List, Vec<Held>); 2] {
         let entry = |group: &usize| {
             let Founded { charter, group, seats } = &self.0[group];
             let (name, seats) = (group.state.name.clone(), [seats[&member.address()]].into());
@@ -143,7 +149,10 @@ impl Groups {
         let choices = entries.iter().map(choice).collect();
         let next = |held: &Held| list.with_names(held, &entries, &choices, &[Reserved::SEVERAL_DEVICES]);
         let records = std::iter::successors(next(&Held::default()), next).collect();
-        (list, records)
+        let spare = List::spare_of(member);
+        let next = |held: &Held| spare.with(held, &entries);
+        let spare_records = std::iter::successors(next(&Held::default()), next).collect();
+        [(list, records), (spare, spare_records)]
     }
 }
 

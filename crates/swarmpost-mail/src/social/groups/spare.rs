@@ -32,7 +32,7 @@ impl Groups<'_> {
     }
 
     /// Has it fetched. That happens only after a restore, a loss or a refusal.
-    pub(super) fn doubt_spare(self) -> Result<()> {
+    pub fn doubt_spare(self) -> Result<()> {
         self.put_spare(Spare { is_in_doubt: true, ..self.spare()? })
     }
 
