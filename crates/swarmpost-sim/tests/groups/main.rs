@@ -166,8 +166,7 @@ fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail()
     for worker in [admin, carol, far] {
         world.set_online(worker, false);
         world.run(Duration::from_secs(1));
-        // One lost packet would cost more than the leave does.
-        world.set_profile(worker, Profile { loss: 0.0, ..Profile::GEO });
+        world.set_profile(worker, Profile::GEO);
         world.sync(&[worker]);
     }
     world.run(Duration::from_secs(10));

@@ -99,7 +99,7 @@ fn assert_usually_within<T: PartialOrd + Debug>(runs: impl Iterator<Item = T>, l
     let mut runs: Vec<_> = runs.collect();
     runs.sort_by(|one, other| one.partial_cmp(other).unwrap());
     println!("{runs:?}");
-    assert!(runs[runs.len() / 2] <= limit && runs[runs.len() - 1] <= worst, "{runs:?}");
+    assert!(runs[runs.len() / 2] <= limit && runs[runs.len() - 1] <= worst, "{runs:?} misses its limits");
 }
 
 /// For a target that every run is to meet.

@@ -92,16 +92,16 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
     let runs: Vec<_> = (50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)).collect();
-    for (figure, (limit, worst)) in [(3.5, 5.0), (5.0, 5.0), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate()
+    for (figure, (limit, worst)) in [(3.5, 5.0), (2.5, 4.2), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate()
     {
         assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
     }
 }
 
 #[test]
-#[should_panic(expected = "misses the target")]
+#[should_panic(expected = "misses its limits")]
 fn open_n521_live_mail_passes_a_backlog_on_a_satellite_in_two_seconds() {
-    assert_always_within((50..70).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)[1]), 2.0);
+    assert_usually_within((50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)[1]), 2.0, 3.0);
 }
 
 #[test]

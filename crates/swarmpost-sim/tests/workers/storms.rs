@@ -74,11 +74,20 @@ fn has_news(world: &World, worker: Worker, group: PublicKey) -> bool {
 
 #[test]
 fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_waits() {
+    assert_crowd_holds_up_nothing_else(Fetch { follow: true, ..Fetch::default() });
+}
+
+#[test]
+fn a_crowd_that_only_fetches_causes_no_failure_and_holds_up_nothing_else() {
+    assert_crowd_holds_up_nothing_else(Fetch::default());
+}
+
+fn assert_crowd_holds_up_nothing_else(crowd: Fetch) {
     let mut scene = Scene::new(1);
     let letter = text(&mut scene.world, scene.alice, scene.bob);
     scene.world.sync(&[scene.alice]);
     let campaigns = scene.metric("replica_campaigns_total");
-    scene.storm(&scene.world.nodes(NodeRole::Storage), 14);
+    scene.storm_of(crowd, &scene.world.nodes(NodeRole::Storage), 14);
     let Scene { ref mut world, alice, bob, hot, quiet, .. } = scene;
     let events = [alice, bob].map(|worker| world.events(worker).len());
     world.set_online(bob, true);
@@ -88,7 +97,8 @@ fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_wai
     // A send to one's own swarm is put off for up to 2.5 s after waking.
     let answer = text(world, bob, alice);
     wait(world, "an answer", 5 * SECOND, |world| delivered(world, alice).contains(&answer));
-    assert!(!has_news(world, bob, hot), "the storm is over too soon to show anything");
+    // A follower passes a crowd that only fetches.
+    assert!(!crowd.follow || !has_news(world, bob, hot), "the storm is over too soon to show anything");
 
     wait(world, "the hot group", 15 * SECOND, |world| has_news(world, bob, hot));
     for (worker, before) in [alice, bob].into_iter().zip(events) {
