@@ -1,5 +1,6 @@
 """Groups, as docs/protocol/groups.md and the field guide describe them."""
 
+import json
 import random
 from functools import partial
 from itertools import count
@@ -247,7 +248,8 @@ def old_intents(town: Town, draw: random.Random) -> None:
         ann.change("remove", "team", eve)
     # The history no longer shows that the addition was made, so this copy must ask.
     asked = late.run("sync")
-    held = [line["people"] for line in asked.lines if line.get("held")]
+    lines = [json.loads(line) for line in asked.said.splitlines()]
+    held = [line["people"] for line in lines if line.get("held")]
     town.expect(
         (asked.code, held) == (3, [[dan.address]]), "an old backup's change is held", asked.said
     )
