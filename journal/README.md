@@ -119,6 +119,13 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
 - [N949: the runbook for an overloaded relay does nothing for a guard](bug-N949-new-guards-get-nobody.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
+- [N1020: `group vouch --wait` can exit 0 and give no word](bug-N1020-vouch-before-hearing-of-loss.md)
+- [N1021: a moved home silently drops a queued removal](bug-N1021-moved-home-drops-removal.md)
+- [N1022: mail that waited for room on the disk is called expired](bug-N1022-crowded-mail-called-expired.md)
+- [N1040: a directory from backups of different ages can ignore the fleet's map](bug-N1040-backups-of-different-ages.md)
+- [N1041: evicting the directory's leader takes 12 s](bug-N1041-evicting-the-leader-is-slow.md)
+- [N1042: a status with one member off notes no commits](bug-N1042-status-notes-no-commits.md)
+- [N1043: a restore that loses little passes the noted commits](bug-N1043-restart-passes-the-noted-commits.md)
 
 ### Partly fixed
 
