@@ -100,6 +100,10 @@ class Mender:
         site = identity.home
         if is_running(site) or identity.is_dead:
             return False
+        if identity in self.copied_since:
+            # It has exited since the wait began, so the status had no two processes to name.
+            del self.copied_since[identity]
+            self.estate.stop([each for each in identity.sites if each is not site])
         if site.process and site.process.returncode and not self.put_back_papers(site):
             self.heed(site, self.estate.last_words(site))
         self.estate.start([site])
