@@ -12,7 +12,7 @@ use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
 use crate::fork::STOPGAP;
 use crate::group::{post_key, read_key, seal_body};
-use crate::review::Review;
+use crate::review::{Review, carry_forward};
 use crate::tree::{Holder, Shape, Tree};
 use crate::{
     ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, LISTED_MAX, MEMBERS_MAX, Mark,
@@ -88,6 +88,7 @@ impl Group {
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
         for intent in &mut intents {
+            carry_forward(self, &mut changed.questions, &intent.wish);
             let names_a_seat = matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
             let outcome = match (review.listing(&intent.id), &work) {
                 (Some((_, outcome)), _) => outcome,

@@ -41,6 +41,41 @@ pub enum Cause {
     Inherited,
 }
 
+/// Takes out of `questions` what their author's `later` wish answers.
+pub(crate) fn supersede(questions: &mut Vec<Question>, later: &Wish) {
+    questions.retain_mut(|Question { wish, .. }| match (&*wish, later) {
+        (Wish::Add(_), Wish::Add(_))
+        | (Wish::Remove(_), Wish::Add(_))
+        | (Wish::Promote(_) | Wish::Demote(_), Wish::Promote(_) | Wish::Demote(_))
+        | (Wish::Add(_) | Wish::Remove(_) | Wish::Promote(_) | Wish::Demote(_), Wish::Remove(_)) => {
+            wish.strike(later.people());
+            !wish.people().is_empty()
+        }
+        (Wish::Rename(_), Wish::Rename(_)) => false,
+        _ => true,
+    });
+}
+
+/// Brings what is `held` of a queue up to its `next` wish. That may change nothing in the record, and so never be asked
+/// about, and yet undo them.
+pub(crate) fn carry_forward(group: &Group, held: &mut Vec<Question>, next: &Wish) {
+    let Wish::Add(added) = next else { return supersede(held, next) };
+    // An earlier addition keeps its place, since a promotion may rest on it.
+    let mut demotions = Vec::new();
+    held.retain_mut(|question| {
+        let Wish::Remove(removed) = &question.wish else { return true };
+        // An admin who is removed and added again comes back as an ordinary member.
+        let admins = group.state.admins.iter().map(|admin| admin.address);
+        let people = Vec::from_iter(admins.filter(|one| removed.contains(one) && added.contains(one)));
+        if !people.is_empty() {
+            demotions.push(Question { wish: Wish::Demote(people), ..*question });
+        }
+        question.wish.strike(added);
+        !question.wish.people().is_empty()
+    });
+    held.extend(demotions);
+}
+
 /// A group's recent past, against which one device's intents are judged.
 pub(crate) struct Review<'a> {
     group: &'a Group,

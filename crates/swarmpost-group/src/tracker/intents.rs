@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Effect, Tracker};
-use crate::review::Review;
+use crate::review::{Review, carry_forward, supersede};
 use crate::{Cause, Group, Intent, IntentId, Outcome, Question, Rejection, Wish};
 
 /// What only the worker can decide about a group.
@@ -26,17 +26,7 @@ impl Decisions {
 
     /// Forgets what the worker's `later` wish answers.
     pub fn supersede(&mut self, later: &Wish) {
-        self.questions.retain_mut(|Question { wish, .. }| match (&*wish, later) {
-            (Wish::Add(_), Wish::Add(_))
-            | (Wish::Remove(_), Wish::Add(_))
-            | (Wish::Promote(_) | Wish::Demote(_), Wish::Promote(_) | Wish::Demote(_))
-            | (Wish::Add(_) | Wish::Remove(_) | Wish::Promote(_) | Wish::Demote(_), Wish::Remove(_)) => {
-                wish.strike(later.people());
-                !wish.people().is_empty()
-            }
-            (Wish::Rename(_), Wish::Rename(_)) => false,
-            _ => true,
-        });
+        supersede(&mut self.questions, later);
     }
 }
 
@@ -112,18 +102,26 @@ impl Tracker {
         if !group.is_admin() || cx.archive.intents.iter().all(|intent| !cx.inherited.contains(&intent.id)) {
             return;
         }
-        let review = Review::new(group, &cx.archive.intents);
-        for intent in std::mem::take(&mut cx.archive.intents) {
+        let (review, mut held) = (Review::new(group, &cx.archive.intents), Vec::new());
+        for mut intent in std::mem::take(&mut cx.archive.intents) {
+            carry_forward(group, &mut held, &intent.wish);
             let is_open = cx.inherited.contains(&intent.id)
                 && review.listing(&intent.id).is_none()
                 && !matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
             let question =
                 Question { wish: intent.wish.clone(), made_at: intent.made_at, cause: Cause::Inherited };
-            match review.what_is_left(question).filter(|_| is_open) {
-                Some(question) => cx.hold(question),
-                None => cx.archive.intents.push(intent),
+            let Some(question) = review.what_is_left(question).filter(|_| is_open) else {
+                cx.archive.intents.push(intent);
+                continue;
+            };
+            intent.wish.strike(question.wish.people());
+            if matches!(&intent.wish, Wish::Add(members) if !members.is_empty()) {
+                // That ends their pending leaves. Under the old ID, the device that was copied would take all for done.
+                cx.archive.intents.push(Intent { id: cx.random.random(), ..intent });
             }
+            held.push(question);
         }
+        held.into_iter().for_each(|question| cx.hold(question));
         self.count_intents(cx);
     }
 

@@ -235,3 +235,118 @@ fn a_name_shows_only_once_it_is_in_force_and_a_stale_one_is_held() {
     world.sync(&[ann]);
     assert_eq!(name(&world), "stale");
 }
+
+type Queue = Vec<(&'static str, Change)>;
+
+/// Every queue of two or three changes that can be made to somebody who starts as a member or not, and as an admin or not,
+/// with how it leaves them.
+fn queues(start: [bool; 2]) -> Vec<(Queue, [bool; 2])> {
+    let mut all = vec![(Vec::new(), start)];
+    for length in 0..3 {
+        for (queue, [is_member, is_admin]) in all.clone().into_iter().filter(|one| one.0.len() == length) {
+            let steps = [
+                (("add", ADD), true, [true, is_admin]),
+                (("remove", REMOVE), is_member, [false, false]),
+                (("promote", PROMOTE), is_member && !is_admin, [true, true]),
+                (("demote", DEMOTE), is_admin, [true, false]),
+            ];
+            let possible = steps.into_iter().filter(|(_, is_possible, _)| *is_possible);
+            all.extend(possible.map(|(step, _, end)| ([&queue[..], &[step]].concat(), end)));
+        }
+    }
+    all.retain(|(queue, _)| queue.len() > 1);
+    all
+}
+
+fn confirm_if_asked(world: &mut World, admin: Worker, group: PublicKey) {
+    world.sync(&[admin]);
+    if !summary(world, admin).questions.is_empty() {
+        world.command(admin, |tx| tx.confirm_changes(&group)).unwrap();
+        world.sync(&[admin]);
+    }
+}
+
+fn note_copied(world: &mut World, worker: Worker) {
+    world.command(worker, |tx| tx.groups().note_copied()).unwrap();
+}
+
+/// Ann queues each of [`queues`] about a person of its own, and `between` is called before each change and after the last.
+fn check_queues(between: impl Fn(&mut World, PublicKey, [Worker; 2], Address, [usize; 2], [bool; 2])) {
+    let (mut world, group, [ann, bob, ..]) = two_admins(37);
+    let starts = [[false, false], [true, false], [true, true]];
+    let cases = starts.into_iter().flat_map(|start| queues(start).into_iter().map(move |one| (start, one)));
+    for ((start, (changes, end)), person) in cases.zip(strangers(999)) {
+        let change = |world: &mut World, change: Change| {
+            world.command(ann, |tx| change(tx, &group, &[person])).unwrap()
+        };
+        world.sync(&[ann]);
+        [ADD, PROMOTE].into_iter().zip(start).filter(|one| one.1).for_each(|one| change(&mut world, one.0));
+        world.sync(&[ann]);
+        world.set_online(ann, false);
+        for (place, (_, step)) in changes.iter().enumerate() {
+            change(&mut world, *step);
+            between(&mut world, group, [ann, bob], person, [place + 1, changes.len()], start);
+        }
+        confirm_if_asked(&mut world, ann, group);
+        let lists = world.look(ann, |tx| Ok([tx.members(&group, 9)?, tx.admins(&group)?]));
+        let names = Vec::from_iter(changes.iter().map(|(name, _)| name));
+        assert_eq!(lists.map(|list| list.contains(&person)), end, "{names:?} from {start:?}");
+        if end[0] {
+            change(&mut world, REMOVE);
+        }
+    }
+}
+
+#[test]
+fn a_queue_that_a_copy_holds_ends_as_it_was_written_once_it_is_confirmed() {
+    check_queues(|world, _, [ann, _], _, [made, all], _| {
+        if made == all {
+            note_copied(world, ann);
+        }
+    });
+}
+
+#[test]
+fn a_queue_that_is_overtaken_ends_as_it_was_written_once_it_is_confirmed() {
+    check_queues(|world, group, [_, bob], person, [made, all], start| {
+        let there_and_back = match start {
+            _ if made < all => return,
+            [false, _] => [ADD, REMOVE],
+            [true, false] => [PROMOTE, DEMOTE],
+            [true, true] => [DEMOTE, PROMOTE],
+        };
+        world.sync(&[bob]);
+        for change in there_and_back {
+            world.command(bob, |tx| change(tx, &group, &[person])).unwrap();
+            world.sync(&[bob]);
+        }
+    });
+}
+
+#[test]
+fn a_change_that_is_made_on_a_copy_takes_the_place_of_the_one_that_it_undoes() {
+    let (mut world, group, [ann, _, carol, _]) = two_admins(38);
+    let newcomer = world.add_worker();
+    queue(&mut world, ann, ADD, group, &[newcomer]);
+    queue(&mut world, ann, PROMOTE, group, &[carol]);
+    world.command(ann, |tx| tx.rename_group(&group, "other")).unwrap();
+    note_copied(&mut world, ann);
+    queue(&mut world, ann, REMOVE, group, &[newcomer]);
+    queue(&mut world, ann, DEMOTE, group, &[carol]);
+    world.command(ann, |tx| tx.rename_group(&group, "team")).unwrap();
+    world.sync(&[ann]);
+    let summary = summary(&world, ann);
+    assert_eq!((summary.questions, summary.member_count, summary.admins.len()), (Vec::new(), 4, 2));
+}
+
+#[test]
+fn a_copy_that_holds_a_newcomers_addition_still_gives_a_member_their_new_seat() {
+    let (mut world, group, [ann, _, carol, _]) = two_admins(39);
+    let (newcomer, seen) = (world.add_worker(), world.events(ann).len());
+    queue(&mut world, ann, ADD, group, &[carol, newcomer]);
+    note_copied(&mut world, ann);
+    world.sync(&[ann]);
+    let is_invited =
+        |worker| writes(&world, ann, seen).iter().any(|(_, to)| *to == world.address(worker).mailbox());
+    assert_eq!([carol, newcomer].map(is_invited), [true, false]);
+}
