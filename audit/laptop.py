@@ -61,6 +61,11 @@ class Laptop:
 
     def sync(self) -> Answer:
         answer = self.run("sync", "--timeout", 15)
+        if "wait for you as its admin" in answer.said:
+            for line in self.person.must("group", "list").lines:
+                if line["group"]["asks_your_word"]:
+                    self.run("group", "vouch", line["name"], "--wait", "--timeout", 6)
+            answer = self.run("sync", "--timeout", 15)
         self.look()
         if answer.code == 0:
             left = [name for name, line in self.memory.lines.items() if line["state"] in UNSENT]

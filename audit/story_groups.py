@@ -207,6 +207,7 @@ def lost_removal(town: Town, _: random.Random) -> None:
     town.expect('"loss"' in bob.catch_up().said, "a reader is told of an accepted loss")
     town.expect(dan.send("team", 5).saved == NEVER, "a lost removal is put back")
     everyone_reads(ann, bob, cat, dan)
+    ann.change("vouch", "team")
     at_once(ann.flush, bob.flush, cat.flush)
     everyone_reads(bob.restored())
 

@@ -14,3 +14,5 @@ An admin who first meets a stranger's group after the loss is still asked to run
 
 **Test.** `vouching::an_admin_who_never_took_the_group_up_vouches_for_a_loss_that_they_lived_through` in the simulator's tests of groups, seen to fail without
 the fix, and `…a_loss_from_before_a_strangers_group_was_met_gets_it_no_word`. On real processes: `groups/unconfirmed_admin_never_vouches`.
+
+**Since N221's last fix** no device vouches unasked, so such an admin is asked like any other, and the six writes are gone.

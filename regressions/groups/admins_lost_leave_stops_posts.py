@@ -4,7 +4,7 @@ It needs the modules of groups/."""
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 leaver, admin, member = Worker(), Worker(), Worker()
@@ -19,7 +19,7 @@ if CONTROL:
     sync(admin, member)
 restore()
 for _ in range(4):
-    sync(leaver, admin, member)
+    attend(leaver, admin, member)
 saved, stays = member.send("team", "help", 10), leaver.address in team(admin)["admins"]
 again = leaver("group", "leave", "team", "--wait").code
 verdict(

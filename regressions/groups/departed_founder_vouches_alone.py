@@ -3,7 +3,7 @@ neither let that person read nor lock the heir out. Promises: G4, G12, G15. Cont
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 founder, heir, member, removed = Worker(), Worker(), Worker(), Worker()
@@ -15,12 +15,12 @@ sync(founder, heir)
 change(heir, "remove", "team", removed.address)
 restore()
 if CONTROL:
-    sync(heir)
-sync(founder, member)
+    attend(heir)
+attend(founder, member)
 member.send("team", "not for the removed", 8)
 leaked = "not for the removed" in removed.fetch()
 for _ in range(3):
-    sync(founder, heir, member)
+    attend(founder, heir, member)
 can_post, state = heir.send("team", "from the heir", 8), team(founder)["state"]
 verdict(
     not leaked and can_post and state == "left",

@@ -3,7 +3,7 @@ restore takes that, and another admin changes the group first. Promise: G15. Con
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 admin, absent, heir, newcomer, other = (Worker() for _ in range(5))
@@ -17,7 +17,7 @@ if not CONTROL:
     change(admin, "admin", "remove", "team", admin.address)
 restore()
 change(absent, "add", "team", other.address)
-codes = [worker("sync").code for worker in 2 * [admin, absent, heir]]
+codes = attend(*2 * [admin, absent, heir])
 now = team(absent)
 found = newcomer.address in now["members"], heir.address in now["admins"], (admin.address in now["admins"]) == CONTROL
 verdict(

@@ -4,7 +4,7 @@ Control: the former admin connects first."""
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 founder, heir, newcomer = Worker(), Worker(), Worker()
@@ -15,9 +15,9 @@ back_up()
 change(founder, "add", "team", newcomer.address)
 change(founder, "leave", "team")
 restore()
-sync(*[heir] * (not CONTROL), founder, heir, founder, heir)
+attend(*[heir] * (not CONTROL), founder, heir, founder, heir)
 need(newcomer.address in team(heir)["members"] and heir.send("team", "welcome"), "the group did not go on")
-sync(founder, heir)
+attend(founder, heir)
 code = newcomer("sync").code
 verdict(
     "welcome" in newcomer.fetch(),

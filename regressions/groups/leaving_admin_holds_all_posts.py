@@ -1,10 +1,10 @@
-"""After a loss, posts go once every admin has connected, though one had queued a last post and a leave. Promises: G1, G12.
+"""After a loss, posts go once every admin has vouched, though one had queued a last post and a leave. Promises: G1, G12.
 Control: that admin has queued only the post."""
 
 from devices import offline
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 up()
 leaver, admin, member = everybody = Worker(), Worker(), Worker()
@@ -17,7 +17,7 @@ if not CONTROL:
     offline(leaver, "group", "leave", "team").must()
 restore()
 for _ in range(4):
-    sync(*everybody)
+    attend(*everybody)
 saved = member.send("team", "anybody there?", 10)
 joined = "" if CONTROL else f"; the leaver's `group join` exits {leaver('group', 'join', 'team').code}"
 got = admin.fetch()

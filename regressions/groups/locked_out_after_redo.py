@@ -6,7 +6,7 @@ who knew. Control: the member connects only after that admin.
 
 from local_network import CONTROL, Worker, group, need, up, verdict, within
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 ann, bob, member, other = (Worker() for _ in range(4))
@@ -23,11 +23,11 @@ restore()
 
 change(bob, "add", "team", other.address)
 if not CONTROL:
-    sync(member)
-sync(ann, ann)
+    attend(member)
+attend(ann, ann)
 need(member.address in team(ann)["members"], "the addition was not made again")
 need(ann.send("team", "afterwards"), "the post was not saved")
-sync(ann, member, member)
+attend(ann, member, member)
 reads = within(15, lambda: "afterwards" in member.fetch())
 verdict(
     reads, f"the admin lists the member, whose device says {team(member)['state']!r}; it has the saved post: {reads}"

@@ -5,7 +5,7 @@ The lost change closed the group, and its admin and one member knew of it. Contr
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 up()
 admin, knew, away = Worker(), Worker(), Worker()
@@ -15,10 +15,10 @@ change(admin, *(("rename", "team", "squad") if CONTROL else ("leave", "team", "-
 sync(knew)
 restore()
 
-sync(admin, knew, admin, knew, away)
+attend(admin, knew, admin, knew, away)
 [name] = [line["name"] for line in away("group", "list").lines("group")]
 is_saved = away.send(name, "is anybody there")
-sync(admin, knew, away)
+attend(admin, knew, away)
 states = [line["group"]["state"] for worker in (knew, away) for line in worker("group", "list").lines("group")]
 need(len(states) == 2, "a member lost the group")
 has_it = "is anybody there" in knew.fetch()

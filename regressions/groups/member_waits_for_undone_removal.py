@@ -1,9 +1,9 @@
-"""After a loss, posts go once each admin has connected. A member saw a removal and not that the person was added again; a restore
+"""After a loss, posts go once each admin has vouched. A member saw a removal and not that the person was added again; a restore
 lost both, and another admin changed the group first. Promise: G15, promises.md. Control: the member has seen both."""
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 admin, absent, member, returned, other = (Worker() for _ in range(5))
@@ -17,5 +17,5 @@ change(admin, "add", "team", returned.address)
 sync(*[member] * CONTROL)
 restore()
 change(absent, "add", "team", other.address)
-sync(admin, absent, admin, member)
-verdict(member.send("team", "report", 8), f"every admin has connected; the post: {team(member)['waiting'] or 'saved'}")
+attend(admin, absent, admin, member)
+verdict(member.send("team", "report", 8), f"every admin has vouched; the post: {team(member)['waiting'] or 'saved'}")

@@ -1,12 +1,12 @@
 """After a restore has lost a removal, the removed person reads no post by a member on 0.3.0, and that post goes once the admin
-has connected. Promise: G1 (K35). Control: that member runs this release."""
+has vouched. Promise: G1 (K35). Control: that member runs this release."""
 
 import os
 
 import local_network as kit
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
 up()
@@ -28,7 +28,7 @@ kit.PROGRAM = older
 sent = poster("send", "team", "private", "--wait", "--timeout", 15)
 kit.PROGRAM = present
 has_leaked = "private" in removed.fetch()
-sync(admin)
+attend(admin)
 kit.PROGRAM = older
 sync(poster)
 kit.PROGRAM = present

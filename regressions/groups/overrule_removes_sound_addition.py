@@ -3,7 +3,7 @@ leave. Promise: G3, G9. Control: that admin has not left."""
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, events, sync, team
+from teams import attend, change, events, sync, team
 
 up()
 founder, leaver, absent, newcomer = (Worker() for _ in range(4))
@@ -15,8 +15,8 @@ change(*((founder, "rename", "team", "team") if CONTROL else (leaver, "leave", "
 sync(founder)
 restore()
 change(absent, "add", "team", newcomer.address)
-sync(newcomer)
-codes = [worker("sync").code for worker in 2 * [founder, leaver, absent]]
+attend(newcomer)
+codes = attend(*2 * [founder, leaver, absent])
 need(founder.send("team", "after"), "the group did not go on")
 verdict(
     "after" in newcomer.fetch(),

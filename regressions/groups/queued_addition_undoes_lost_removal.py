@@ -4,7 +4,7 @@ Control: the remover connects first, and the addition is held."""
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 remover, absent, member, removed = (Worker() for _ in range(4))
@@ -16,12 +16,12 @@ absent("group", "add", "team", removed.address, "--timeout", 0).must()
 change(remover, "remove", "team", removed.address)
 sync(member)
 restore()
-codes = [worker("sync").code for worker in [remover] * CONTROL + 2 * [absent, remover] + [member]]
+codes = attend(*[remover] * CONTROL + 2 * [absent, remover] + [member])
 if not member.send("team", "not for the removed"):
     # Only the remover can say whether the addition was meant to undo the removal.
     need("removing" in remover("outbox").out, "the group waits, and the remover is not asked")
     change(remover, "confirm", "team")
-    sync(absent, remover, member)
+    attend(absent, remover, member)
 need("not for the removed" in remover.fetch(), "the group did not go on")
 verdict(
     "not for the removed" not in removed.fetch(),

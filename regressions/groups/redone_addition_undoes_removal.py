@@ -1,4 +1,4 @@
-"""After a loss, a removed person reads no new post once every admin has connected. Of three admins, one added and then removed
+"""After a loss, a removed person reads no new post once every admin has vouched. Of three admins, one added and then removed
 them, one saw only the addition, and one saw neither and had a change of their own queued. Promise: G4, G15.
 Control: the second admin has seen the removal too. --remover-first: the remover connects before the second admin."""
 
@@ -6,7 +6,7 @@ import sys
 
 from local_network import CONTROL, Worker, group, need, up, verdict
 from restores import back_up, restore
-from teams import change, sync, team
+from teams import attend, change, sync, team
 
 up()
 remover, witness, absent, member, removed, other = (Worker() for _ in range(6))
@@ -21,12 +21,12 @@ sync(*[witness] * CONTROL)
 absent("group", "add", "team", other.address, "--timeout", 0).must()
 restore()
 order = [absent, remover, witness] if "--remover-first" in sys.argv else [absent, witness, remover]
-codes = [worker("sync").code for worker in 2 * order + [member]]
+codes = attend(*2 * order + [member])
 if not member.send("team", "not for the removed"):
     # Only the remover can say whether the addition was meant to undo the removal.
     need("removing" in remover("outbox").out, "the group waits, and the remover is not asked")
     change(remover, "confirm", "team")
-    sync(*order, *order, member)
+    attend(*order, *order, member)
 need("not for the removed" in remover.fetch(), "the group did not go on")
 verdict(
     "not for the removed" not in removed.fetch(),

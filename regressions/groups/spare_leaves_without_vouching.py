@@ -1,10 +1,10 @@
 """After a loss, a removed person reads no new post while the device that removed them is only offline, and nobody has run `group join`.
-Its owner steps down from their other device, which never heard of the removal. Promise: G4, promises.md ("An admin who may have had
-several devices must also run `group vouch`"). Control: that device only syncs."""
+Its owner steps down from their other device, which never heard of the removal. Promise: G4, promises.md.
+Control: that device only syncs."""
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 up()
 laptop, heir, member, removed = (Worker() for _ in range(4))
@@ -17,6 +17,7 @@ change(laptop, "remove", "team", removed.address)
 if not CONTROL:
     phone("group", "admin", "remove", "team", phone.address, "--timeout", 0).must()
 restore()
-sync(phone, heir, member)
+sync(phone)
+attend(heir, member)
 saved = member.send("team", "not for the removed", 8)
 verdict("not for the removed" not in removed.fetch(), f"the post is saved: {saved}; the removed has {removed.shown}")

@@ -4,7 +4,7 @@ Control: the nodes are not restored."""
 from devices import offline
 from local_network import CONTROL, Worker, each, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 up()
 first, second, member = everybody = Worker(), Worker(), Worker()
@@ -18,7 +18,7 @@ offline(first, "group", "admin", "remove", "team", first.address).must()
 if not CONTROL:
     restore()
 for _ in range(3):
-    sync(*everybody)
+    attend(*everybody)
 verdict(
     "my last notice" in member.fetch(), f"the member has {member.shown}; the author's sync exits {first('sync').code}"
 )

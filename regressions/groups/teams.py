@@ -1,5 +1,6 @@
 """What the checks of groups share."""
 
+import re
 from typing import Any
 
 from local_network import Worker, need
@@ -20,6 +21,19 @@ def sync(*workers: Worker) -> None:
     for worker in workers:
         synced = worker("sync")
         need(synced.code in (0, 3), f"sync exited with {synced.code}: {synced.err[-200:]}")
+
+
+def attend(*workers: Worker) -> list[int]:
+    """Each syncs, and an admin whom that asks for their word gives it. Returns the exit codes of the syncs."""
+    codes = []
+    for worker in workers:
+        synced = worker("sync")
+        need(synced.code in (0, 3), f"sync exited with {synced.code}: {synced.err[-200:]}")
+        codes.append(synced.code)
+        for name in re.findall(r"Warning: (.+?): .*wait for you as its admin", synced.err):
+            vouched = worker("group", "vouch", name, "--wait")
+            need(vouched.code in (0, 3), f"vouch exited with {vouched.code}: {vouched.err[-200:]}")
+    return codes
 
 
 def events(worker: Worker, name: str = "team") -> list[tuple[str, list[str]]]:

@@ -1,9 +1,9 @@
-"""After a loss, posts go once every admin has connected, though one of them has never run `group join`. Promise: G1.
+"""After a loss, posts go once every admin has vouched, though one of them has never run `group join`. Promise: G1.
 Control: that admin has the founder as a contact."""
 
 from local_network import CONTROL, Worker, group, up, verdict
 from restores import back_up, restore
-from teams import change, sync
+from teams import attend, change, sync
 
 up()
 founder, admin, member = everybody = Worker(), Worker(), Worker()
@@ -15,6 +15,6 @@ sync(*everybody)
 back_up()
 restore()
 for _ in range(4):
-    sync(*everybody)
+    attend(*everybody)
 saved = member.send("team", "anybody there?", 10)
 verdict(saved, f"after four syncs by all, a member's post is saved: {saved}")

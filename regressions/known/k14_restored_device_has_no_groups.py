@@ -14,6 +14,7 @@ if not CONTROL:
     op("network", "new-history", "--yes").must()
     settle().must()
 at(admin, "sync").must()
+at(admin, "group", "vouch", "team", "--wait").must()
 need(admin.send("team", "after the loss"), "the post was not saved")
 device = member.restored()
 synced = at(device, "sync")

@@ -18,7 +18,8 @@ if not CONTROL:
     settle().must()
 at(former, "group", "remove", "team", admin.address, "--wait", "--timeout", 15)
 for worker in admin, member, admin, member:
-    at(worker, "sync", "--timeout", 10)
+    if "wait for you" in at(worker, "sync", "--timeout", 10).err:
+        at(worker, "group", "vouch", "team", "--wait", "--timeout", 10)
 at(member, "send", "team", "for the real admin", "--wait", "--timeout", 15)
 got = ["for the real admin" in worker.fetch() for worker in (admin, former)]
 verdict(

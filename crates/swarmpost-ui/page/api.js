@@ -40,6 +40,8 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {number} changes_waiting
  * @property {string[]} questions The changes that are held for the worker's answer.
  * @property {"leaves" | "closes"} leaving
+ * @property {boolean} asks_your_word Whether everybody's posts wait for this admin to vouch.
+ * @property {boolean} awaits_admins Whether this worker's posts wait for that.
  * @property {string | null} waiting Why posts cannot go for now.
  * @property {number} member_count
  * @property {string[]} members

@@ -49,6 +49,7 @@ function draw({ key, name, address, request, blocked, unread, urgent, last, grou
     blocked ? "blocked" : request && "request",
     urgent && "urgent",
     group?.questions.length && "held",
+    group?.asks_your_word && "waits for you",
   ];
   const link = make(
     "a",

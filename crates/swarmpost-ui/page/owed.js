@@ -23,7 +23,22 @@ export async function showOwed({ progress }, open) {
   // Only an admin can make a change. One who has asked to leave still is one.
   find("button", "confirm-held").hidden = !open?.group?.you_are_admin && open?.group?.state !== "left";
   showAll(find("span", "held-text"), questions, (text) => make("p", {}, `${text[0].toUpperCase()}${text.slice(1)}.`));
+  showLoss(open);
   await listOwed();
+}
+
+/** @param {Conversation | undefined} open */
+function showLoss(open) {
+  const isAsked = !!open?.group?.asks_your_word;
+  // Joining a request only takes it up, and has its own button.
+  const isWaiting =
+    !!open?.group?.awaits_admins && !open.request && (open.group.may_post || open.group.state === "left");
+  find("div", "after-loss").hidden = !isAsked && !isWaiting;
+  find("button", "vouch").hidden = !isAsked;
+  find("button", "go-on").hidden = isAsked;
+  find("span", "after-loss-text").textContent = isAsked
+    ? "The network has lost data, which may have let a removed person back in. Everybody's posts here wait for your word."
+    : "The network has lost data. Your posts here wait for this group's admins.";
 }
 
 /** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */
@@ -45,4 +60,16 @@ find("button", "cancel-held").onclick = attempt(async () => {
   const key = openKey;
   const question = "Give up what is held? Posts that wait behind a removal then go, to that person too.";
   if (await ask(question, "Give up")) await act("cancel_changes", { key });
+});
+find("button", "vouch").onclick = attempt(async () => {
+  const key = openKey;
+  const question =
+    "Has each of your devices that changed this group connected since the loss, and is nobody whom you removed among its members?";
+  if (await ask(question, "Vouch")) await act("vouch_for_group", { key });
+});
+find("button", "go-on").onclick = attempt(async () => {
+  const key = openKey;
+  const question =
+    "Send without waiting? Your posts then go to all who are listed as members, even one who was removed.";
+  if (await ask(question, "Send anyway")) await act("join_group", { key });
 });

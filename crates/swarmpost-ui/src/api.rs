@@ -292,6 +292,9 @@ enum Action {
     JoinGroup {
         key: String,
     },
+    VouchForGroup {
+        key: String,
+    },
     MovePosts {
         key: String,
         to: String,
@@ -376,6 +379,7 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
             tx.remove_admins(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
         }
         Action::JoinGroup { key } => tx.join_group(&parse_key(&key)?)?,
+        Action::VouchForGroup { key } => tx.vouch_for_group(&parse_key(&key)?)?,
         Action::MovePosts { key, to } => drop(tx.move_posts(&parse_key(&key)?, &parse_key(&to)?)?),
         Action::Block { address, blocked } => tx.set_blocked(&tx.resolve_person(&address)?, blocked)?,
         Action::AddMember { key, member } => {

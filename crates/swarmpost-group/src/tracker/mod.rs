@@ -22,7 +22,7 @@ use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
 pub use intents::Decisions;
 pub use parting::Parting;
-pub use vouch::Vouching;
+pub use vouch::{Vouching, Word};
 
 use crate::{
     Charter, Entry, Group, Intent, IntentId, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
@@ -178,11 +178,6 @@ impl Archive {
     /// The names of the intents that wait.
     pub fn intent_ids(&self) -> impl Iterator<Item = IntentId> {
         self.intents.iter().map(|intent| intent.id)
-    }
-
-    /// Whether the device has made a record since it had `earlier`.
-    pub fn has_attempt_after(&self, earlier: &Self) -> bool {
-        self.attempt.as_ref().is_some_and(|new| Some(new.id()) != earlier.attempt.as_ref().map(Held::id))
     }
 }
 

@@ -1,15 +1,16 @@
 //! After a swarm's loss, its record may lack a removal that only one admin knows of. So nothing is posted until every
 //! admin has put back what they know and given the others their word, and one has then marked the record.
+//! No device gives that word unasked: the loss may have left no trace of another, which made a removal.
 
 use std::collections::BTreeMap;
 
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Era;
 
 use super::{Context, Effect, Standing, Tracker};
-use crate::{ADMINS_MAX, Cause, Group, Mark, Question, Wish};
+use crate::{ADMINS_MAX, Cause, Group, Intent, Mark, Question, Wish};
 
 /// Anyone can send their word, and this device may not know yet who is an admin.
 const WORDS_MAX: usize = 4 * ADMINS_MAX;
@@ -31,6 +32,21 @@ pub struct Vouching {
     told: Vec<Address>,
     /// The last era in which this device invited every member.
     invited_in: Era,
+}
+
+/// How an admin's own word stands, as far as their device has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// The record is sound, or the worker is no admin.
+    NotNeeded,
+    /// The record is disputed, so no word would count.
+    Disputed,
+    /// The group waits for it.
+    Asked,
+    /// They have given it, but the device has something to put back, or to hear, before it passes it on.
+    Waiting,
+    /// It is on its way to the other admins, or with them.
+    Given,
 }
 
 impl Vouching {
@@ -82,10 +98,29 @@ impl Tracker {
         self.vouching.is_sound()
     }
 
-    /// Whether the worker is an admin who has not said, with [`Tracker::hear_word`], that they know of nothing more.
-    pub fn lacks_own_word(&self, me: &Address) -> bool {
-        let is_admin = self.view.as_ref().is_some_and(|view| view.is_admin);
-        is_admin && !self.vouching.is_sound() && !self.is_disputed() && !self.vouching.has_word_of(me)
+    /// Gives the worker's word for this era. A stepping down that was held for want of it goes ahead.
+    pub fn give_word(&mut self, cx: &mut Context<impl CryptoRng>) {
+        self.hear_word(cx.me.address(), self.vouching.era);
+        let freed = cx.decisions.questions.extract_if(.., |question| question.cause == Cause::OwnWord);
+        for Question { wish, made_at, .. } in freed {
+            cx.archive.intents.push(Intent { id: cx.random.random(), made_at, wish });
+        }
+        self.count_intents(cx);
+    }
+
+    /// How that word stands.
+    pub fn own_word(&self, me: &Address) -> Word {
+        if self.is_sound() || !self.is_in() || !self.view.as_ref().is_some_and(|view| view.is_admin) {
+            Word::NotNeeded
+        } else if self.is_disputed() {
+            Word::Disputed
+        } else if !self.vouching.has_word_of(me) {
+            Word::Asked
+        } else if self.vouching.told.is_empty() || self.is_busy() {
+            Word::Waiting
+        } else {
+            Word::Given
+        }
     }
 
     /// Whether an admin was put out who had not vouched for the record, so that none ever will.
@@ -178,7 +213,7 @@ impl Tracker {
     fn may_give_word<R>(&self, cx: &Context<R>) -> bool {
         let is_asked = (cx.decisions.questions.iter())
             .any(|question| matches!(question.wish, Wish::Remove(_)) && question.cause == Cause::Overtaken);
-        !is_asked && (!cx.has_other_devices || self.vouching.has_word_of(&cx.me.address()))
+        !is_asked && self.vouching.has_word_of(&cx.me.address())
     }
 
     /// Holds the worker's own stepping down or leave while they cannot give their word, since nobody would wait for it

@@ -86,6 +86,9 @@ pub enum InputError {
     /// There is nothing to confirm or cancel.
     #[error("no change to that group is held")]
     NothingHeld,
+    /// See [`crate::Tx::own_word`].
+    #[error("that group does not wait for your word, as far as this device has heard")]
+    NoWordAsked,
     /// There is nothing left of it to confirm.
     #[error("this device has lost whom you were removing; remove them again, or cancel")]
     RemovalForgotten,

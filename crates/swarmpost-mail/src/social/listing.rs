@@ -69,6 +69,10 @@ pub struct GroupSummary {
     pub questions: Vec<String>,
     /// See [`Tx::leaving`].
     pub leaving: Leaving,
+    /// Whether everybody's posts wait for this admin's [`Tx::vouch_for_group`].
+    pub asks_your_word: bool,
+    /// Whether this worker's posts wait for the admins' word, or for [`Tx::join_group`].
+    pub awaits_admins: bool,
     /// Why posts cannot go for now.
     pub waiting: Option<String>,
 }

@@ -23,7 +23,7 @@ pub use contacts::Membership;
 pub use error::InputError;
 pub use groups::{
     Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,
-    Task, TaskName, Urgency,
+    Task, TaskName, Urgency, Word,
 };
 pub(crate) use groups::{Route, Whole};
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};

@@ -74,8 +74,6 @@ impl Story {
         self.world.run(RESTART_TIME);
         self.posts.clear();
 
-        // A copy of its author's home would vouch for what it never saw.
-        self.away.retain(|&device| self.world.address(device) != author);
         for device in std::mem::take(&mut self.away) {
             self.post(device);
             if self.world.random.random_bool(0.7) {
@@ -83,13 +81,13 @@ impl Story {
             }
         }
         self.world.sync(&[admin]);
-        // Admins who have several devices give their word when they are asked to.
+        // Admins give their word when they are asked to.
         self.world.sync(&self.present());
         let group = self.group;
         for device in self.present() {
             let summary =
                 self.world.look(device, |tx| Ok(tx.conversations()?.into_iter().find_map(|one| one.group)));
-            if summary.and_then(|one| one.waiting).is_some_and(|reason| reason.contains("wait for you")) {
+            if summary.is_some_and(|one| one.asks_your_word) {
                 self.attempt(device, |tx| tx.vouch_for_group(&group));
             }
         }

@@ -63,6 +63,23 @@ fn connect(world: &mut World, worker: Worker) {
     world.run(Duration::from_secs(30));
 }
 
+/// Syncs. An admin who is then asked for their word gives it.
+pub fn attend(world: &mut World, workers: &[Worker]) {
+    world.sync(workers);
+    let answer = |tx: &Tx| {
+        let asking = tx
+            .conversations()?
+            .into_iter()
+            .filter(|one| one.group.as_ref().is_some_and(|it| it.asks_your_word));
+        let names = Vec::from_iter(asking.filter_map(|one| one.name));
+        names.iter().try_for_each(|name| tx.vouch_for_group(&tx.look_up(name)?)).map(|()| !names.is_empty())
+    };
+    let asked = Vec::from_iter(workers.iter().filter(|&&one| world.command(one, answer).unwrap()));
+    if !asked.is_empty() {
+        world.sync(workers);
+    }
+}
+
 pub fn is_held(world: &World, worker: Worker, row: Row) -> bool {
     let line = world.look(worker, |tx| tx.line(tx.entry(row)?));
     line.state.is_unsent()
@@ -87,7 +104,7 @@ fn a_post_that_was_queued_offline_waits_until_a_lost_removal_is_back() {
         world.sync(&[restored]);
         assert!(is_held(&world, restored, other), "{loss:?}");
 
-        world.sync(&[admin]);
+        attend(&mut world, &[admin]);
         world.sync(&[bob, restored]);
         world.sync(&[admin, carol]);
         assert_eq!([admin, carol].map(|worker| texts(&world, worker, group).len()), [2, 0], "{loss:?}");
@@ -104,11 +121,11 @@ fn an_admin_who_knew_nothing_cannot_vouch_alone() {
         lose(&mut world, loss, |world| remove(world, ann, group, carol));
         world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
         let row = post(&mut world, bob, group, "not for carol");
-        world.sync(&[unaware]);
+        attend(&mut world, &[unaware]);
         world.sync(&[bob]);
         assert!(is_held(&world, bob, row), "{loss:?}");
 
-        world.sync(&[ann]);
+        attend(&mut world, &[ann]);
         world.sync(&[unaware, bob]);
         world.sync(&[ann, carol]);
         assert_eq!([ann, carol].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
@@ -134,7 +151,7 @@ fn a_former_admins_removal_of_the_real_one_is_held_and_she_puts_it_right() {
         assert_eq!(summaries(&world, max)[0].questions.len(), 1, "{loss:?}");
         post(&mut world, bob, group, "for the real admin");
         for worker in [ann, bob, ann, max] {
-            world.sync(&[worker]);
+            attend(&mut world, &[worker]);
         }
         assert_eq!([ann, max].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
     }
@@ -144,9 +161,9 @@ fn a_former_admins_removal_of_the_real_one_is_held_and_she_puts_it_right() {
 fn a_former_admin_who_insists_gets_no_members_posts() {
     let (mut world, group, [_, max, bob]) = former_admin(Loss::Restored);
     world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
-    world.sync(&[max]);
+    attend(&mut world, &[max]);
     let restored = world.restore_from_phrase(max);
-    world.sync(&[restored]);
+    attend(&mut world, &[restored]);
     assert_eq!(summaries(&world, restored)[0].admins.len(), 1);
     let row = post(&mut world, bob, group, "for the real admin");
     world.sync(&[bob]);
@@ -201,7 +218,7 @@ fn a_device_that_is_restored_after_its_list_was_lost_is_invited_again() {
         });
         let group = world.look(admin, |tx| tx.resolve("team"));
         post(&mut world, admin, group, "after the loss");
-        world.sync(&[admin]);
+        attend(&mut world, &[admin]);
         let restored = world.restore_from_phrase(bob);
         world.sync(&[restored]);
         assert_eq!(texts(&world, restored, group), ["after the loss"], "{loss:?}");
@@ -236,7 +253,7 @@ fn a_member_can_go_on_at_a_fork_that_lost_a_removal() {
         world.sync(&[bob]);
     });
     world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
-    world.sync(&[unaware]);
+    attend(&mut world, &[unaware]);
     let row = post(&mut world, bob, group, "so be it");
     world.sync(&[bob]);
     assert!(world.look(bob, |tx| tx.entry(row)).state != State::Saved);
@@ -260,7 +277,7 @@ fn a_loss_long_ago_does_not_slow_the_making_of_a_group() {
 fn open_k35_the_real_admin_overrules_a_former_one_who_insists() {
     let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
     world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
-    [max, ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    [max, ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
     assert!(
         world.look(ann, |tx| tx.admins(&group)) == world.look(bob, |tx| tx.admins(&group)),
         "the real admin is shut out"
@@ -348,7 +365,7 @@ fn an_admin_whose_leave_waits_behind_a_post_vouches_too() {
     lose(&mut world, Loss::Restored, |_| {});
     post(&mut world, leaver, group, "goodbye");
     world.command(leaver, |tx| tx.leave_group(&group)).unwrap();
-    [leaver, ann, leaver, ann].into_iter().for_each(|worker| world.sync(&[worker]));
+    [leaver, ann, leaver, ann].into_iter().for_each(|worker| attend(&mut world, &[worker]));
     assert_eq!(
         (texts(&world, ann, group), summaries(&world, ann)[0].member_count),
         (vec!["goodbye".into()], 1)
@@ -367,7 +384,7 @@ fn stepping_down_does_not_overtake_an_announcement_that_waits_for_the_admins() {
     lose(&mut world, Loss::Restored, |_| {});
     post(&mut world, ann, group, "my last notice");
     world.command(ann, |tx| tx.remove_admins(&group, &[own])).unwrap();
-    [ann, bob, ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    [ann, bob, ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
     assert_eq!(texts(&world, bob, group), ["my last notice"]);
     world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
     world.sync(&[ann]);
@@ -391,7 +408,7 @@ fn an_admin_who_knows_that_they_are_out_does_not_take_the_group_back() {
             remove(world, heir, group, carol);
         });
         post(&mut world, bob, group, "not for carol");
-        [founder, bob, carol, heir, bob, heir].into_iter().for_each(|worker| world.sync(&[worker]));
+        [founder, bob, carol, heir, bob, heir].into_iter().for_each(|worker| attend(&mut world, &[worker]));
         assert_eq!([heir, carol].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
     }
 }

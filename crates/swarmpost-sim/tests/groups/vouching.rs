@@ -1,20 +1,29 @@
 //! Whose word a group waits for after a loss, and who may give it.
 
-use super::losses::{LOSSES, Loss, is_held, lose, network};
+use super::losses::{LOSSES, Loss, attend, is_held, lose, network};
 use super::standing::{ADD, DEMOTE, LEAVE, PROMOTE, REMOVE, go_offline, make, queue};
 use super::*;
 
-/// Each connects alone, in this order, until all have heard from all.
+/// Each connects alone, in this order, until all have heard from all. Admins give their word when they are asked.
 fn take_turns(world: &mut World, workers: &[Worker]) {
+    take_turns_but(world, workers, &[]);
+}
+
+/// The same, but nobody answers on the `unattended` devices.
+fn take_turns_but(world: &mut World, workers: &[Worker], unattended: &[Worker]) {
     for &worker in workers.iter().cycle().take(4 * workers.len()) {
-        world.sync(&[worker]);
+        if unattended.contains(&worker) {
+            world.sync(&[worker]);
+        } else {
+            attend(world, &[worker]);
+        }
         go_offline(world, &[worker]);
     }
 }
 
 fn rename(world: &mut World, admin: Worker, group: PublicKey) {
     world.command(admin, |tx| tx.rename_group(&group, "forked")).unwrap();
-    world.sync(&[admin]);
+    attend(world, &[admin]);
 }
 
 #[test]
@@ -115,7 +124,7 @@ fn a_loss_from_before_a_strangers_group_was_met_gets_it_no_word() {
         world.sync(&[admin]);
         [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, founder, change, group, &[admin]));
         let before = world.events(admin).len();
-        take_turns(&mut world, &[admin, founder]);
+        take_turns_but(&mut world, &[admin, founder], &[admin]);
         let theirs = world.address(founder).mailbox();
         assert!(writes(&world, admin, before).iter().all(|(_, to)| *to != theirs), "{loss:?}");
     }
@@ -125,7 +134,7 @@ fn a_loss_from_before_a_strangers_group_was_met_gets_it_no_word() {
 fn check_spare(world: &mut World, group: PublicKey, [laptop, spare, bob, carol]: [Worker; 4]) {
     lose(world, Loss::Restored, |world| remove(world, laptop, group, carol));
     let row = post(world, bob, group, "not for carol");
-    take_turns(world, &[spare, bob]);
+    take_turns_but(world, &[spare, bob], &[spare]);
     assert!(is_held(world, bob, row));
 }
 
@@ -170,8 +179,7 @@ fn a_home_from_an_earlier_release_does_not_vouch_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "is_held")]
-fn open_n221_a_device_does_not_vouch_for_another_of_which_the_loss_left_no_trace() {
+fn a_device_does_not_vouch_for_another_of_which_the_loss_left_no_trace() {
     let mut world = network(121);
     let (group, [first, bob, carol]) = team(&mut world, 0);
     lose(&mut world, Loss::Restored, |world| {
@@ -180,8 +188,68 @@ fn open_n221_a_device_does_not_vouch_for_another_of_which_the_loss_left_no_trace
         remove(world, second, group, carol);
     });
     let row = post(&mut world, bob, group, "not for carol");
-    take_turns(&mut world, &[first, bob]);
+    take_turns_but(&mut world, &[first, bob], &[first]);
     assert!(is_held(&world, bob, row));
+}
+
+fn is_asked(world: &World, admin: Worker) -> bool {
+    let is_told =
+        world.look(admin, |tx| tx.groups_in_trouble()).iter().any(|one| one.1.contains("wait for you"));
+    assert_eq!(is_told, summaries(world, admin)[0].asks_your_word);
+    is_told
+}
+
+#[test]
+fn an_admin_is_asked_after_each_loss_until_they_answer_and_no_earlier_word_counts() {
+    for loss in LOSSES {
+        let mut world = network(122);
+        let (group, [admin, bob]) = team(&mut world, 0);
+        for _ in 0..2 {
+            assert!(world.command(admin, |tx| tx.vouch_for_group(&group)).is_err());
+            lose(&mut world, loss, |_| {});
+            assert!(world.command(admin, |tx| tx.vouch_for_group(&group)).is_err());
+            let row = post(&mut world, bob, group, "waits");
+            take_turns_but(&mut world, &[admin, bob], &[admin]);
+            assert!(
+                is_held(&world, bob, row) && is_asked(&world, admin) && !is_asked(&world, bob),
+                "{loss:?}"
+            );
+
+            // Going on with their own posts is no answer.
+            world.command(admin, |tx| tx.join_group(&group)).unwrap();
+            take_turns_but(&mut world, &[admin, bob], &[admin]);
+            assert!(is_held(&world, bob, row) && is_asked(&world, admin), "{loss:?}");
+
+            // Nor is a word that a second loss overtakes.
+            world.command(admin, |tx| tx.vouch_for_group(&group)).unwrap();
+            lose(&mut world, loss, |_| {});
+            take_turns_but(&mut world, &[admin, bob], &[admin]);
+            assert!(is_held(&world, bob, row) && is_asked(&world, admin), "{loss:?}");
+
+            take_turns(&mut world, &[admin, bob]);
+            assert!(world.look(bob, |tx| tx.entry(row)).state == State::Saved && !is_asked(&world, admin));
+        }
+    }
+}
+
+#[test]
+fn leaving_a_strangers_group_does_not_stand_for_an_admins_word() {
+    let mut world = network(123);
+    let (group, [founder, carol]) = team(&mut world, 0);
+    let first = world.add_worker();
+    [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, founder, change, group, &[first]));
+    world.sync(&[first]);
+    lose(&mut world, Loss::Restored, |world| {
+        let second = world.restore_from_phrase(first);
+        world.sync(&[second]);
+        remove(world, second, group, carol);
+    });
+    queue(&mut world, first, LEAVE, group, &[]);
+    let row = post(&mut world, founder, group, "not for carol");
+    take_turns_but(&mut world, &[first, founder], &[first]);
+    assert!(is_held(&world, founder, row) && is_asked(&world, first));
+    take_turns(&mut world, &[first, founder]);
+    assert!(!is_member(&world, founder, group, first) && !is_held(&world, founder, row));
 }
 
 fn is_member(world: &World, admin: Worker, group: PublicKey, person: Worker) -> bool {
@@ -349,13 +417,13 @@ fn an_admins_spare_device_neither_steps_down_nor_leaves_before_they_have_vouched
         lose(&mut world, Loss::Restored, |world| remove(world, laptop, group, carol));
         queue(&mut world, phone, if is_leave { LEAVE } else { DEMOTE }, group, &[laptop]);
         post(&mut world, other, group, "private");
-        take_turns(&mut world, &[phone, other, carol]);
+        take_turns_but(&mut world, &[phone, other, carol], &[phone]);
         assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
 
-        take_turns(&mut world, &[laptop, phone]);
+        take_turns_but(&mut world, &[laptop, phone], &[laptop, phone]);
         let answer = |tx: &Tx| if is_leave { tx.vouch_for_group(&group) } else { tx.confirm_changes(&group) };
         world.command(phone, answer).unwrap();
-        take_turns(&mut world, &[phone, other, carol]);
+        take_turns_but(&mut world, &[phone, other, carol], &[phone]);
         assert_eq!(world.look(other, |tx| tx.admins(&group)), [world.address(other)]);
         assert!(texts(&world, carol, group).is_empty());
         assert_eq!(world.stored_posts(other).len(), 1);
@@ -390,14 +458,14 @@ fn an_admins_word_never_sends_their_posts_early_and_joining_gives_no_word() {
         lose(&mut world, Loss::Restored, |_| {});
         let row = post(&mut world, second, group, "soon");
         for _ in 0..2 {
-            take_turns(&mut world, &[second]);
+            take_turns_but(&mut world, &[second], &[second]);
             world
                 .command(
                     second,
                     |tx| if is_word { tx.vouch_for_group(&group) } else { tx.join_group(&group) },
                 )
                 .unwrap();
-            take_turns(&mut world, &[second]);
+            take_turns_but(&mut world, &[second], &[second]);
             assert_eq!(is_held(&world, second, row), is_word);
         }
         let row = post(&mut world, other, group, "later");
@@ -434,7 +502,7 @@ fn a_word_that_comes_before_a_restored_admin_knows_the_group_counts() {
         lose(&mut world, Loss::Restored, |_| {});
         take_turns(&mut world, &[ann]);
         let restored = world.restore_from_phrase(max);
-        take_turns(&mut world, &[restored]);
+        take_turns_but(&mut world, &[restored], &[restored]);
         world.command(restored, |tx| tx.vouch_for_group(&group)).unwrap();
         let row = post(&mut world, bob, group, "all have vouched");
         take_turns(&mut world, &[restored, bob]);

@@ -5,12 +5,17 @@ use std::collections::BTreeSet;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership};
+use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership, Word};
 use swarmpost_client::{Address, Client, Error, Tx};
 
 use super::people::{list, marks, title};
 use super::words::{self, count};
-use super::{owed, send::Delivery, session::Session};
+use super::{
+    owed,
+    send::Delivery,
+    session::Session,
+    vouch::{ADVICE, vouch},
+};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -158,9 +163,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
     let (client, output) = (session.offline()?, session.output);
     // Whoever joins or leaves a group need not have confirmed it.
     let find = match command {
-        GroupCommand::Join(_) | GroupCommand::Vouch(_) | GroupCommand::Leave { .. } => {
-            |tx: &Tx, name: &str| tx.look_up(name)
-        }
+        GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
         _ => |tx: &Tx, name: &str| tx.resolve(name),
     };
     let queue = async |name: String, done, delivery: Delivery, work: &Work| {
@@ -260,8 +263,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
                 .await
         }
         GroupCommand::Vouch(Own { group, delivery }) => {
-            let vouch = |tx: &Tx, key: &PublicKey| tx.vouch_for_group(key).and_then(|()| stay_in(tx, key));
-            queue(group, "Vouched for", delivery, &vouch).await
+            return vouch(&client, output, &group, delivery).await;
         }
         GroupCommand::Leave { own: Own { group, delivery }, close } => {
             let leave =
@@ -377,6 +379,13 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         return Err(
             Exit::Refused.because(format!("leaving waits for your answer: {}", owed::describe(question)))
         );
+    }
+    if changes > 0 && done == "Left" && client.read(|tx| tx.own_word(&key))? == Word::Asked {
+        let why = format!("leaving {name} waits for your word, since its swarm has had a loss. {ADVICE}");
+        if delivery.wait {
+            return Err(Exit::Refused.because(why));
+        }
+        output.note(format!("Warning: {why}."));
     }
     if changes == 0 && is_met == Some(false) {
         return Err(Exit::Refused

@@ -18,6 +18,7 @@ mod session;
 mod status;
 mod suspending;
 mod unfinished;
+mod vouch;
 mod warnings;
 mod whole_lines;
 mod words;

@@ -313,3 +313,28 @@ fn an_admins_word_after_a_loss_has_left_by_the_time_that_vouch_ends() {
     member.ok(&["send", "team", "afterwards", "--timeout", "0"]);
     eventually(|| member.run(&["sync"]).code == 0);
 }
+
+#[test]
+fn vouch_succeeds_only_for_a_loss_that_the_device_had_heard_of() {
+    let world = World::running();
+    let [admin, member] = crate::groups::team(&world, ["admin", "member"]);
+    let vouch = |words: &[&str]| admin.run(&[&["group", "vouch", "team"], words].concat());
+    assert!(vouch(&["--wait"]).stdout.contains("needs no word"));
+    assert_eq!(member.run(&["group", "vouch", "team"]).code, 2);
+    operate(&world, &["new-history", "--yes", "--timeout", "60s"]);
+    eventually(|| member.run(&["sync"]).stderr.contains("each of its admins has run `group vouch`"));
+    member.run(&["send", "team", "afterwards", "--timeout", "0"]);
+
+    assert_eq!(vouch(&["--timeout", "0"]).code, 4);
+    let first = vouch(&["--wait"]);
+    assert!(first.code == 3 && first.stderr.contains("no word was given"), "{}", first.stderr);
+    assert_eq!(member.run(&["sync"]).code, 3);
+    for command in ["status", "fetch", "sync"] {
+        assert!(admin.run(&[command]).stderr.contains("wait for you"), "{command}");
+    }
+
+    assert!(vouch(&["--timeout", "0"]).stdout.contains("is queued"));
+    assert_eq!(vouch(&["--wait", "--timeout", "0"]).code, 4);
+    assert!(vouch(&["--wait"]).stdout.contains("Vouched for team"));
+    member.ok(&["sync"]);
+}

@@ -12,6 +12,8 @@ use swarmpost_store::Keys;
 use swarmpost_wire::mail::Refusal;
 
 use super::Kept;
+use super::Word;
+use super::route::OWN_WORD;
 use crate::social::contacts::{About, Group};
 use crate::social::{GroupSummary, InputError, Membership};
 use crate::{Result, Row, Tx};
@@ -132,17 +134,25 @@ impl Tx<'_> {
     }
 
     /// Gives this admin's word that none of their devices knows of a removal which the group's swarm has lost. Posts go once
-    /// every admin has. It says nothing of a loss that this device has yet to hear of.
+    /// every admin has. It counts for no loss that this device has yet to hear of, and is refused if none calls for it.
     pub fn vouch_for_group(&self, key: &PublicKey) -> Result<()> {
         self.group(key)?.ok_or(InputError::NotAGroup)?;
         let mut kept = self.groups().get(key)?.ok_or(InputError::KeysLost)?;
         if !kept.tracker.view.as_ref().ok_or(InputError::KeysLost)?.is_admin {
             return Err(InputError::NotAdmin.into());
         }
-        kept.tracker.hear_word(self.identity().address(), kept.tracker.era());
-        self.groups().put(&mut kept)?;
+        if matches!(self.own_word(key)?, Word::NotNeeded | Word::Disputed) {
+            return Err(InputError::NoWordAsked.into());
+        }
+        self.groups().step(&mut kept, |tracker, cx| tracker.give_word(cx))?;
         self.retry_refused()?;
         self.groups().take_up(key)
+    }
+
+    /// How the worker's word for a group stands. See [`Tx::vouch_for_group`].
+    pub fn own_word(&self, key: &PublicKey) -> Result<Word> {
+        let (kept, me) = (self.groups().get(key)?, self.identity().address());
+        Ok(kept.map_or(Word::NotNeeded, |kept| kept.tracker.own_word(&me)))
     }
 
     /// What leaving would do, once the changes that wait on this device have been made.
@@ -280,12 +290,18 @@ impl Tx<'_> {
             let tracker = &kept.tracker;
             let may_post = tracker.view.as_ref().is_some_and(|view| view.post_key().is_some());
             let is_held = !tracker.readmitted.is_empty() || tracker.awaits_admins() && may_post;
-            if tracker.is_in() && (tracker.trouble.is_some() || is_held) {
-                troubled.extend(
-                    self.about(&kept.key())?
-                        .and_then(|about| about.name)
-                        .zip(self.groups().hold(&kept.key())?),
-                );
+            let is_stopped = tracker.is_in() && (tracker.trouble.is_some() || is_held);
+            let mut reasons =
+                Vec::from_iter(if is_stopped { self.groups().hold(&kept.key())? } else { None });
+            // Others wait for it, whatever this worker's own posts do.
+            if self.groups().awaits_own_word(&kept) {
+                reasons.push(OWN_WORD.to_owned());
+                reasons.dedup();
+            }
+            if !reasons.is_empty()
+                && let Some(name) = self.about(&kept.key())?.and_then(|about| about.name)
+            {
+                troubled.extend(reasons.into_iter().map(|reason| (name.clone(), reason)));
             }
         }
         Ok(troubled)
@@ -311,6 +327,10 @@ impl Tx<'_> {
             changes_waiting: kept.as_ref().map_or(0, |kept| kept.tracker.changes_waiting()),
             questions: self.questions(key)?,
             leaving: self.leaving(key)?,
+            asks_your_word: kept.as_ref().is_some_and(|kept| self.groups().awaits_own_word(kept)),
+            awaits_admins: kept
+                .as_ref()
+                .is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins()),
             waiting: if may_post { self.groups().hold(key)? } else { None },
         })
     }

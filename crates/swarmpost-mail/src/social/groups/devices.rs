@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_group::tracker::Standing;
 use swarmpost_group::{IntentId, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::RecordId;
 
-use super::{Groups, Kept};
+use super::Groups;
 use crate::Result;
-use crate::social::is_request;
 
 /// Releases up to 0.3.0 kept no such note, so a home of theirs cannot tell that it is the only one.
 const MADE_HERE: &str = "records of the list that were made here";
@@ -46,14 +44,6 @@ impl Groups<'_> {
 
     pub(super) fn inherited(self) -> Result<BTreeSet<IntentId>> {
         Ok(self.0.setting(INHERITED)?.unwrap_or_default())
-    }
-
-    /// Whether another of the worker's devices may know more of a group. None has changed one that is a request, so
-    /// leaving that waits for nothing.
-    pub(super) fn may_know_less(self, kept: &Kept) -> Result<bool> {
-        let is_leaving = matches!(kept.tracker.standing, Standing::Leaving | Standing::Left);
-        Ok((self.has_other_devices()? || self.is_list_in_doubt()?)
-            && !(is_leaving && is_request(self.0, &kept.key())?))
     }
 
     pub(super) fn has_other_devices(self) -> Result<bool> {

@@ -2,6 +2,7 @@
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
+use swarmpost_group::tracker::Word;
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, LossMark};
 
@@ -38,7 +39,6 @@ impl Groups<'_> {
         match self.get(key)? {
             Some(mut kept) => {
                 let era = Era { loss, maps: kept.tracker.era().maps.max(self.history()?) };
-                self.note_first_era(key, era)?;
                 self.hear_era(&mut kept, era)
             }
             None => Ok(()),
@@ -61,26 +61,9 @@ impl Groups<'_> {
         self.hear_era(&mut kept, era).map(|()| true)
     }
 
-    /// Whether a group waits for the word of this admin, which the device does not give unasked.
-    pub(super) fn awaits_own_word(self, kept: &Kept) -> Result<bool> {
-        Ok(self.lacks_own_word(kept)
-            && (self.has_other_devices()?
-                || is_request(self.0, &kept.key())? && !self.may_vouch_for_stranger(kept)?))
-    }
-
-    pub(super) fn lacks_own_word(self, kept: &Kept) -> bool {
-        kept.tracker.lacks_own_word(&self.0.identity().address())
-    }
-
-    /// Hears that the worker's list has shown no other device, so that this one may give its word.
-    pub(super) fn resume_vouching(self) -> Result<()> {
-        for mut kept in self.all()? {
-            if self.lacks_own_word(&kept) && !self.awaits_own_word(&kept)? {
-                kept.tracker.doubt();
-                self.put(&mut kept)?;
-            }
-        }
-        Ok(())
+    /// Whether a group waits for the word of this admin.
+    pub(super) fn awaits_own_word(self, kept: &Kept) -> bool {
+        kept.tracker.own_word(&self.0.identity().address()) == Word::Asked
     }
 
     pub(super) fn hear_word(self, from: Address, key: &PublicKey, era: Era) -> Result<()> {
@@ -111,9 +94,6 @@ impl Groups<'_> {
             return Ok(());
         }
         kept.tracker.hear_era(era);
-        if self.lacks_own_word(kept) {
-            self.check_list()?;
-        }
         self.put(kept)
     }
 

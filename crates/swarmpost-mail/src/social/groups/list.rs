@@ -160,8 +160,7 @@ impl Groups<'_> {
             if is_answered {
                 state.doubts_answered = doubts;
             }
-        })?;
-        if self.is_list_in_doubt()? { Ok(()) } else { self.resume_vouching() }
+        })
     }
 
     pub(super) fn take_entry(self, entry: &Entry) -> Result<()> {

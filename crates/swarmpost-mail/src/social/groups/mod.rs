@@ -36,6 +36,7 @@ pub(crate) use mending::Whole;
 use notices::{Answer, Notice};
 pub use owed::{Owed, OwedKind};
 pub(crate) use route::Route;
+pub use swarmpost_group::tracker::Word;
 pub use tasks::{Answered, Task, TaskName, Urgency};
 
 use super::Membership;
@@ -142,7 +143,8 @@ impl Groups<'_> {
         before.0.parting = tx.setting(&setting(PARTING, &key))?.flatten();
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing == Standing::Gone;
-        let (has_other_devices, inherited) = (self.may_know_less(kept)?, self.inherited()?);
+        let (has_other_devices, inherited) =
+            (self.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
@@ -174,15 +176,10 @@ impl Groups<'_> {
             tx.set_setting(&setting(PARTING, &key), &archive.parting)?;
         }
         if super::is_request(tx, &key)? {
-            let is_word = |effect: &Effect| matches!(effect, Effect::Vouch(..));
-            let writes = effects.iter().any(is_word) || archive.has_attempt_after(&before.0);
-            if !self.may_vouch_for_stranger(kept)? {
-                kept.tracker.put_off_chores(&archive);
-                effects.retain(|effect| !is_word(effect));
-            } else if writes {
-                self.count_write_for_stranger(kept)?;
-            }
-            effects.retain(|effect| !matches!(effect, Effect::InviteAgain(..) | Effect::AwaitAnswer(..)));
+            kept.tracker.put_off_chores(&archive);
+            effects.retain(|effect| {
+                !matches!(effect, Effect::InviteAgain(..) | Effect::AwaitAnswer(..) | Effect::Vouch(..))
+            });
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
             let is_told = effects.iter().any(|effect| matches!(effect, Effect::Leave(..)));
             if is_told && was_gone || kept.tracker.has_said_goodbye() {

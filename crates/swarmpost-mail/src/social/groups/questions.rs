@@ -70,11 +70,11 @@ impl Tx<'_> {
             (Cause::Rejected(why), _) => why.to_string(),
             (Cause::Behind, _) => "only an admin can make your other held changes".to_owned(),
             (Cause::Unvouched, _) => {
-                "the group's swarm has had a loss, and that admin has not connected since. If you confirm before they do, every member's posts wait until they run `group join`".to_owned()
+                "the group's swarm has had a loss, and that admin has not vouched for it since. If you confirm before they do, every member's posts wait until they run `group join`".to_owned()
             }
             (Cause::PostsWait, _) => "your announcements had to wait; confirm it once they have gone".to_owned(),
             (Cause::OwnWord, _) => {
-                "the group's swarm has had a loss. Sync any of your other devices that has changed it, and check its members, before you confirm".to_owned()
+                "the group's swarm has had a loss. Sync any of your other devices that has changed it, and check its members, before you confirm or vouch".to_owned()
             }
             (Cause::Inherited, _) => "it was waiting when this home was copied, and may be out of date".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),

@@ -11,8 +11,8 @@ use super::Groups;
 use crate::Result;
 use crate::social::Membership;
 
-const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has connected and answered what they are asked, or you go on with `group join`";
-const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
+const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
+pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 
 /// What is to be done with a group's queued posts.
@@ -60,8 +60,7 @@ impl Groups<'_> {
                         held(&format!("posts wait for your answer, since {}", self.0.question_text(removal)?))
                     }
                     _ if !tracker.awaits_admins() || tracker.is_busy() => Ok(Some(Route::Wait)),
-                    _ if self.awaits_own_word(&kept)? => held(OWN_WORD),
-                    _ if self.lacks_own_word(&kept) && self.is_list_in_doubt()? => Ok(Some(Route::Wait)),
+                    _ if self.awaits_own_word(&kept) => held(OWN_WORD),
                     _ if tracker.is_disputed() => held(DISPUTED),
                     _ => held(UNVOUCHED),
                 }

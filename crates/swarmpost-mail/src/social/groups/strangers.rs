@@ -1,7 +1,6 @@
 //! Groups that are requests: the worker has not taken them up, and their inviter is no contact.
 //!
-//! Anyone can make one. So its record has a budget, and the device writes nothing unasked that its admins could see,
-//! unless its swarm has a loss. No stranger can bring one about, and every member's posts then wait for each admin.
+//! Anyone can make one. So its record has a budget, and the device writes nothing unasked that its admins could see.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +9,9 @@ use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Standing, is_time_to_repeat};
 use swarmpost_store::Keys;
-use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::RecordPage;
 
-use super::{GroupEventKind, Groups, Kept, Notice, Task, TaskName, setting};
+use super::{GroupEventKind, Groups, Notice, Task, TaskName};
 use crate::Result;
 use crate::social::contacts::About;
 use crate::social::is_request;
@@ -25,10 +23,6 @@ const SHARED_BYTES: usize = 2_000_000;
 const LOW_DATA_SHARED_BYTES: usize = 64_000;
 /// What each may take in any case, so that one stranger cannot stop the others' groups.
 const OWN_BYTES: usize = 8000;
-/// An era in which the device has read a group, and how often it may still write unasked in that one.
-const WRITES_LEFT: &str = "unasked writes left in";
-/// Enough to give its word, to give it again to an admin who is put back, and to mark the record, each with a retry.
-const WRITES_AFTER_LOSS: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Spent {
@@ -59,30 +53,6 @@ impl Groups<'_> {
     pub(super) fn is_budget_spent(self) -> Result<bool> {
         let shared = if self.0.low_data()? { LOW_DATA_SHARED_BYTES } else { SHARED_BYTES };
         Ok(self.spent()?.bytes.values().sum::<usize>() > shared)
-    }
-
-    /// Hears that a group has been read to its end in `era`. A loss before the first time earns it nothing.
-    pub(super) fn note_first_era(self, key: &PublicKey, era: Era) -> Result<()> {
-        let name = setting(WRITES_LEFT, key);
-        match self.0.setting::<(Era, u8)>(&name)? {
-            Some(_) => Ok(()),
-            None => self.0.set_setting(&name, &(era, 0_u8)),
-        }
-    }
-
-    /// Whether the device does an admin's part in ending the wait after a loss, though the group is a request.
-    pub(super) fn may_vouch_for_stranger(self, kept: &Kept) -> Result<bool> {
-        Ok(!kept.tracker.is_sound() && self.writes_left(kept)? > 0)
-    }
-
-    pub(super) fn count_write_for_stranger(self, kept: &Kept) -> Result<()> {
-        let left = self.writes_left(kept)?.saturating_sub(1);
-        self.0.set_setting(&setting(WRITES_LEFT, &kept.key()), &(kept.tracker.era(), left))
-    }
-
-    fn writes_left(self, kept: &Kept) -> Result<u8> {
-        let noted = self.0.setting::<(Era, u8)>(&setting(WRITES_LEFT, &kept.key()))?;
-        Ok(noted.map_or(0, |(era, left)| if era == kept.tracker.era() { left } else { WRITES_AFTER_LOSS }))
     }
 
     /// Hears that the worker has joined a group, posted to it or changed it.

@@ -101,10 +101,7 @@ impl Groups<'_> {
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
-            if kept.tracker.is_due(self.0.wall())
-                && !self.must_post_first(&kept)?
-                && !self.must_read_list_first(&kept)?
-            {
+            if kept.tracker.is_due(self.0.wall()) && !self.must_post_first(&kept)? {
                 let urgency = match &kept.tracker {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
@@ -260,9 +257,6 @@ impl Groups<'_> {
     }
 
     fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
-        if self.must_read_list_first(&kept)? {
-            return Ok(None);
-        }
         let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);
         let is_announced = kept.tracker.view.as_ref().is_some_and(|view| view.state.announce);
         let posts_wait = is_announced
@@ -301,11 +295,6 @@ impl Groups<'_> {
             && self.0.outgoing().has_mail(&queue)?)
     }
 
-    /// Whether an admin who goes has yet to hear from their list if they may give their word.
-    fn must_read_list_first(self, kept: &Kept) -> Result<bool> {
-        Ok(self.lacks_own_word(kept) && self.is_list_in_doubt()? && self.is_handing_over(kept)?)
-    }
-
     /// Whether a leaver has no change left to make, no question to answer, no word to give, and no post that will go.
     fn is_drained(self, kept: &Kept) -> Result<bool> {
         let queue = MailboxId(kept.key());
@@ -314,7 +303,7 @@ impl Groups<'_> {
             || kept.tracker.trouble.is_some()
             || kept.tracker.awaits_admins();
         let is_asked = !self.decisions(&queue.0)?.questions.is_empty();
-        let owes_word = self.lacks_own_word(kept) && self.may_know_less(kept)?;
+        let owes_word = self.awaits_own_word(kept);
         Ok(!(has_posts && can_post || is_asked || owes_word || kept.must_move || kept.tracker.is_changing()))
     }
 }
