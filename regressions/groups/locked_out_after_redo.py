@@ -22,6 +22,7 @@ need(team(member).get("state") == "active", "the member never joined")
 restore()
 
 change(bob, "add", "team", other.address)
+attend(bob)
 if not CONTROL:
     attend(member)
 attend(ann, ann)

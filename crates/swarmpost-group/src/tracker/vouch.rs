@@ -10,6 +10,7 @@ use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Era;
 
 use super::{Context, Effect, Standing, Tracker};
+use crate::review::carry_forward;
 use crate::{ADMINS_MAX, Cause, Group, Intent, Mark, Question, Wish};
 
 /// Anyone can send their word, and this device may not know yet who is an admin.
@@ -186,6 +187,7 @@ impl Tracker {
             Vec::from_iter(other_admins(group, me).filter(|one| group.is_admin() && is_awaited(one)));
         let mut questions = Vec::new();
         for intent in &mut cx.archive.intents {
+            carry_forward(group, &mut questions, &intent.wish);
             let ousted = Vec::from_iter(awaited.iter().copied().filter(|admin| intent.wish.unseats(admin)));
             let wish = match intent.wish {
                 _ if ousted.is_empty() => continue,

@@ -509,3 +509,15 @@ fn a_word_that_comes_before_a_restored_admin_knows_the_group_counts() {
         assert!(!is_held(&world, bob, row), "{seed}");
     }
 }
+
+#[test]
+fn a_demotion_that_waits_for_an_admins_word_is_taken_back_by_a_later_promotion() {
+    let mut world = network(147);
+    let (group, [ann, away]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[away]);
+    lose(&mut world, Loss::Restored, |_| {});
+    [DEMOTE, PROMOTE].into_iter().for_each(|change| queue(&mut world, ann, change, group, &[away]));
+    take_turns(&mut world, &[ann]);
+    assert_eq!(summaries(&world, ann)[0].questions, [""; 0]);
+    assert_eq!(summaries(&world, ann)[0].admins.len(), 2);
+}
