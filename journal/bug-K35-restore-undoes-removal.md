@@ -25,6 +25,11 @@ alike to whoever saw neither, and only a time signed by the swarm could order th
 a loss that the operator never declares starts no era. Having each admin vouch with a record of their own was the first plan, but an admin who knew
 nothing would then fork the record every time.
 
+**Tried.** Never putting out an admin who has not vouched, even when that is confirmed: one arm less in `mark_change`. It closes the case for unaltered programs, and `open_k35_…` passed.
+But an admin whose phone is lost or stolen never vouches, and could then never be removed: `losses::an_admin_who_never_vouches_can_still_be_put_out` failed. That is worse, so it was undone.
+No rule on today's records can do both. Ann, whose removal of Max was lost, holds a record that removes him, signed with the old admin key. A thief with Ann's phone and an altered program can
+sign the same bytes after Max has rightly removed her. Whatever puts Ann back puts the thief back. Receipts that a swarm signs for each record would tell them apart; that new protocol was not tried.
+
 `losses::open_k35_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
 
 The fix at first took `Lost` for a failure, so a new group's first record rested for 2 to 4 s on any shard that had ever had a loss. The clumsy worker found that,

@@ -459,3 +459,21 @@ fn open_k14_a_restored_member_finds_their_group_though_both_copies_of_their_list
     serve_list(&mut world, restored, &mut BTreeMap::new());
     assert!(!summaries(&world, restored).is_empty(), "it has no group");
 }
+
+#[test]
+fn an_admin_who_never_vouches_can_still_be_put_out() {
+    let mut world = network(82);
+    let (group, [ann, stolen]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[stolen]);
+    world.sync(&[stolen]);
+    lose(&mut world, Loss::Restored, |_| {});
+    queue(&mut world, ann, REMOVE, group, &[stolen]);
+    attend(&mut world, &[ann]);
+    world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[ann]);
+    assert_eq!(summaries(&world, ann)[0].member_count, 1, "the stolen phone is still in");
+    let row = post(&mut world, ann, group, "private");
+    await_saved(&mut world, ann, row);
+    world.sync(&[stolen]);
+    assert!(texts(&world, stolen, group).is_empty());
+}
