@@ -11,4 +11,4 @@ Since [N990](bug-N990-log-taken-back-is-forgotten.md)'s fix it then took the log
 
 **Fix.** While the new history lacks voters, a log that was taken back gives way only to a leader, or to a request for its entries. It costs nothing.
 
-**Test.** `a_loss_is_accepted_after_the_founder_is_wiped` runs that seed, and failed without the fix. A change of schedule would blunt it, and there is no directed test yet.
+**Tests.** `a_log_that_was_taken_back_gives_way_to_a_leader_…` in `swarmpost-replica`, and `a_loss_is_accepted_after_the_founder_is_wiped`, which runs that seed. Both failed without the fix.

@@ -5,7 +5,7 @@ use swarmpost_disk::MemoryDisk;
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::Lead;
-use crate::wire::Body;
+use crate::wire::{Body, Note};
 
 /// The contents of a disk's files under `folder`, by name.
 fn files_in(disk: &MemoryDisk, folder: &str) -> Vec<(String, Vec<u8>)> {
@@ -272,20 +272,41 @@ fn a_backup_from_the_future_that_a_whole_restore_gave_up_does_not_pass_for_a_mat
     assert_eq!((cluster.total("copies_set_aside"), cluster.metric(5, "copies_set_aside")), (1, 1));
 }
 
-#[test]
-fn a_log_that_is_set_aside_just_after_it_was_taken_back_is_taken_back_again() {
+/// Also returns a note by which the founder, now dead, offered to fill node 2.
+fn founder_gone() -> (Cluster, Note) {
     let (mut cluster, kept) = stranded();
     let held = cluster.hold(|note| note.history.number > 0);
     cluster.accept_loss(7, kept);
     cluster.run(secs(3));
     cluster.kill([1]);
-    let is_bid = |(from, to, note): &(u32, u32, crate::wire::Note)| {
+    let is_bid = |(from, to, note): &(u32, u32, Note)| {
         (*from, *to) == (1, 2) && matches!(note.body, Body::Heartbeat(_) | Body::Append(_))
     };
     let (.., bid) = held.take().into_iter().find(is_bid).expect("the founder has spoken");
-    for _ in 0..3 {
-        cluster.deliver_note(1, 2, &bid);
-        cluster.until("it to be set aside", ms(50), |cluster| cluster.node(2).log(GROUP).is_none());
-        cluster.until("it to be taken back", secs(10), |cluster| cluster.node(2).log(GROUP).is_some());
+    (cluster, bid)
+}
+
+fn set_aside_and_take_back(cluster: &mut Cluster, bid: &Note) {
+    cluster.deliver_note(1, 2, bid);
+    cluster.until("it to be set aside", ms(50), |cluster| cluster.node(2).log(GROUP).is_none());
+    cluster.until("it to be taken back", secs(10), |cluster| cluster.node(2).log(GROUP).is_some());
+}
+
+#[test]
+fn a_log_that_is_set_aside_just_after_it_was_taken_back_is_taken_back_again() {
+    let (mut cluster, bid) = founder_gone();
+    (0..3).for_each(|_| set_aside_and_take_back(&mut cluster, &bid));
+}
+
+#[test]
+fn a_log_that_was_taken_back_gives_way_to_a_leader_and_to_no_other_member() {
+    let (mut cluster, bid) = founder_gone();
+    set_aside_and_take_back(&mut cluster, &bid);
+    // What a member says that the founder had filled, and that can lead nothing.
+    for body in [Body::AskWhere(Default::default()), Body::Resigned { term: 1 }] {
+        cluster.deliver_note(3, 2, &Note { body, ..bid.clone() });
+        cluster.run(ms(50));
+        assert!(cluster.node(2).log(GROUP).is_some(), "it is set aside again");
     }
+    set_aside_and_take_back(&mut cluster, &bid);
 }

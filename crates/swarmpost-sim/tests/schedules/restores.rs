@@ -249,7 +249,17 @@ fn assert_lost_future_costs_nothing(
     each(&mut world, &members, World::start);
     world.run(seconds(10));
     world.heal();
-    assert!(world.read_everywhere(mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
+    assert_only_the_future_is_given_up(&mut world, mailbox, &saved, &members, node);
+}
+
+fn assert_only_the_future_is_given_up(
+    world: &mut World,
+    mailbox: &Mailbox,
+    saved: &[swarmpost_base::MessageId],
+    members: &[NodeId],
+    node: NodeId,
+) {
+    assert!(world.read_everywhere(mailbox).iter().all(|fetched| fetched.ids[1..4] == *saved));
     let sets_aside =
         |node: &&NodeId| world.disk(**node).files().iter().any(|(path, _)| path.starts_with("set-aside"));
     assert_eq!(Vec::from_iter(members.iter().filter(sets_aside)), [&node]);
@@ -348,7 +358,14 @@ fn a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_ne
     world.insist(Request::DeclareLost(vec![late]));
     world.wait_for("a leader", seconds(10), |world| world.leader(SHARD).is_some());
     world.heal();
-    assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
+    assert_only_the_future_is_given_up(&mut world, &mailbox, &saved, &members, late);
+}
+
+/// The same, with no help from the operator.
+#[test]
+#[should_panic(expected = "lacks a current shard0")]
+fn open_k20_members_get_past_a_later_disk_that_has_been_through_many_power_cuts() {
+    assert_compacted_future_wins_no_election(&[(false, true)], 40, false);
 }
 
 fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: u32, is_refilled: bool) {

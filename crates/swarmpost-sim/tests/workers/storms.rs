@@ -8,6 +8,7 @@ use super::*;
 
 /// A hundred and sixty reads a second.
 const TURN: Duration = Duration::from_millis(100);
+const POLL: Receive = Receive::Poll(Duration::from_secs(30));
 
 /// One swarm, which holds two groups and the mailboxes of the two people in them. Bob is away.
 struct Scene {
@@ -44,11 +45,7 @@ impl Scene {
         Self { world, alice, bob, hot, hot_mailbox, quiet }
     }
 
-    /// Gives each of `members` this many seconds of subscriptions to the hot group.
-    fn storm(&mut self, members: &[NodeId], seconds: u32) {
-        self.storm_of(Fetch { follow: true, ..Fetch::default() }, members, seconds);
-    }
-
+    /// Gives each of `members` this many seconds of such reads of the hot group.
     fn storm_of(&mut self, fetch: Fetch, members: &[NodeId], seconds: u32) {
         for &member in members {
             self.world.slow_cpu(member, TURN);
@@ -74,15 +71,20 @@ fn has_news(world: &World, worker: Worker, group: PublicKey) -> bool {
 
 #[test]
 fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_waits() {
-    assert_crowd_holds_up_nothing_else(Fetch { follow: true, ..Fetch::default() });
+    assert_crowd_holds_up_nothing_else(Fetch { follow: true, ..Fetch::default() }, Receive::Push);
 }
 
 #[test]
 fn a_crowd_that_only_fetches_causes_no_failure_and_holds_up_nothing_else() {
-    assert_crowd_holds_up_nothing_else(Fetch::default());
+    assert_crowd_holds_up_nothing_else(Fetch::default(), Receive::Push);
 }
 
-fn assert_crowd_holds_up_nothing_else(crowd: Fetch) {
+#[test]
+fn a_poller_waits_out_a_crowd_that_fetches_with_no_failure_and_nothing_else_on_the_device_waits() {
+    assert_crowd_holds_up_nothing_else(Fetch::default(), POLL);
+}
+
+fn assert_crowd_holds_up_nothing_else(crowd: Fetch, receive: Receive) {
     let mut scene = Scene::new(1);
     let letter = text(&mut scene.world, scene.alice, scene.bob);
     scene.world.sync(&[scene.alice]);
@@ -90,6 +92,7 @@ fn assert_crowd_holds_up_nothing_else(crowd: Fetch) {
     scene.storm_of(crowd, &scene.world.nodes(NodeRole::Storage), 14);
     let Scene { ref mut world, alice, bob, hot, quiet, .. } = scene;
     let events = [alice, bob].map(|worker| world.events(worker).len());
+    world.set_receive(bob, receive);
     world.set_online(bob, true);
     wait(world, "other mail", 3 * SECOND, |world| {
         delivered(world, bob).contains(&letter) && has_news(world, bob, quiet)
@@ -98,7 +101,8 @@ fn assert_crowd_holds_up_nothing_else(crowd: Fetch) {
     let answer = text(world, bob, alice);
     wait(world, "an answer", 5 * SECOND, |world| delivered(world, alice).contains(&answer));
     // A follower passes a crowd that only fetches.
-    assert!(!crowd.follow || !has_news(world, bob, hot), "the storm is over too soon to show anything");
+    let passes = !crowd.follow && matches!(receive, Receive::Push);
+    assert!(passes || !has_news(world, bob, hot), "the storm is over too soon to show anything");
 
     wait(world, "the hot group", 15 * SECOND, |world| has_news(world, bob, hot));
     for (worker, before) in [alice, bob].into_iter().zip(events) {
@@ -137,10 +141,16 @@ fn assert_post_is_prompt(crowd: Fetch) {
 
 #[test]
 fn a_queued_reader_does_not_wait_for_a_member_that_has_fallen_silent() {
+    assert_silent_member_is_given_up(Fetch { follow: true, ..Fetch::default() }, Receive::Push);
+    assert_silent_member_is_given_up(Fetch::default(), POLL);
+}
+
+fn assert_silent_member_is_given_up(crowd: Fetch, receive: Receive) {
     let mut scene = Scene::new(2);
     let members = scene.world.nodes(NodeRole::Storage);
-    scene.storm(&members, 14);
+    scene.storm_of(crowd, &members, 14);
     let Scene { mut world, bob, hot, hot_mailbox, .. } = scene;
+    world.set_receive(bob, receive);
     world.set_online(bob, true);
     world.run(3 * SECOND);
     assert!(!has_news(&world, bob, hot));
