@@ -74,7 +74,10 @@ class Mender:
         self.hear(f"{status[0]['verdict']}: {said:.400}")
         if self.on_accepting and re.search("accept.(the )?loss", said):
             swarms = sorted(set(re.findall(r"swarm\d+", said)))
-            if 0 in [estate.order("network", "accept-loss", swarm, "--yes")[0] for swarm in swarms]:
+            if 0 in [
+                estate.order("network", "accept-loss", swarm, "--yes", "--switched-off")[0]
+                for swarm in swarms
+            ]:
                 self.on_accepting()
         copies = [self.stop_copies(identity, findings) for identity in estate.identities]
         for identity in estate.identities:

@@ -1,6 +1,6 @@
 # N900: members that returned after `accept-loss` acknowledged mail, and then set it aside
 
-Status: fixed, where the middle has the map
+Status: fixed, unless the operator wrongly says that the nodes are switched off
 
 **Found by** the tester of the record (a model).
 
@@ -12,6 +12,18 @@ Status: fixed, where the middle has the map
 
 **Cost.** In such a network, a member that was declared lost serves again only once the directory has heard from it.
 
-**What cannot be known.** Relays and workers on the three's side of the cut see just what they would with the directory and two members down, when mail must flow. The guide says to switch such nodes off first.
+**The rest: a middle is cut off with them.** On real processes, `accept-loss --yes` said nothing of the silent middle. A worker on that side was told `saved`. When the cut healed, the members set that mail aside, and the status was Healthy.
+The reader had been told of the loss before the mail was written, and was not told again. The sender hears of a loss only if a mailbox of its own is in that swarm. Sending again under the same ID delivered the message.
 
-**Test.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`. A schedule for the simulator passed without the fix, since its probes have the newest map, and was dropped. `regressions/record/load/returning_members_acknowledge.py` is the script that showed it.
+**Second fix.** `accept-loss` is refused while a middle and three of a shard's members are silent, whether or not they are declared lost, and names them. It goes ahead once the middles are back, since they then get the map, or with `--switched-off`.
+That costs an operator whose middle is really dead one more word. A middle that has been retired or evicted meanwhile is no longer seen, and `start-over` does not ask.
+
+**Why no node can prevent it.** Take two runs. In one, a site with three members and a relay of each duty is cut off, and the loss is accepted outside. In the other, everything outside has failed. The site hears the same in both, which is nothing.
+In the second it must save mail, since three members are reachable and mail needs no directory. So it does in the first. Outside, likewise, a site that is cut off looks like one that has burnt down, after which the loss must be acceptable.
+A lease from the directory would end that, but mail would then stop with the directory. One from a majority of the nodes would stop the surviving half of two sites, with no directory left to overrule it.
+
+**Not tried: bringing that mail back afterwards.** Either the members offer what they set aside to the new leader, or senders learn of losses from the map and send again. Both would put mail behind what was written later, could revive what has been dropped or has expired,
+and could deliver a group's posts under keys that it has since changed. The second also changes the map and the device's store.
+
+**Tests.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`, and `no_loss_is_accepted_while_…`, in the operator's tests. `regressions/record/load/returning_members_acknowledge.py` first showed it. A schedule for the simulator passed without the first fix, since its probes have the newest map, and was dropped.
+`regressions/known/cut_off_site_acknowledges` shows what is left, and is expected to fail.

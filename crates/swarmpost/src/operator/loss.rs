@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use swarmpost_base::limits::SWARM_MEMBERS_MIN;
+use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, ShardStatus, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Duty, NodeRole, NodeState};
 use tokio::task::JoinSet;
 
 use super::swarms::{self, Swarm};
@@ -37,12 +37,13 @@ pub async fn accept(
     mut session: Session,
     group: Group,
     confirmed: bool,
+    switched_off: bool,
     output: Output,
 ) -> anyhow::Result<()> {
     session.fall_back_to_earlier_key().await?;
     match group {
         Group::Directory => in_directory(session, confirmed, output).await,
-        Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, output).await,
+        Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, switched_off, output).await,
     }
 }
 
@@ -154,7 +155,13 @@ pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow:
     }
 }
 
-async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
+async fn in_swarm(
+    mut session: Session,
+    id: SwarmId,
+    confirmed: bool,
+    switched_off: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |shard| shard.swarm == id).await?;
     let status = stop_blocked_shards(&mut session, status, id, confirmed).await?;
     let swarm = swarms::find(&status, id)?;
@@ -170,17 +177,50 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
         words::some(&shards),
         100.0 * shards.len() as f64 / status.shards.len() as f64,
     );
+    let doubt = why_it_may_still_serve(&swarm, &status).filter(|_| !switched_off);
     if !confirmed {
         return Err(Exit::Refused.because(format!(
             "{id} is waiting: {}.\nBring the lost nodes or their disks back if you can.\n\
-             {risk}. To accept that, add --yes.",
-            swarm.why_waiting()
+             {risk}. To accept that, add --yes.{}",
+            swarm.why_waiting(),
+            doubt.map(|doubt| format!("\nAlso, {doubt}")).unwrap_or_default()
         )));
+    }
+    if let Some(doubt) = doubt {
+        return Err(Exit::Refused.because(doubt));
     }
     let outlook = revive_shards(&mut session, &shards).await?;
     let text = format!("Accepted. {risk}. {outlook}");
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)?;
     check_none_is_left(swarm.shards.iter().copied())
+}
+
+/// Enough silent members, with a middle that hears of no loss, would go on saving mail in the history that is given up.
+/// To them it looks as if the rest had failed, so only the operator can rule that out.
+fn why_it_may_still_serve(swarm: &Swarm<'_>, status: &Status) -> Option<String> {
+    let silent_members = |shard: &ShardStatus| -> BTreeSet<NodeId> {
+        let members = shard.copies.iter().map(|copy| &copy.node).chain(newcomers(shard, status));
+        members.copied().filter(|&member| status.node(member).is_none_or(|node| !node.up)).collect()
+    };
+    let quorums = swarm.with(&[Outlook::Stranded]).map(silent_members);
+    let members: BTreeSet<_> = quorums.filter(|silent| silent.len() > CRASHES_TOLERATED).flatten().collect();
+    let middles = status.nodes.iter().filter(|node| node.duty == Some(Duty::Middle) && !node.up);
+    let middles: Vec<_> = middles.map(|node| node.node).collect();
+    (!members.is_empty() && !middles.is_empty()).then(|| {
+        format!(
+            "members ({}) and middles ({}) are silent together. If they are only cut off, they will go on telling workers \
+             that mail is saved, and all of it will be lost.\n\
+             Bring the middles back. Or else see that they, or the members, stay off until their links are back, and add --switched-off.",
+            words::some(members),
+            words::some(middles)
+        )
+    })
+}
+
+/// The members that `shard` has begun to move to.
+fn newcomers<'a>(shard: &'a ShardStatus, status: &'a Status) -> impl Iterator<Item = &'a NodeId> {
+    let to = shard.moving.as_ref().filter(|change| change.started).map(|change| change.to);
+    status.swarms.iter().filter(move |swarm| Some(swarm.swarm) == to).flat_map(|swarm| &swarm.members)
 }
 
 /// Stops the shards of swarm `id` that damage has blocked, and returns the status once they are stranded.
@@ -237,9 +277,7 @@ fn why_not(swarm: &Swarm<'_>, status: &Status) -> String {
     let voters: BTreeSet<_> = swarm.waiting().flat_map(|shard| &shard.voters).collect();
     let is_away =
         |voter: &&NodeId| status.node(**voter).is_some_and(|node| !node.up && node.state != NodeState::Lost);
-    let moves = swarm.waiting().filter_map(|shard| shard.moving.as_ref().filter(|change| change.started));
-    let newcomers = moves.flat_map(|change| status.swarms.iter().filter(|to| to.swarm == change.to));
-    let members = voters.iter().copied().chain(newcomers.flat_map(|to| &to.members));
+    let members = voters.iter().copied().chain(swarm.waiting().flat_map(|shard| newcomers(shard, status)));
     let away: BTreeSet<_> = members.filter(is_away).collect();
     if voters.is_empty() {
         "its members have not given up on any shard".to_owned()

@@ -130,6 +130,9 @@ pub enum NetworkCommand {
         /// Go ahead. Without this, it only says what may be lost
         #[arg(long)]
         yes: bool,
+        /// The silent nodes that it names are switched off or destroyed, and not just cut off
+        #[arg(long)]
+        switched_off: bool,
     },
 }
 
@@ -216,7 +219,9 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Status { wait } => health::status(folder.open_to_look()?, wait, output).await,
         NetworkCommand::MonitorKey { target } => monitor::make_key(folder.open()?, &target, output).await,
         NetworkCommand::Monitor { listen } => monitor::run(folder.open_to_look()?, listen, output).await,
-        NetworkCommand::AcceptLoss { group, yes } => loss::accept(folder.open()?, group, yes, output).await,
+        NetworkCommand::AcceptLoss { group, yes, switched_off } => {
+            loss::accept(folder.open()?, group, yes, switched_off, output).await
+        }
     }
 }
 
