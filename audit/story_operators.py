@@ -254,6 +254,9 @@ def empty_data(town: Town, _: random.Random) -> None:
     ann.change("vouch", "team")
     bob.flush(post)
     town.run("network", "start-over", "--yes")
+    # That begins another history, so the admin is asked again.
+    everyone_reads(ann)
+    ann.change("vouch", "team")
     ann.deliver("team")
     everyone_reads(ann, bob)
 
