@@ -21,4 +21,7 @@ The first page of such a group now counts none. An invitation that follows mail 
 The test is `mail_that_expired_before_a_later_drop_is_counted_as_expired`. A snapshot with such a run is at version 3, and a member of 0.3.0 that is filled from one does not serve that shard until it is upgraded.
 Hiding the runs in version 2, as extra mailboxes, was rejected: an old member would keep them, and could then disagree on a mailbox's numbers.
 
-**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932). Marking first invitations would end that, but an admin who adds a member again cannot tell that theirs is not the first. It was not built. A held file that expired before a drop is still said to have been dropped.
+**A held file** that expired before a drop was still called dropped, since the one page that answers a look cannot tell. If its time is up by the device's clock, the reason is now that its swarm no longer has it.
+The test is `a_held_file_that_may_have_expired_before_a_drop_…`.
+
+**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932). Marking first invitations would end that, but an admin who adds a member again cannot tell that theirs is not the first. It was not built.

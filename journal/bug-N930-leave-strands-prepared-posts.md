@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The commands queue such posts first, and the page did not.
 
-**Fix.** It does, before a leave, a close, a removal, a demotion or a move of posts. That action waits for them.
+**Fix.** It does, before a leave, a close, stepping down or a move of posts. That action waits for them. A removal did too at first (N1140).
 
 **Tests.** `browser/troubles.test.js`, and `regressions/device/leave_strands_prepared_posts`.

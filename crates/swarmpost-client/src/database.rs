@@ -77,6 +77,16 @@ impl Disk for Folder {
         self.is_durable() && self.log.metadata().is_ok_and(|facts| facts.len() == 0)
     }
 
+    fn has_spent_log(&self) -> bool {
+        let (main, changed) = (&self.files[0].0, |path: &Path| path.metadata().ok()?.modified().ok());
+        // The times only spare most commits the question.
+        self.has_empty_log()
+            || self.is_durable()
+                && changed(main) >= changed(&self.log)
+                && self.is_in_place()
+                && is_log_moved(main).unwrap_or(false)
+    }
+
     fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.open).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
@@ -170,6 +180,15 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
 pub(crate) fn is_log_foreign(path: &Path) -> Result<bool> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     Ok(has_foreign_log(&connection, &std::path::absolute(path).map_err(at(path))?))
+}
+
+/// Whether SQLite has moved all of the log into the main file, and synced that. A connection cannot ask in a transaction.
+fn is_log_moved(path: &Path) -> rusqlite::Result<bool> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let (pages, moved): (i64, i64) = connection
+        .query_row("PRAGMA wal_checkpoint(NOOP)", [], |found| Ok((found.get(1)?, found.get(2)?)))?;
+    // Both are -1 if it cannot tell.
+    Ok(pages >= 0 && pages == moved)
 }
 
 /// If the store is an earlier release's, trades the shared lock on its folder for the only one, and returns that.

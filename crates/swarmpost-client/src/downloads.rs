@@ -6,6 +6,8 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use walkdir::WalkDir;
+
 use crate::home::at;
 use crate::social::{self, FileState};
 use crate::{Client, Error, Result, Row, Tx};
@@ -49,6 +51,12 @@ impl Downloads {
         entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
     }
 
+    /// Everything in its subfolders, with its size. It follows no link.
+    fn filed_away(&self) -> Vec<(PathBuf, u64)> {
+        let entries = WalkDir::new(&self.0).min_depth(2).into_iter().flatten();
+        entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
+    }
+
     /// Notes that the file at `path` is a copy of a message's, if it lies here. It `is_new` if it has just been made.
     pub fn note_copy(&self, client: &Client, row: Row, path: &Path, is_new: bool) -> Result<()> {
         let real = |folder: &Path| folder.canonicalize().ok();
@@ -66,7 +74,9 @@ impl Downloads {
     pub fn remove_copies(&self, client: &Client, rows: &[Row]) -> Result<Vec<PathBuf>> {
         // Unpacking is slow, so a file is opened only if something here has its size.
         let (mut by_size, mut staying) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        self.files().into_iter().for_each(|(path, bytes)| by_size.entry(bytes).or_default().push(path));
+        for (path, bytes) in self.files().into_iter().chain(self.filed_away()) {
+            by_size.entry(bytes).or_default().push(path);
+        }
         let mut going = BTreeSet::from_iter(rows.iter().copied());
         for &row in rows {
             going.extend(client.read(|tx| tx.other_half(row))?);
@@ -77,6 +87,12 @@ impl Downloads {
             let Some(alike) = by_size.get(&file.bytes) else { continue };
             let Some(message) = unless_damaged(client.content(row))? else { continue };
             for path in alike {
+                // The worker has put it there. If it cannot be read, it may be a copy.
+                if path.parent() != Some(&self.0) {
+                    let may_be_copy = unless_gone(Self::is_copy(path, &message.data)).unwrap_or(true);
+                    staying.extend(may_be_copy.then(|| path.clone()));
+                    continue;
+                }
                 if !unless_gone(Self::is_copy(path, &message.data)).map_err(at(path))? {
                     continue;
                 }

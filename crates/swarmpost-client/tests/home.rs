@@ -533,6 +533,32 @@ async fn a_log_is_not_laid_over_a_backup_from_just_after_a_deletion() {
 }
 
 #[tokio::test]
+async fn a_log_that_sqlite_has_restarted_is_not_laid_over_a_backup_and_still_fits_its_own_file() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    let (backup, store) = (copy_of(&home), home.store(Default::default()).unwrap());
+    let restarts = || fs::read(home.path().join("mail.db-wal")).unwrap()[12..16].to_vec();
+    commit(&store, 1);
+    let mut queued = 2;
+    for _ in 0..3 {
+        let before = restarts();
+        while restarts() == before {
+            commit(&store, queued);
+            queued += 1;
+        }
+        let crashed = copy_of(&home);
+        let kept = open(&Home::unlock(crashed.path(), None).unwrap()).unwrap().read(|tx| tx.outbox_rows());
+        assert_eq!(kept.unwrap().len(), queued);
+
+        let crashed = copy_of(&home);
+        fs::copy(backup.path().join("mail.db"), crashed.path().join("mail.db")).unwrap();
+        let restored = Home::unlock(crashed.path(), None).unwrap();
+        assert_eq!(outbox(&restored).unwrap(), [message(0)]);
+        assert!(Home::set_aside(restored.path()).iter().any(|file| file.ends_with("damaged-1-mail.db-wal")));
+    }
+}
+
+#[tokio::test]
 async fn a_home_is_not_opened_while_another_machine_has_it() {
     let (_folder, home) = new_home(None);
     let path = home.path().join("machine.lock");

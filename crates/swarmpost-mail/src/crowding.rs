@@ -4,6 +4,7 @@
 //! and its mailbox is read again once there is room.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
@@ -26,6 +27,20 @@ struct Crowding {
     left: BTreeMap<MailboxId, Left>,
     /// What had been left in each mailbox that is being read again, and has yet to be met.
     owed: BTreeMap<MailboxId, Left>,
+}
+
+impl Crowding {
+    /// Takes a head that the device has not had before off what is owed.
+    fn meet(&mut self, arrival: &Arrival) {
+        if let Some(owed) = self.owed.get_mut(&arrival.mailbox).filter(|owed| is_among(owed, arrival.number))
+        {
+            owed.count = owed.count.saturating_sub(1);
+        }
+    }
+}
+
+fn is_among(left: &Left, number: u64) -> bool {
+    (left.first..=left.last).contains(&number)
 }
 
 impl Tx<'_> {
@@ -67,13 +82,10 @@ impl Tx<'_> {
             return Ok(false);
         }
         let (mut crowding, number) = (self.crowding()?, arrival.number);
-        let is_among = |left: &Left| (left.first..=left.last).contains(&number);
-        if arrival.passed && crowding.left.get(&mailbox.name).is_some_and(is_among) {
+        if arrival.passed && crowding.left.get(&mailbox.name).is_some_and(|left| is_among(left, number)) {
             return Ok(true);
         }
-        if let Some(owed) = crowding.owed.get_mut(&mailbox.name).filter(|owed| is_among(owed)) {
-            owed.count = owed.count.saturating_sub(1);
-        }
+        crowding.meet(arrival);
         let is_crowding = self.is_crowding(mailbox, opened)?;
         let stays = is_crowding && crowding.bytes >= SHARE_BYTES;
         if stays {
@@ -84,6 +96,24 @@ impl Tx<'_> {
             crowding.bytes += bytes as u64 + OVERHEAD_BYTES;
         }
         self.put_crowding(&crowding).map(|()| stays)
+    }
+
+    /// Hears that a head has been shown ahead of the cursor, which will then pass it unopened, or not at all.
+    pub(crate) fn meet_ahead(&self, arrival: &Arrival) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        crowding.meet(arrival);
+        self.put_crowding(&crowding)
+    }
+
+    /// Counts as dropped what is still owed, if a drop has taken the `numbers` that it ends in.
+    pub(crate) fn settle_dropped(&self, mailbox: &mut Mailbox, numbers: RangeInclusive<u64>) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        let Some(owed) = crowding.owed.get_mut(&mailbox.name).filter(|owed| numbers.contains(&owed.last))
+        else {
+            return Ok(());
+        };
+        mailbox.dropped += std::mem::take(&mut owed.count);
+        self.put_crowding(&crowding)
     }
 
     /// At a mailbox's end, counts as expired what was left there and has not been met again.

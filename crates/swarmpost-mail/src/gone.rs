@@ -108,8 +108,20 @@ impl Incoming<'_> {
         Ok(self.0.db.mailboxes().correct_expiry(name, number, at, at + age)?)
     }
 
-    /// Gives up the held files whose heads a page says are gone.
+    /// Gives up the held files whose heads are gone, by the answer to a fetch of no items.
     pub fn lose_gone_files(&self, name: &MailboxId, page: &Page) -> Result<()> {
+        // This one page calls dropped all that lies before the last drop, even if it had expired by then.
+        let dropped = page.after.saturating_add(1)..=page.after.saturating_add(page.dropped);
+        for row in self.0.db.mailboxes().held_within(name, dropped)? {
+            if self.0.db.files().download(row)?.is_some_and(|held| held.expires_at <= self.0.wall()) {
+                self.0.lose(row, Loss::Gone)?;
+            }
+        }
+        self.lose_passed_files(name, page)
+    }
+
+    /// Gives up those whose heads a page says are gone, for the reason that it gives.
+    pub(crate) fn lose_passed_files(&self, name: &MailboxId, page: &Page) -> Result<()> {
         let [first, dropped, gone] =
             [1, page.dropped, page.gone()].map(|count| page.after.saturating_add(count));
         for (last, loss) in [(dropped, Loss::Dropped), (gone, Loss::Expired)] {

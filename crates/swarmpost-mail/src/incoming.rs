@@ -297,8 +297,11 @@ impl Incoming<'_> {
         }
         let through = page.after.saturating_add(page.gone());
         let passes_some = page.gone() > 0 && through > mailbox.cursor.number;
+        if page.dropped > 0 {
+            self.0.settle_dropped(mailbox, page.after + 1..=page.after.saturating_add(page.dropped))?;
+        }
         if page.gone() > 0 {
-            self.lose_gone_files(&mailbox.name, page)?;
+            self.lose_passed_files(&mailbox.name, page)?;
         }
         if passes_some {
             self.0.db.mailboxes().set_gone_through(&mailbox.name, through)?;

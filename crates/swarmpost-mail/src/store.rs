@@ -39,6 +39,11 @@ pub trait Disk: Send {
         false
     }
 
+    /// Whether the main file has all that such a log holds, so that a commit may start the log anew. Only a writer can know.
+    fn has_spent_log(&self) -> bool {
+        false
+    }
+
     /// What tells the store's file from a copy of it, and outlasts a rename.
     fn birth(&self) -> Option<u128> {
         None
@@ -132,7 +137,7 @@ impl Store {
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<(T, Changes), E> {
         let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
-        let (before, begins_log) = (self.own_version(), tx.disk().is_some_and(Disk::has_empty_log));
+        let (before, begins_log) = (self.own_version(), self.has_spent_log());
         let value = work(&tx)?;
         if begins_log && self.own_version() != before {
             tx.db.count_log().map_err(Error::from)?;
@@ -168,20 +173,20 @@ impl Store {
             .disk
             .as_ref()
             .is_some_and(|disk| disk.is_durable() && !disk.has_empty_log() && disk.is_in_place())
-            && let Err(error) = self.database.empty_log_soon(|| self.has_empty_log())
+            && let Err(error) = self.database.empty_log_soon(|| self.has_spent_log())
         {
             tracing::debug!(%error, "the latest commits stay in the store's log for now");
         }
     }
 
-    fn has_empty_log(&self) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.has_empty_log())
+    fn has_spent_log(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.has_spent_log())
     }
 
     /// The transaction that has just ended may be what kept a deleted message in the files.
     fn finish_erasing(&self) {
         if self.disk.is_some()
-            && let Err(error) = self.database.finish_erasing(|| self.has_empty_log())
+            && let Err(error) = self.database.finish_erasing(|| self.has_spent_log())
         {
             tracing::debug!(%error, "what was deleted stays in the store's files until a later transaction");
         }

@@ -79,6 +79,9 @@ impl Tx<'_> {
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
+        if arrival.awaited.is_crowded {
+            self.meet_ahead(arrival)?;
+        }
         Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
     }
 

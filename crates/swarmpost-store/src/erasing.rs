@@ -26,33 +26,33 @@ impl Transaction<'_> {
 
 impl Database {
     /// Overwrites what has been deleted, if that is still to do. It fails at once while another transaction is open.
-    pub fn finish_erasing(&self, has_empty_log: impl Fn() -> bool) -> Result<()> {
+    pub fn finish_erasing(&self, has_spent_log: impl Fn() -> bool) -> Result<()> {
         let Some(mark) = self.erasing_mark()? else { return Ok(()) };
         let sql = "DELETE FROM settings WHERE name = ? AND sealed = ?";
         self.with_patience(0, || {
             self.empty_log()?;
-            self.write_counted(has_empty_log, |tx| tx.run(sql, (MARK, mark)))
+            self.write_counted(has_spent_log, |tx| tx.run(sql, (MARK, mark)))
         })
     }
 
     /// Empties the log after a short wait for other transactions, or else leaves that to whichever of them ends last.
-    pub fn empty_log_soon(&self, has_empty_log: impl Fn() -> bool) -> Result<()> {
+    pub fn empty_log_soon(&self, has_spent_log: impl Fn() -> bool) -> Result<()> {
         // A reader that has outlasted one wait may be suspended, and must not cost each commit another.
         let wait_ms = if self.erasing_mark()?.is_some() { 0 } else { READER_WAIT_MS };
         self.with_patience(wait_ms, || self.empty_log()).or_else(|_| {
-            self.write_counted(&has_empty_log, |tx| tx.erase_after_commit())?;
-            self.finish_erasing(has_empty_log)
+            self.write_counted(&has_spent_log, |tx| tx.erase_after_commit())?;
+            self.finish_erasing(has_spent_log)
         })
     }
 
     /// Only a writer can know that its commit will be the first in the log.
     fn write_counted(
         &self,
-        has_empty_log: impl Fn() -> bool,
+        has_spent_log: impl Fn() -> bool,
         work: impl FnOnce(&Transaction) -> Result<()>,
     ) -> Result<()> {
         let tx = self.write()?;
-        if has_empty_log() {
+        if has_spent_log() {
             tx.count_log()?;
         }
         work(&tx).and_then(|()| tx.commit())

@@ -1,6 +1,6 @@
 //! Ties a log to the main file that it continues. SQLite would lay it over any file of the right name, such as a backup.
 //!
-//! The first commit in each empty log counts it. So the main file alone has the same count as the store, or one less.
+//! Each commit that may be the first in a log counts it. So the main file alone has the same count as the store, or one less.
 
 use rusqlite::Connection;
 
@@ -44,7 +44,7 @@ impl Age {
 }
 
 impl Transaction<'_> {
-    /// Notes that this will be the first commit in its log.
+    /// Notes that this may be the first commit in its log. The main file must have every earlier one.
     pub fn count_log(&self) -> Result<()> {
         self.run("INSERT INTO tally VALUES ('logs', 1) ON CONFLICT DO UPDATE SET count = count + 1", [])
     }

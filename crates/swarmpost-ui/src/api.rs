@@ -346,21 +346,25 @@ enum Action {
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
     let made = blocking(move || {
-        // These change who posts or reads, so what the worker wrote before them is queued first.
-        if matches!(
-            action,
-            Action::LeaveGroup { .. }
-                | Action::CloseGroup { .. }
-                | Action::SetAdmin { admin: false, .. }
-                | Action::RemoveMember { .. }
-                | Action::MovePosts { .. }
-        ) {
+        if app.client.read(|tx| ends_own_posting(tx, &action))? {
             app.client.queue_unqueued()?;
         }
         Ok(app.client.write(|tx| perform(tx, action))?)
     })
     .await?;
     Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
+}
+
+/// Whether what the worker wrote before an action must be queued first. That can take minutes, so nothing that takes
+/// away another's rights waits for it.
+fn ends_own_posting(tx: &Tx, action: &Action) -> Result<bool, Error> {
+    Ok(match action {
+        Action::LeaveGroup { .. } | Action::CloseGroup { .. } | Action::MovePosts { .. } => true,
+        Action::SetAdmin { admin: false, member, .. } => {
+            tx.resolve_person(member)? == tx.identity().address()
+        }
+        _ => false,
+    })
 }
 
 fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>, Error> {

@@ -72,3 +72,14 @@ fn no_cause_is_named_for_a_part_that_the_swarm_only_lacks() {
     let file = device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap();
     assert_eq!(file.reason, Some("its swarm no longer has it"));
 }
+
+#[test]
+fn a_held_file_that_may_have_expired_before_a_drop_is_not_said_to_have_been_dropped() {
+    for (seconds, reason) in [(59, "another of your devices dropped it"), (60, "its swarm no longer has it")]
+    {
+        let (device, _, row) = holding();
+        device.wall.set(WallTime(1000 * seconds));
+        device.with(|tx| tx.incoming().take_look(&device.mailbox(), &Page { dropped: 2, ..Page::default() }));
+        assert_eq!(device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap().reason, Some(reason));
+    }
+}

@@ -136,8 +136,8 @@ fn a_late_page_does_not_bring_what_was_counted_as_dropped_unless_the_history_has
     }
 }
 
-/// The third message is shown at noon, and the swarm then goes back. Its second is now another sender's.
-fn after_going_back(written_at: u64, has_third: bool) -> Vec<String> {
+/// The third message is shown at noon, and the swarm then goes back. Also another sender's, which is now its second.
+fn gone_back(written_at: u64) -> (Device, Item) {
     let device = Device::new();
     device.wall.set(WallTime(NOON));
     device.keep(2, device.texts(3..=3));
@@ -145,8 +145,13 @@ fn after_going_back(written_at: u64, has_third: bool) -> Vec<String> {
     let (other, to) = (Identity::from_seed([3; 32]), Destination::Person(device.store.identity().address()));
     let stamp = Stamp { written_at: WallTime(written_at), ..Stamp::default() };
     let second = swarmpost_envelope::seal(&other, &to, MessageId([9; 16]), stamp, &Message::text("other"));
+    (device, second.unwrap().remove(0))
+}
+
+fn after_going_back(written_at: u64, has_third: bool) -> Vec<String> {
+    let (device, second) = gone_back(written_at);
     let third = if has_third { device.texts(3..=3) } else { Vec::new() };
-    device.receive(0, &[device.texts(1..=1), second.unwrap(), third].concat());
+    device.receive(0, &[vec![device.text(1), second], third].concat());
     device.shown()
 }
 
@@ -164,10 +169,12 @@ fn mail_that_outlived_a_loss_keeps_its_place() {
     assert_eq!(after_going_back(2 * NOON, true), ["1", "other", "3"]);
 }
 
-/// The device is given the very same as in the test above, so only the swarm could tell the two apart.
+/// Only the second page shows that the swarm lacks the third message.
 #[test]
 #[should_panic(expected = "new mail took a row before")]
-fn open_k13_after_a_loss_so_does_new_mail_that_was_written_earlier() {
-    let shown = after_going_back(NOON - 1000, false);
-    assert_eq!(shown, ["1", "3", "other"], "new mail took a row before mail that was shown");
+fn open_k13_so_does_new_mail_that_comes_before_a_page_proves_the_loss() {
+    let (device, other) = gone_back(NOON + 1000);
+    device.fill(Page { items: vec![device.text(1), other], remaining: 1, ..Page::default() });
+    device.receive(2, &[device.text(4)]);
+    assert_eq!(device.shown(), ["1", "3", "other", "4"], "new mail took a row before mail that was shown");
 }

@@ -169,3 +169,45 @@ fn on_a_nearly_full_disk_strangers_text_waits_in_the_swarm_and_a_contacts_comes(
         assert_eq!((held(&contact), device.with(|tx| tx.crowded_out()), device.droppable(0)), (2, 0, 1101));
     }
 }
+
+/// A device that had left some of 1,100 strangers' texts in the swarm, and now has room. Also how many it had taken.
+fn with_room_again() -> (Device, Vec<Item>, u64) {
+    let (free, mut device) = (Arc::new(AtomicU64::new(FREE_BYTES_MIN - 1)), Device::new());
+    device.store.disk = Some(Box::new(FreeBytes(free.clone())));
+    let to = Destination::Person(device.store.identity().address());
+    let all = Vec::from_iter((1..=1100u128).map(|number| {
+        let (id, text) = (MessageId(number.to_le_bytes()), Message::text(format!("{number:8000}")));
+        swarmpost_envelope::seal(&peer(), &to, id, Stamp::default(), &text).unwrap().remove(0)
+    }));
+    device.receive(0, &all);
+    let taken = 1100 - device.with(|tx| tx.crowded_out());
+    assert!(taken < 1050);
+    free.store(2 * FREE_BYTES_MIN, Ordering::Relaxed);
+    device.with(|tx| tx.incoming().open_kept());
+    (device, all, taken)
+}
+
+#[test]
+fn text_that_waited_for_room_and_is_shown_ahead_is_not_called_expired() {
+    for expired in [0, 1060] {
+        let (device, all, taken) = with_room_again();
+        assert!(device.keep(1050, all[1050..].to_vec()));
+        device.fill(Page {
+            expired,
+            items: all[(expired as usize).min(1050)..1050].to_vec(),
+            ..Page::default()
+        });
+        device.receive(device.cursor(), &all[device.cursor() as usize..]);
+        let missed = if expired == 0 { 0 } else { 1050 - taken };
+        assert_eq!(device.with(|tx| tx.summary()).expired, missed);
+        assert_eq!(device.with(|tx| tx.rows_of(&peer().address().0)).len() as u64, 1100 - missed);
+    }
+}
+
+#[test]
+fn text_that_waited_for_room_and_was_dropped_by_another_device_is_not_called_expired() {
+    let (device, _, taken) = with_room_again();
+    device.fill(Page { dropped: 1100, end: true, ..Page::default() });
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((summary.expired, summary.dropped), (0, 1100 - taken));
+}

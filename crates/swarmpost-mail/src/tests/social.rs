@@ -4,6 +4,8 @@ use proptest::prelude::*;
 use swarmpost_base::codec;
 use swarmpost_envelope::Content;
 use swarmpost_group::{Charter, Seat};
+use swarmpost_wire::mail::Reply;
+use swarmpost_wire::record::RecordPage;
 
 use super::*;
 
@@ -69,6 +71,32 @@ fn whoever_has_lost_a_group_that_was_carried_over_is_not_told_that_they_are_no_a
     let moved = swarmpost_store::Mailbox::new(peer().mailbox(), swarmpost_store::Keys::Group(group));
     device.with(|tx| Ok(tx.db.mailboxes().start(&moved)?));
     assert!(matches!(refusal(), Error::Input(InputError::KeysLost)));
+}
+
+#[test]
+fn a_post_that_was_held_counts_as_untried_once_its_group_is_in_order() {
+    let device = Device::new();
+    let group = device.with(|tx| tx.create_group("team"));
+    // The swarm has no record, and no room for one.
+    let answer = || {
+        device.with(|tx| {
+            let task = tx.groups().task(crate::social::TaskName::Group(group))?.unwrap();
+            let none =
+                RecordPage { record: None, lacking: Default::default(), oldest: 0, slots: vec![], end: true };
+            match task.request.op.is_read() {
+                true => tx.groups().take_record(&task, vec![none]),
+                false => tx.groups().take_reply(&task, &Reply::Declined(Refusal::RecordFull)).map(drop),
+            }
+        })
+    };
+    let is_held = || matches!(device.with(|tx| tx.outgoing().way(&MailboxId(group))), Way::Held);
+    let is_settled = || device.with(|tx| tx.outgoing().is_settled());
+    device.with(|tx| tx.post(&group, Message::text("post"), None));
+    (0..2).take_while(|_| !is_held()).for_each(|_| answer());
+    device.with(|tx| tx.outgoing().hold(&MailboxId(group)));
+    assert_eq!((is_held(), is_settled()), (true, true));
+    answer();
+    assert_eq!((is_held(), is_settled()), (false, false), "a sync would end before the post has gone");
 }
 
 proptest! {

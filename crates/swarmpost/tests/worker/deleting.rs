@@ -65,6 +65,19 @@ fn a_copy_that_was_edited_stays_when_the_same_bytes_come_back_under_its_name() {
 }
 
 #[test]
+fn a_copy_in_a_subfolder_is_named_and_left_alone() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    ann.ok(&["send", &bob.address, "--file", &world.file("form.bin", 20_000).0, "--wait"]);
+    let received = bob.json(&["fetch"]).remove(0);
+    let folder = bob.home.join("downloads/forms/old");
+    let saved = bob.json(&["save", &received["row"].to_string(), "--downloads", folder.to_str().unwrap()]);
+    std::os::unix::fs::symlink("..", folder.join("up")).unwrap();
+    assert_eq!(delete(&bob, &received), json!([false, [path(&saved[0])]]));
+    assert!(path(&saved[0]).exists() && !path(&received).exists());
+}
+
+#[test]
 fn a_store_that_a_repair_set_aside_is_named_and_left_alone() {
     let world = World::stopped();
     let ann = world.worker("ann");
