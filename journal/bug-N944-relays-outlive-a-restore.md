@@ -10,6 +10,7 @@ Status: fixed, where a status has seen the later mail
 That also notices [a restore of everything](bug-K4-whole-restore-unnoticed.md) with no change of the map. It costs one more request and a small file.
 
 **What cannot be known.** The directory sees that it was restored, but not that storage was: members that were only off since the backup hold the same bytes.
-An index also says nothing once the restored shard has passed it, so the first status must come before that.
+An index says nothing once the restored shard has passed it, so [the members are asked for the entry](bug-N1043-restart-passes-the-noted-commits.md) too.
 
 **Tests.** `the_status_sees_that_mail_is_gone_…`, in the operator's tests, and `regressions/operator/relays_outlive_a_restore`.
+`regressions/operator/relays_outlive_an_unseen_restore` shows the case with no evidence, and is expected to fail.

@@ -9,7 +9,8 @@ sender, reader = Worker(), Worker()
 need(sender.send(reader.address, "before the backup") and reader.fetch(), "mail does not flow")
 back_up_everything(machines)
 need(sender.send(reader.address, "after the backup"), "the send was not saved")
-(NET / "commits-seen").unlink()  # As if no status had run since the backup.
+for name in "commits-seen", "entries-seen":
+    (NET / name).unlink(missing_ok=True)  # As if no status had run since the backup.
 restore_everything(machines)
 if CONTROL:
     op("network", "new-history", "--yes").must()

@@ -243,7 +243,15 @@ impl<R: Role> Agent<R> {
             }
             Control::Addresses(list) if from_directory => _ = self.renumber(now, list, None, out),
             Control::Progress(progress) if self.my_role == Some(NodeRole::Directory) => {
-                self.progress.hear(now.wall, &self.network, from, progress)
+                self.progress.hear(now.wall, &self.network, from, progress, &BTreeMap::new())
+            }
+            Control::Record(progress, times) if self.my_role == Some(NodeRole::Directory) => {
+                self.progress.hear(now.wall, &self.network, from, progress, &times)
+            }
+            Control::Compare(question, entries) if from_directory => {
+                let answer = self.role.as_ref().map(|role| (role.lacking(&entries), role.progress()));
+                let (lacking, led) = answer.unwrap_or_default();
+                send(out, from, &Control::Compared { question, lacking, led });
             }
             Control::ProveDisk if from_directory => {
                 self.role.iter_mut().for_each(R::check_files);
@@ -309,8 +317,11 @@ impl<R: Role> Agent<R> {
         from_directory: bool,
         out: &mut Vec<Action>,
     ) -> Result<(), UpdateError> {
+        let deserted = self.role.as_ref().map_or(&[][..], R::deserted_shards);
         match self.genesis.updated(&self.network, update)? {
-            Some(network) if !from_directory && self.progress.has_outlived(&self.network, &network) => {
+            Some(network)
+                if !from_directory && self.progress.has_outlived(&self.network, &network, deserted) =>
+            {
                 tracing::debug!(
                     version = network.version,
                     "ignoring a map from a future that a restore gave up"
@@ -522,8 +533,10 @@ impl<R: Role> Service for Agent<R> {
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
                 self.pass_addresses_on(peer, out);
-                if self.is_directory(peer) && !self.progress.all().shards.is_empty() {
-                    send(out, peer, &Control::Progress(self.progress.all().clone()));
+                if self.is_directory(peer)
+                    && let Some(record) = self.progress.all()
+                {
+                    send(out, peer, &record);
                 }
                 self.pass_to_role(now, event, out);
             }

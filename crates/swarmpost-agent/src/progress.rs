@@ -52,20 +52,31 @@ impl ProgressRecord {
 
     /// Whether `later` gives up a shard's history that went on after that. The directory has been restored since, and the shard
     /// has saved what that map would throw away. A history's number is the time at which it began.
-    pub fn has_outlived(&self, held: &Network, later: &Network) -> bool {
+    ///
+    /// A clock may have been wrong, so nothing is kept for the `deserted` shards, of whose history no copy is left.
+    pub fn has_outlived(&self, held: &Network, later: &Network, deserted: &[ShardId]) -> bool {
         let went_on = |(shard, reached): (&ShardId, &Reached)| {
             let history = |network: &Network| {
                 network.roster.shards.get(shard.0 as usize).map_or(0, |plan| plan.history)
             };
             let heard =
                 self.heard_at.get(shard).map_or(0, |wall| History::log_number(History::start_at(*wall)));
-            history(held) == reached.history && (reached.history + 1..heard).contains(&history(later))
+            !deserted.contains(shard)
+                && history(held) == reached.history
+                && (reached.history + 1..heard).contains(&history(later))
         };
         later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
     }
 
-    pub fn all(&self) -> &Progress {
-        &self.known
+    /// All of it, for another directory node.
+    pub fn all(&self) -> Option<Control> {
+        (!self.known.shards.is_empty()).then(|| self.with_times(self.known.clone()))
+    }
+
+    fn with_times(&self, progress: Progress) -> Control {
+        let times =
+            progress.shards.keys().filter_map(|shard| Some((*shard, *self.heard_at.get(shard)?))).collect();
+        Control::Record(progress, times)
     }
 
     /// Of the shards that `node` may have a copy of.
@@ -81,12 +92,14 @@ impl ProgressRecord {
         progress
     }
 
+    /// What another directory node passes on may be from a backup, so only its `times` say when that was.
     pub fn hear(
         &mut self,
         now: WallTime,
         network: &Network,
         from: NodeId,
         Progress { history_start, shards }: Progress,
+        times: &BTreeMap<ShardId, WallTime>,
     ) {
         if history_start != network.map.about.history_start() {
             return;
@@ -103,7 +116,8 @@ impl ProgressRecord {
                 is_relayed || (plan.history == reached.history && plan.members().any(|node| node == from));
             if is_believed && self.known.shards.get(&shard) < Some(&reached) {
                 self.known.shards.insert(shard, reached);
-                self.heard_at.insert(shard, now);
+                let time = if is_relayed { times.get(&shard).map(|time| now.min(*time)) } else { Some(now) };
+                self.heard_at.extend(time.max(self.heard_at.get(&shard).copied()).map(|time| (shard, time)));
                 self.news.shards.extend((!is_relayed).then_some((shard, reached)));
                 self.is_stale = true;
             }
@@ -138,7 +152,8 @@ impl ProgressRecord {
         out: &mut Vec<Action>,
     ) -> Moment {
         if !self.news.shards.is_empty() {
-            let news = Control::Progress(Progress { shards: mem::take(&mut self.news.shards), ..self.news });
+            let news = Progress { shards: mem::take(&mut self.news.shards), ..self.news };
+            let news = self.with_times(news);
             network.signing_nodes().filter(|node| Some(*node) != me).for_each(|node| send(out, node, &news));
         }
         if !self.is_stale || self.writing.is_some() {

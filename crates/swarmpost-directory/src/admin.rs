@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
 use swarmpost_map::{Contact, Duty, Exclusion, History, NodeCard, PassRecord};
-use swarmpost_wire::report::{Call, decode_call, encode_call};
+use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
 pub use crate::status::{
@@ -92,6 +92,10 @@ pub enum Request {
     Committed,
     /// Has one directory node hear nothing from these others for a minute, so that they cannot lead while they are evicted.
     Shun(Vec<NodeId>),
+    /// Asks the members for these entries, which were once committed. Answered by [`Response::Compared`].
+    Compare(BTreeMap<ShardId, Reached>),
+    /// As [`Request::NewHistory`], from an operator who has seen this version, which fast clocks may have numbered.
+    NewHistoryAbove(u64, History),
 }
 
 /// A good answer.
@@ -115,6 +119,13 @@ pub enum Response {
     Overloaded(Vec<NodeId>),
     /// The history and the last committed index of each shard that has a leader, and whose voters are all current.
     Committed(BTreeMap<ShardId, (u64, u64)>),
+    /// What the members say of the entries. A shard with no clear answer is in neither part.
+    Compared {
+        /// The shards whose leader and most of whose voters lack theirs.
+        lacking: Vec<ShardId>,
+        /// The last committed entry of each shard whose leader lacks none.
+        reached: BTreeMap<ShardId, Reached>,
+    },
 }
 
 /// Why there was no good answer.
@@ -224,6 +235,7 @@ impl Request {
                 | Self::Survey
                 | Self::Overloaded
                 | Self::Committed
+                | Self::Compare(_)
                 | Self::Network { .. }
         )
     }

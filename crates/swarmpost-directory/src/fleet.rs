@@ -23,6 +23,8 @@ pub(crate) struct Fleet {
     suspects_itself: bool,
     patience: Duration,
     sightings: BTreeMap<NodeId, Sighting>,
+    /// The nodes whose reports this leader does not hear. See [`crate::admin::Request::Shun`].
+    pub shunned: Vec<NodeId>,
     /// When this leader first saw each node in the roster. Nothing was expected of it before.
     listed_since: BTreeMap<NodeId, Moment>,
     /// For each lost node, a version of the network that says so.
@@ -69,6 +71,7 @@ impl Fleet {
             suspects_itself: false,
             patience: patience(roster),
             sightings: BTreeMap::new(),
+            shunned: Vec::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
             loads: vec![0.0; shard_count as usize],
@@ -205,10 +208,11 @@ impl Fleet {
     /// Whether every node that is running has had the time to report to this leader.
     pub fn has_listened(&self, roster: &Roster) -> bool {
         self.now - self.listening_since > self.patience
-            || roster
-                .nodes
-                .iter()
-                .all(|(node, record)| record.state == NodeState::Lost || self.sightings.contains_key(node))
+            || roster.nodes.iter().all(|(node, record)| {
+                record.state == NodeState::Lost
+                    || self.sightings.contains_key(node)
+                    || self.shunned.contains(node)
+            })
     }
 
     /// Whether most of the fleet has reported to this leader, or has had the time to.

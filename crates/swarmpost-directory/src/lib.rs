@@ -6,6 +6,7 @@
 pub mod admin;
 mod admission;
 mod changes;
+mod comparison;
 mod departures;
 mod fleet;
 mod founding;

@@ -10,6 +10,7 @@ use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, Status};
+use crate::comparison::Comparisons;
 use crate::fleet::Fleet;
 use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
@@ -42,6 +43,7 @@ pub(crate) struct Office {
     drafted_version: u64,
     requests: Vec<Waiting>,
     roll_calls: Vec<RollCall>,
+    pub comparisons: Comparisons,
     signatures: Signatures,
     recall: Recall,
     /// From this version on, the directory is known not to be behind the fleet. Its nodes pass that to each other.
@@ -85,6 +87,7 @@ impl Office {
             drafted_version: 0,
             requests: Vec::new(),
             roll_calls: Vec::new(),
+            comparisons: Comparisons::default(),
             signatures: Signatures::default(),
             recall: Recall::default(),
             sure_from: None,
@@ -95,7 +98,8 @@ impl Office {
 
     pub fn resign(self, cx: &mut Context<'_>) {
         let changes = self.requests.iter().map(|waiting| waiting.asked.call);
-        for call in changes.chain(self.roll_calls.iter().map(|roll_call| roll_call.asked.call)) {
+        let roll_calls = self.roll_calls.iter().map(|roll_call| roll_call.asked.call);
+        for call in changes.chain(roll_calls).chain(self.comparisons.calls()) {
             answer(cx, call, &Answer::Elsewhere(None));
         }
     }
@@ -128,6 +132,14 @@ impl Office {
             && !state.is_taken_over()
     }
 
+    pub fn shun(&mut self, nodes: Vec<NodeId>) {
+        self.fleet.shunned = nodes;
+    }
+
+    pub fn deserted_shards(&self) -> &[ShardId] {
+        &self.recall.deserted
+    }
+
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
         self.overloaded.insert(node, now);
     }
@@ -138,6 +150,10 @@ impl Office {
 
     pub fn hear_unlinked(&mut self, relay: NodeId, hops: Vec<NodeId>) {
         self.fleet.hear_unlinked(relay, hops);
+    }
+
+    pub fn hear_of_shunned(&mut self, nodes: &[NodeId]) {
+        self.roll_calls.iter_mut().for_each(|roll_call| roll_call.shunned.extend(nodes));
     }
 
     pub fn hear_of_write(&mut self, node: NodeId, is_done: bool) {
@@ -208,6 +224,7 @@ impl Office {
                 answer(cx, asked.call, &Answer::Good(Response::Committed(marks.collect())));
             }
             Request::Log => answer(cx, asked.call, &Answer::Good(Response::Log(state.log.clone()))),
+            Request::Compare(entries) => self.comparisons.start(cx, asked.call, &entries, &self.fleet),
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
                 answer(cx, asked.call, &Answer::Elsewhere(None));
             }
@@ -249,7 +266,7 @@ impl Office {
         status
     }
 
-    /// Acts on the roll calls that are over, and returns when the next one must end.
+    /// Acts on the roll calls and comparisons that are over, and returns when the next one must end.
     pub fn end_roll_calls(&mut self, cx: &mut Context<'_>, state: &State) -> Option<Moment> {
         let over: Vec<_> =
             self.roll_calls.extract_if(.., |roll_call| roll_call.is_over(cx.now.moment)).collect();
@@ -257,7 +274,10 @@ impl Office {
             roll_call.absentees().for_each(|node| self.fleet.disconnect(node));
             self.fleet.advance(cx.now.moment, &state.network);
             let (mut status, asked) = (self.status(cx, state), roll_call.asked);
-            status.nodes.iter_mut().for_each(|node| node.ready &= !roll_call.writing.contains(&node.node));
+            for node in &mut status.nodes {
+                node.ready &=
+                    !roll_call.writing.contains(&node.node) && !roll_call.shunned.contains(&node.node);
+            }
             match &asked.request {
                 Request::RollCall | Request::Survey => {
                     answer(cx, asked.call, &Answer::Good(Response::Status(Box::new(status))))
@@ -283,7 +303,8 @@ impl Office {
                 _ => self.queue(cx.now.moment, asked),
             }
         }
-        self.roll_calls.first().map(|roll_call| roll_call.deadline)
+        let comparison_ends = self.comparisons.flush(cx, &self.fleet);
+        self.roll_calls.first().map(|roll_call| roll_call.deadline).into_iter().chain(comparison_ends).min()
     }
 
     /// Answers the requests whose change is in force, and those that have waited too long.
@@ -320,6 +341,8 @@ impl Office {
         self.fleet.advance(cx.now.moment, &state.network);
         let is_early = cx.network.version > GENESIS_VERSION && !self.fleet.has_heard_most(&cx.network.roster);
         let is_sure = self.is_sure(cx, state);
+        let deserted = (!is_sure).then(|| recall::deserted(cx.network, &self.fleet, &self.named_as_gone()));
+        self.recall.set_deserted(deserted.unwrap_or_default());
         if self.recall.fleet_is_ahead(cx, &self.fleet)
             || !is_sure && !self.has_recalled(cx, state)
             || is_early
@@ -373,15 +396,20 @@ impl Office {
         entry
     }
 
-    /// Whether a directory that may have been restored has heard enough. Until then, requests are told what it waits for.
-    fn has_recalled(&mut self, cx: &mut Context<'_>, state: &State) -> bool {
+    /// The nodes that the operator has given up, or is asking to.
+    fn named_as_gone(&self) -> BTreeSet<NodeId> {
         let mut given_up = self.given_up.clone();
         for waiting in &self.requests {
             if let Request::DeclareLost(nodes) | Request::Evict(nodes) = &waiting.asked.request {
                 given_up.extend(nodes);
             }
         }
-        let awaited = recall::awaited(&state.network, &self.fleet, &given_up);
+        given_up
+    }
+
+    /// Whether a directory that may have been restored has heard enough. Until then, requests are told what it waits for.
+    fn has_recalled(&mut self, cx: &mut Context<'_>, state: &State) -> bool {
+        let awaited = recall::awaited(&state.network, &self.fleet, &self.named_as_gone());
         self.recall.summon(cx, &awaited);
         if !awaited.is_empty() && self.fleet.has_listened(&state.network.roster) {
             for Waiting { asked, .. } in std::mem::take(&mut self.requests) {

@@ -34,7 +34,8 @@ impl Draft {
             Request::AcceptLoss(shards) => {
                 shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
-            Request::NewHistory(history) => draft.begin_history(history, base)?,
+            Request::NewHistory(history) => draft.begin_history(history, 0, base)?,
+            Request::NewHistoryAbove(lost, history) => draft.begin_history(history, *lost, base)?,
             Request::Exclude(exclusions) => {
                 draft.roster.exclude(exclusions);
                 admission::check_size(&draft.roster)?;
@@ -70,7 +71,7 @@ impl Draft {
         self.roster.nodes.get_mut(&node).ok_or_else(|| format!("there is no node {node}"))
     }
 
-    fn begin_history(&mut self, history: &History, base: &Network) -> Result<(), String> {
+    fn begin_history(&mut self, history: &History, lost: u64, base: &Network) -> Result<(), String> {
         let about = &mut self.map.about;
         if about.history.as_ref() == Some(history) {
             return Ok(());
@@ -80,7 +81,8 @@ impl Draft {
         }
         // One that started far ahead could not be followed by the next. But the last may have, if every clock was fast.
         let (now, error) = (History::start_at(self.now), History::start_at(WallTime(CLOCK_ERROR_MAX)));
-        if !(now.saturating_sub(error)..=now.max(self.version).saturating_add(error)).contains(&history.start)
+        if !(now.saturating_sub(error)..=now.max(self.version).max(lost).saturating_add(error))
+            .contains(&history.start)
         {
             return Err(
                 "this machine's clock is over an hour from the directory's; put it right first".to_owned()
@@ -146,7 +148,7 @@ fn in_words(request: &Request, before: &Roster, after: &Roster) -> Vec<String> {
         Request::Evict(nodes) => format!("evicted {}", all(nodes)),
         Request::DeclareLost(nodes) => format!("declared lost {}", all(nodes)),
         Request::AcceptLoss(shards) => format!("accepted the loss of mail in {}", all(shards)),
-        Request::NewHistory(_) => "began a new history of maps".to_owned(),
+        Request::NewHistory(_) | Request::NewHistoryAbove(..) => "began a new history of maps".to_owned(),
         Request::Exclude(_) => "took back the departures and hosts that a restore had forgotten".to_owned(),
         Request::AddPass(pass) => format!("started pass {}", pass.epoch),
         Request::RevokePass(epoch) => format!("revoked pass {epoch}"),

@@ -9,7 +9,7 @@ use swarmpost_wire::report::Control;
 use crate::office::Asked;
 
 /// Longer than members take to miss a stalled peer, so those who answer have also said what its silence means.
-const ANSWER_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// One request, held until every node that seemed to be up has reported again or has proved silent.
 pub(crate) struct RollCall {
@@ -18,13 +18,21 @@ pub(crate) struct RollCall {
     awaited: BTreeSet<NodeId>,
     /// Those who have begun a write for it, and not finished.
     pub writing: BTreeSet<NodeId>,
+    /// Those whom some directory node does not hear, since an eviction has begun.
+    pub shunned: BTreeSet<NodeId>,
 }
 
 impl RollCall {
     pub fn start(cx: &mut Context<'_>, asked: Asked, nodes: impl Iterator<Item = NodeId>) -> Self {
         let awaited: BTreeSet<_> = nodes.collect();
         awaited.iter().for_each(|&node| cx.send(node, Control::Leading.frame()));
-        Self { asked, deadline: cx.now.moment + ANSWER_WAIT, awaited, writing: BTreeSet::new() }
+        Self {
+            asked,
+            deadline: cx.now.moment + ANSWER_WAIT,
+            awaited,
+            writing: BTreeSet::new(),
+            shunned: BTreeSet::new(),
+        }
     }
 
     /// `node` has reported, or hung up.

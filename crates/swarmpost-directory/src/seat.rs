@@ -140,6 +140,10 @@ impl Seat {
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),
             Control::DiskProof { is_done } => office.hear_of_write(from, is_done),
+            Control::Compared { question, lacking, led } => {
+                office.comparisons.hear(from, question, lacking, led)
+            }
+            Control::Shuns(nodes) if role == Some(NodeRole::Directory) => office.hear_of_shunned(&nodes),
             Control::Have(version) => office.holds_version(from, version),
             // Anyone else could repeat a signer's number, and so spoil every set of signatures.
             Control::Endorse { version, map, handover } if role == Some(NodeRole::Directory) => {
@@ -249,6 +253,10 @@ impl Seat {
     fn shuns(&self, cx: &Context<'_>, node: NodeId) -> bool {
         let (nodes, until) = &self.shunned;
         node != cx.me && cx.now.moment < *until && nodes.contains(&node)
+    }
+
+    fn shunned(&self, cx: &Context<'_>) -> Vec<NodeId> {
+        self.shunned.0.iter().copied().filter(|&node| self.shuns(cx, node)).collect()
     }
 
     fn is_fellow(&self, cx: &Context<'_>, node: NodeId) -> bool {
@@ -373,7 +381,9 @@ impl Seat {
     }
 
     fn govern(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let shunned = self.shunned(cx);
         let office = self.office.as_mut()?;
+        office.shun(shunned);
         let applied_all = self.replicas.last_index(GROUP) == Some(self.applied);
         if applied_all && let Some(entry) = self.state.entry_to_catch_up(cx.network, cx.now.wall) {
             tracing::warn!(
@@ -417,6 +427,14 @@ impl Seat {
 
 impl Role for Seat {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        // The agent reports even to a leader that is shunned, which must not take that for a majority.
+        if let Event::Peer(from, frame) = &event
+            && let shunned = self.shunned(cx)
+            && !shunned.is_empty()
+            && *frame == Control::Leading.frame()
+        {
+            cx.send(*from, Control::Shuns(shunned).frame());
+        }
         if matches!(event, Event::Peer(from, _) if self.shuns(cx, from)) {
             return;
         }
@@ -485,6 +503,10 @@ impl Role for Seat {
 
     fn told_lost(&self) -> Vec<NodeId> {
         self.told_lost.iter().copied().collect()
+    }
+
+    fn deserted_shards(&self) -> &[ShardId] {
+        self.office.as_ref().map_or(&[], Office::deserted_shards)
     }
 
     fn check_files(&mut self) {

@@ -422,6 +422,11 @@ impl Role for Member {
         self.shards.replicas.progress()
     }
 
+    fn lacking(&self, entries: &BTreeMap<ShardId, Reached>) -> Vec<ShardId> {
+        let lacking = entries.iter().filter(|(shard, entry)| self.shards.replicas.lacks(**shard, **entry));
+        lacking.map(|(shard, _)| *shard).collect()
+    }
+
     fn check_files(&mut self) {
         self.shards.replicas.check_files();
     }

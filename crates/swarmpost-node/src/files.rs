@@ -71,20 +71,25 @@ pub fn read_key(path: &Path) -> anyhow::Result<SigningKey> {
 /// Stores a secret key durably, for its owner alone. It never replaces a file.
 pub fn write_key(path: &Path, key: &SigningKey) -> anyhow::Result<()> {
     let digits = Zeroizing::new(HEXLOWER.encode(key.seed()));
-    write_new(path, 0o600, &Zeroizing::new([KEY_PREFIX, &digits, "\n"].concat()))
+    write_new(path, 0o600, Zeroizing::new([KEY_PREFIX, &digits, "\n"].concat()).as_bytes())
 }
 
 /// Stores text that is not secret, durably. It never replaces a file.
 pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
-    write_new(path, 0o644, text)
+    write_new(path, 0o644, text.as_bytes())
 }
 
 /// As [`write_text`], in the place of whatever is at `path`, atomically.
 pub fn rewrite_text(path: &Path, text: &str) -> anyhow::Result<()> {
+    rewrite(path, text.as_bytes())
+}
+
+/// As [`rewrite_text`], for any bytes.
+pub fn rewrite(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let draft = path.with_added_extension("new");
     // A crash may have left one.
     fs::remove_file(&draft).ok();
-    write_text(&draft, text)?;
+    write_new(&draft, 0o644, bytes)?;
     replace(&draft, path)
 }
 
@@ -117,7 +122,7 @@ fn is_empty(path: &Path) -> bool {
     fs::symlink_metadata(path).is_ok_and(|facts| facts.is_file() && facts.len() == 0)
 }
 
-fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
+fn write_new(path: &Path, mode: u32, bytes: &[u8]) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().context("it has no folder")?;
@@ -128,7 +133,7 @@ fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
             .prefix(DRAFT_PREFIX)
             .permissions(fs::Permissions::from_mode(mode))
             .tempfile_in(folder)?;
-        draft.as_file_mut().write_all(text.as_bytes())?;
+        draft.as_file_mut().write_all(bytes)?;
         draft.as_file().sync_all()?;
         let stored = if is_empty(&path) { draft.persist(&path) } else { draft.persist_noclobber(&path) };
         stored.map_err(|failure| failure.error)?;

@@ -38,6 +38,14 @@ pub trait Role {
     fn progress(&self) -> BTreeMap<ShardId, Reached> {
         BTreeMap::new()
     }
+    /// The shards of which it has a current copy that lacks the given entry.
+    fn lacking(&self, _entries: &BTreeMap<ShardId, Reached>) -> Vec<ShardId> {
+        Vec::new()
+    }
+    /// The shards of whose history, as this map has it, a directory that may have been restored finds no copy left.
+    fn deserted_shards(&self) -> &[ShardId] {
+        &[]
+    }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.

@@ -52,7 +52,7 @@ pub enum Control {
     Vouch(u64),
     /// From a directory node: addresses that the roster does not have yet.
     Addresses(Renumbering),
-    /// From a shard's leader to the directory, and between the directory's nodes.
+    /// From a shard's leader to the directory.
     Progress(Progress),
     /// From a node to the directory, ahead of a report: it keeps turning requests away. See [`TURNED_AWAY`].
     Overloaded,
@@ -65,6 +65,21 @@ pub enum Control {
         /// Whether it has ended.
         is_done: bool,
     },
+    /// Between the directory's nodes: what the sender has heard of shards, and when each last advanced.
+    Record(Progress, BTreeMap<ShardId, WallTime>),
+    /// From the directory's leader to a storage node: the number of a question, and entries that were once committed.
+    Compare(u64, BTreeMap<ShardId, Reached>),
+    /// The answer.
+    Compared {
+        /// The question's number.
+        question: u64,
+        /// The shards whose copy here is current, and lacks that entry.
+        lacking: Vec<ShardId>,
+        /// How far the shards that this node leads have got.
+        led: BTreeMap<ShardId, Reached>,
+    },
+    /// From a directory node, in answer to `Leading`: the nodes that the operator has told it not to hear.
+    Shuns(Vec<NodeId>),
 }
 
 impl Control {

@@ -2,8 +2,8 @@
 
 use swarmpost_wire::report::CopyHealth;
 
-use swarmpost_base::{NodeId, Now, ShardId, WallTime};
-use swarmpost_map::Founder;
+use swarmpost_base::{NodeId, Now, ShardId, SigningKey, WallTime};
+use swarmpost_map::{Founder, History};
 
 use super::Bench;
 use crate::{admin::Request, losses};
@@ -42,4 +42,17 @@ fn only_the_best_copy_is_told_to_go_on_and_a_repeat_changes_nothing_while_it_can
     (bench.configs[0].history, bench.configs[0].voters) = (2, vec![members[3]]);
     bench.run(1);
     assert_eq!((bench.state.network.roster.shards[0].founder, told(&bench)), (None, vec![]));
+}
+
+#[test]
+fn a_history_may_start_far_ahead_only_to_pass_a_lost_one() {
+    let (mut bench, day) = (Bench::new(5, 1), 86_400_000);
+    let lost = History::start_at(WallTime(day));
+    let mut begin = |lost, now| {
+        let history = History::new(&bench.state.network, WallTime(now), [&SigningKey::from_seed([1; 32])]);
+        bench.decide(Some(Request::NewHistoryAbove(lost, history)))
+    };
+    assert!(begin(7, day).is_err_and(|why| why.contains("clock")));
+    assert!(begin(lost, 2 * day).is_err_and(|why| why.contains("clock")));
+    begin(lost, day + 2000).unwrap();
 }

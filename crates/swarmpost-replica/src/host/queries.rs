@@ -158,6 +158,11 @@ impl Replicas {
         self.groups.iter().filter_map(|(id, group)| Some((*id, group.progress_made()?))).collect()
     }
 
+    /// Whether this node's copy counts in full, and lacks an entry that was committed in its history.
+    pub fn lacks(&self, group: GroupId, entry: Reached) -> bool {
+        self.working(group).is_some_and(|group| group.is_current() && group.falls_short_of(entry))
+    }
+
     /// Whether a copy that was found on disk has yet to open.
     pub fn is_opening(&self) -> bool {
         self.parked.values().any(Parked::is_opening) || self.groups.values().any(Group::is_on_trial)

@@ -3,6 +3,7 @@
 mod clocks;
 mod evictions;
 mod floods;
+mod late_losses;
 mod losses;
 mod moves;
 mod reads;

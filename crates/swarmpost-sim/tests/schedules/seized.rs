@@ -1,7 +1,7 @@
 //! What a thief can still do with a directory node, or with a key that the operator has replaced.
 
 use swarmpost_base::SigningKey;
-use swarmpost_directory::admin::Request;
+use swarmpost_directory::admin::{Request, Response};
 use swarmpost_map::{NodeRole, PassRecord};
 use swarmpost_service::{CallId, Event};
 
@@ -24,6 +24,49 @@ fn a_directory_leader_that_is_shunned_loses_the_lead_and_is_evicted() {
     assert_ne!(world.status().leader, seized);
     world.admin(Request::Evict(vec![seized])).unwrap();
     assert!(!world.network().roster.nodes.contains_key(&seized));
+}
+
+fn shun(world: &mut World, by: &[NodeId], shunned: NodeId) {
+    for &node in by {
+        let (caller, request) = (world.operator_key(), Request::Shun(vec![shunned]).to_call());
+        world.inject(node, Event::Called { call: CallId(u64::MAX), caller, request });
+    }
+}
+
+/// The directory's leader, and its other nodes.
+fn directory(world: &mut World) -> (NodeId, Vec<NodeId>) {
+    let leader = world.status().leader;
+    (leader, world.nodes(NodeRole::Directory).into_iter().filter(|node| *node != leader).collect())
+}
+
+#[test]
+fn a_new_leader_does_not_wait_to_hear_from_the_one_that_it_shuns() {
+    let mut world = World::new(1, Layout::default());
+    world.insist(Request::SetPolicy {
+        retention: None,
+        replace_after: Some(seconds(1800)),
+        mailbox_bytes_max: None,
+        copy_bytes_per_second: None,
+    });
+    let (leader, others) = directory(&mut world);
+    shun(&mut world, &others, leader);
+    world.run(seconds(5));
+    let status = world.status();
+    assert!(status.leader != leader && !status.listening);
+}
+
+#[test]
+fn no_directory_node_may_stop_that_an_unfinished_eviction_has_left_needed() {
+    for is_leader_shunned in [false, true] {
+        let mut world = World::new(1, Layout::default());
+        let (leader, others) = directory(&mut world);
+        let (by, shunned) = if is_leader_shunned { (&others[..], leader) } else { (&others[..1], others[1]) };
+        shun(&mut world, by, shunned);
+        let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { panic!("no status") };
+        for node in world.nodes(NodeRole::Directory) {
+            assert_eq!(status.why_not_stop(&[node]).is_none(), node == shunned, "{node}");
+        }
+    }
 }
 
 #[test]

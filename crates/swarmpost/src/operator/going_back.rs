@@ -6,6 +6,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::ShardId;
 use swarmpost_directory::admin::{Request, Response, Status};
 use swarmpost_map::Network;
+use swarmpost_node::files;
+use swarmpost_wire::report::Reached;
 
 use super::session::Session;
 
@@ -15,12 +17,15 @@ const VERSION_FILE: &str = "version-seen";
 const MAP_FILE: &str = "map-seen";
 /// The start of a history of maps, and how far each shard has been seen to get in it.
 const COMMITS_FILE: &str = "commits-seen";
+/// The start of a history of maps, and the last entry that each shard has been seen to commit in it.
+const ENTRIES_FILE: &str = "entries-seen";
 /// The start of the history in which a restore was seen. Neither repeating the lost changes nor going back to the later
 /// disks makes up for that, since workers may have been served meanwhile.
 const RESTORE_FILE: &str = "restore-seen";
 
 /// Each shard's history and last committed index.
 type Commits = BTreeMap<ShardId, (u64, u64)>;
+type Entries = BTreeMap<ShardId, Reached>;
 
 /// The maps that the folder has kept, and the one that a status last found, by rising version.
 pub fn known_maps(session: &Session) -> anyhow::Result<Vec<Network>> {
@@ -37,7 +42,7 @@ fn read_map(session: &Session) -> Option<Network> {
         .ok()?
 }
 
-/// Whether the folder has seen a map from which the network's does not follow, or more of a shard's log than there is.
+/// Whether the folder has seen a map from which the network's does not follow, or an entry that a shard's log lacks.
 /// No restart or power cut can do that.
 ///
 /// A folder that cannot be read or written only has less to go by.
@@ -53,8 +58,7 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
         return true;
     }
-    let noted = read(session, COMMITS_FILE).filter(|(then, _): &(u64, Commits)| *then == start);
-    let noted = noted.map(|(_, commits)| commits).unwrap_or_default();
+    let noted: Commits = read_marks(session, COMMITS_FILE, start);
     let is_behind = |version, commits: &Commits| {
         version < highest || commits.iter().any(|(shard, commit)| Some(commit) < noted.get(shard))
     };
@@ -68,14 +72,20 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
         (version, commits) = (fresh.version, fresh_commits);
     }
     // A restored network goes on counting, and soon passes the numbers that were seen.
-    if is_behind(version, &commits) || maps.iter().any(|map| network.has_forked_from(map)) {
+    let (lacking, entries) = compare(session, start).await;
+    let _lock = files::lock_folder(&session.folder);
+    if is_behind(version, &commits)
+        || !lacking.is_empty()
+        || maps.iter().any(|map| network.has_forked_from(map))
+    {
         write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.history_start())));
         return true;
     }
     write(session, VERSION_FILE, &version);
-    write(session, COMMITS_FILE, &(start, Commits::from_iter(noted.into_iter().chain(commits))));
+    raise_marks(session, COMMITS_FILE, start, commits);
+    raise_marks(session, ENTRIES_FILE, start, entries);
     if network.version >= highest {
-        fs::write(session.folder.join(MAP_FILE), network.update_for_node(0)).ok();
+        store(session, MAP_FILE, &network.update_for_node(0));
     }
     false
 }
@@ -92,6 +102,34 @@ async fn ask_commits(session: &mut Session, status: &Status) -> Option<Commits> 
     }
 }
 
+/// The shards that lack their noted entries, and how far others have got. Members of an earlier release say neither.
+async fn compare(session: &mut Session, start: u64) -> (Vec<ShardId>, Entries) {
+    let noted = read_marks(session, ENTRIES_FILE, start);
+    match session.operator.ask(&Request::Compare(noted)).await {
+        Ok(Response::Compared { lacking, reached }) => (lacking, reached),
+        _ => Default::default(),
+    }
+}
+
+/// What was noted of each shard, in the history of maps with this `start`.
+fn read_marks<T: DeserializeOwned>(session: &Session, name: &str, start: u64) -> BTreeMap<ShardId, T> {
+    read(session, name)
+        .filter(|(then, _): &(u64, _)| *then == start)
+        .map(|(_, marks)| marks)
+        .unwrap_or_default()
+}
+
+/// Another command may have noted more meanwhile.
+fn raise_marks<T>(session: &Session, name: &str, start: u64, mut marks: BTreeMap<ShardId, T>)
+where
+    T: Copy + Ord + Serialize + DeserializeOwned,
+{
+    for (shard, noted) in read_marks::<T>(session, name, start) {
+        marks.entry(shard).and_modify(|mark| *mark = noted.max(*mark)).or_insert(noted);
+    }
+    write(session, name, &(start, marks));
+}
+
 /// A note begins with its network's salt.
 fn prefix(session: &Session) -> String {
     format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt))
@@ -104,6 +142,13 @@ fn read<T: DeserializeOwned>(session: &Session, name: &str) -> Option<T> {
 
 fn write(session: &Session, name: &str, value: &impl Serialize) {
     if let Ok(text) = serde_json::to_string(value) {
-        fs::write(session.folder.join(name), format!("{}{text}\n", prefix(session))).ok();
+        store(session, name, format!("{}{text}\n", prefix(session)).as_bytes());
+    }
+}
+
+/// A reader, a crash or a full disk finds the old note or the new one. The folder must be locked.
+fn store(session: &Session, name: &str, bytes: &[u8]) {
+    if !fs::read(session.folder.join(name)).is_ok_and(|old| old == bytes) {
+        files::rewrite(&session.folder.join(name), bytes).ok();
     }
 }

@@ -110,10 +110,16 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     }
     monitor::set_key_again(session).await?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
-    let now = History::time_above(lost.last().map_or(0, |lost| lost.version), WallTime(0) + now);
+    let last_version = lost.last().map_or(0, |lost| lost.version);
+    let now = History::time_above(last_version, WallTime(0) + now);
     let history = History::new(&session.network().await?, now, keys.iter().take(History::KEYS_MAX));
     let start = history.start;
-    session.ask(Request::NewHistory(history)).await?;
+    match session.ask(Request::NewHistoryAbove(last_version, history.clone())).await {
+        Err(error) if error.to_string().starts_with(UNREADABLE) => {
+            session.ask(Request::NewHistory(history)).await?
+        }
+        answer => answer?,
+    };
     if answered > 0 {
         take_back(session, present, &lost).await?;
         output.note("The restored network answered an earlier key. It now answers only operator.key again.");

@@ -362,6 +362,26 @@ fn the_status_sees_that_mail_is_gone_though_the_relays_have_kept_the_map() {
 }
 
 #[test]
+fn the_status_sees_that_one_message_is_gone_though_a_member_was_off_and_the_logs_have_grown_since() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.switch_off(STORAGE.take(1));
+    site.ok("--home ann send Bob later --wait");
+    assert!(!site.run("network status").out.contains("gone back"));
+
+    site.restore(ALL);
+    site.start(ALL);
+    // Each election adds entries to every shard.
+    for _ in 0..3 {
+        site.ok("node ready n10 n11 n12 n13 n14 --wait 60s --timeout 60s");
+        site.switch_off(STORAGE);
+        site.start(STORAGE);
+    }
+    site.ok("node ready n10 n11 n12 n13 n14 --wait 60s");
+    assert!(site.run("network status").out.contains("gone back to a backup"));
+}
+
+#[test]
 fn a_new_history_is_signed_by_the_present_key_however_many_came_before() {
     let mut site = Site::with_workers();
     (0..8).for_each(|_| _ = site.ok("network replace-key"));

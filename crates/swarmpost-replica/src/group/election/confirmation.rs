@@ -32,9 +32,12 @@ impl Group {
 
     /// Whether this log lacks an entry that the directory knows to be committed.
     fn is_short(&self, node: &Node) -> bool {
-        node.reached.get(&self.id).is_some_and(|&Reached { history, term, index }| {
-            history == self.history().number && self.lacks(Position { index, term })
-        })
+        node.reached.get(&self.id).is_some_and(|&entry| self.falls_short_of(entry))
+    }
+
+    /// Whether this log lacks an entry that was committed in its history.
+    pub fn falls_short_of(&self, Reached { history, term, index }: Reached) -> bool {
+        history == self.history().number && self.lacks(Position { index, term })
     }
 
     /// Whether a live voter has come since the directory was last asked.

@@ -1,0 +1,45 @@
+"""The directory is backed up while its clocks are 25 s fast. They are put right, a loss is accepted, and mail is saved. Once that time has come, the
+directory alone goes back to the backup. Following the status must cost no mail. Promises: O14, O12, B1. Control: the clocks were right. It needs libfaketime."""
+
+import glob
+import signal
+import time
+
+from fleet import Machine, found, op, run, settle
+from local_network import CONTROL, ROOT, Worker, each, need, verdict, within
+
+need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
+directory, _, storage = found()
+gone, clock = [word for machine in storage[:3] for word in ("--host", machine.name)], ROOT / "clock"
+clock.write_text("+0" if CONTROL else "+25")
+each(Machine.stop, directory)
+for machine in directory:
+    machine.env = {"LD_PRELOAD": library[0], "FAKETIME_TIMESTAMP_FILE": str(clock), "FAKETIME_CACHE_DURATION": "1"}
+    machine.env |= {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+each(Machine.start, directory)
+op("node", "ready", "n1", "n2", "n3", "--wait", "20s")
+workers = each(lambda _: Worker(), range(6))
+need(all(each(lambda worker: worker.send(worker.address, "before"), workers)), "no mail was saved")
+time.sleep(2)
+each(lambda machine: machine.switch_off(signal.SIGKILL), storage[:3])
+each(Machine.back_up, directory)
+clock.write_text("+0")
+backed_up = time.monotonic()
+time.sleep(2)
+op("node", "declare-lost", *gone).must()
+new = [Machine(f"t{number}", "storage") for number in range(3)]
+each(Machine.start, new)
+op("network", "admit", *(machine.folder for machine in new)).must()
+need(within(40, lambda: "in 12 shards" in run("network", "accept-loss", "swarm1").err), "no shard was stranded")
+op("network", "accept-loss", "swarm1", "--yes").must()
+settle("30s").must()
+run("network", "pass", "rotate").must()
+need(all(each(lambda worker: worker.send(worker.address, "after the loss"), workers)), "no mail was saved")
+time.sleep(max(0, backed_up + 27 - time.monotonic()))
+each(Machine.restore, directory)
+each(Machine.start, directory)
+if settle("15s").code:
+    op("node", "declare-lost", *gone)
+status = settle("15s")
+kept = sum(each(lambda worker: "after the loss" in worker.restored().fetch(6), workers))
+verdict(kept == 6 and not status.code, f"the status exits {status.code}; {kept} of 6 saved messages are left")
