@@ -30,14 +30,23 @@ const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Client(Arc<Handle>);
 
+const CLOSING_LOOK_GAP: std::time::Duration = std::time::Duration::from_millis(1);
+
 /// A [`Client`] that does not keep it running.
 #[derive(Clone, Default)]
-pub struct WeakClient(Weak<Handle>);
+pub struct WeakClient {
+    handle: Weak<Handle>,
+    open: Weak<()>,
+}
 
 impl WeakClient {
-    /// Runs `work` while the client, if it still exists, has no transaction open. A process that is suspended then holds up no other.
+    /// Runs `work` while the client, if it still exists, has no transaction open and is not closing. A process that is suspended then holds up no other.
     pub fn between_transactions<T>(&self, work: impl FnOnce() -> T) -> T {
-        let client = self.0.upgrade().map(Client);
+        let client = self.handle.upgrade().map(Client);
+        // The last process to close a store locks all of it.
+        while client.is_none() && self.open.strong_count() > 0 {
+            std::thread::sleep(CLOSING_LOOK_GAP);
+        }
         let _idle = client.as_ref().map(Client::lock);
         work()
     }
@@ -53,6 +62,8 @@ struct Handle {
     /// When the last fetch began that reached every end. It is locked while one is under way.
     last_round: tokio::sync::Mutex<Option<Moment>>,
     task: AbortHandle,
+    /// Goes only once the store is closed.
+    open: Arc<()>,
 }
 
 impl Client {
@@ -84,12 +95,13 @@ impl Client {
             home: home.map(|home| home.path().to_owned()),
             last_round: Default::default(),
             task,
+            open: Arc::default(),
         })))
     }
 
     /// A handle that does not keep the client running.
     pub fn downgrade(&self) -> WeakClient {
-        WeakClient(Arc::downgrade(&self.0))
+        WeakClient { handle: Arc::downgrade(&self.0), open: Arc::downgrade(&self.0.open) }
     }
 
     /// Whose client it is.

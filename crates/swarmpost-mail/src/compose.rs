@@ -12,6 +12,8 @@ use crate::{Error, Result, Row, State, Tx, sent, stored};
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
 
+const RESENT: &str = "resent files";
+
 /// A message to be queued.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -128,6 +130,7 @@ impl Tx<'_> {
         }
         let listed = self.add_outgoing(draft, &packed, id, (meaning.device, meaning.sequence))?;
         self.enter_outbox(&listed, true)?;
+        self.note_resent(listed.row)?;
         Ok(self.db.outbox().upload_none(listed.row).map(|()| listed.row)?)
     }
 
@@ -168,8 +171,31 @@ impl Tx<'_> {
         self.redirect(row, &draft.to)?;
         if phase == Phase::Done {
             self.db.outbox().upload_none(row)?;
+            self.note_resent(row)?;
         }
         self.outgoing().doubt(row)
+    }
+
+    /// Notes that a person has sent a message again. If it is a file, its reader may have asked for that, after another
+    /// of their devices dropped it. A retry is never noted so, and undoes no drop.
+    fn note_resent(&self, row: Row) -> Result<()> {
+        if stored::parts(&self.listed(row)?.record) == 0 {
+            return Ok(());
+        }
+        let mut rows = vec![row.0];
+        for other in self.resent_files()? {
+            rows.extend(self.db.outbox().get(Row(other))?.filter(|_| other != row.0).map(|_| other));
+        }
+        self.set_setting(RESENT, &rows)
+    }
+
+    /// Their rows. Some may have left the outbox since.
+    pub(crate) fn resent_files(&self) -> Result<Vec<i64>> {
+        match self.setting(RESENT) {
+            // It must not keep mail from going.
+            Err(Error::Damaged(_)) => Ok(Vec::new()),
+            rows => Ok(rows?.unwrap_or_default()),
+        }
     }
 
     /// Makes a message's parts anew, since they may be what was damaged, or deleted. The swarm may hold some of them,

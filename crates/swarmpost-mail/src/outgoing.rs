@@ -23,6 +23,8 @@ pub struct Parcel {
     pub tried: bool,
     /// Whether it is a head whose ID comes from a label.
     pub is_labelled: bool,
+    /// Whether it is the head of a saved file that a person has sent again.
+    pub is_resent: bool,
 }
 
 impl Parcel {
@@ -32,6 +34,10 @@ impl Parcel {
 
     fn in_request(&self) -> Item {
         match self.item.kind {
+            ItemKind::Head { parts } if self.is_resent => Item {
+                kind: ItemKind::ResentHead { parts, is_labelled: self.is_labelled },
+                ..self.item.clone()
+            },
             ItemKind::Head { parts } if self.is_labelled => {
                 Item { kind: ItemKind::LabelledHead { parts }, ..self.item.clone() }
             }
@@ -183,7 +189,10 @@ impl Outgoing<'_> {
         let Some(item) = item else { return Ok(None) };
         let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
         let is_labelled = self.0.tied_id(&conversation, item.id)? == Some(item.id);
-        Ok(Some(Parcel { place, row: queued.row, item, tried: queued.stage == Stage::Unknown, is_labelled }))
+        let is_resent =
+            item.kind != ItemKind::Head { parts: 0 } && self.0.resent_files()?.contains(&queued.row.0);
+        let tried = queued.stage == Stage::Unknown;
+        Ok(Some(Parcel { place, row: queued.row, item, tried, is_labelled, is_resent }))
     }
 
     /// One part, unless it has been saved or cancelled, or must let an earlier file go first. If it is damaged, the message fails.
@@ -200,7 +209,7 @@ impl Outgoing<'_> {
                 stored::manifest(record).is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
             Ok(opens.then_some(Item { id: record.id, kind: ItemKind::Part { index }, body }))
         })?;
-        Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled: false }))
+        Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled: false, is_resent: false }))
     }
 
     /// A post is sealed for a `group`'s keys, and names its record.

@@ -129,9 +129,9 @@ impl Item {
         let len = self.body.len();
         len == stored_len(len)
             && match self.kind {
-                ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
-                    parts <= PARTS_MAX && len <= HEAD_BYTES_MAX
-                }
+                ItemKind::Head { parts }
+                | ItemKind::LabelledHead { parts }
+                | ItemKind::ResentHead { parts, .. } => parts <= PARTS_MAX && len <= HEAD_BYTES_MAX,
                 ItemKind::Part { index } => index < PARTS_MAX && len <= PART_BYTES_MAX,
             }
     }
@@ -155,13 +155,20 @@ pub enum ItemKind {
         /// As for [`ItemKind::Head`].
         parts: u16,
     },
+    /// In a request only: the head of a saved file that a person sends again. It is stored again if it has been dropped.
+    ResentHead {
+        /// As for [`ItemKind::Head`].
+        parts: u16,
+        /// Whether it otherwise counts as a [`ItemKind::LabelledHead`].
+        is_labelled: bool,
+    },
 }
 
 impl ItemKind {
     /// The lane that holds such items.
     pub fn lane(self) -> Lane {
         match self {
-            Self::Head { .. } | Self::LabelledHead { .. } => Lane::Main,
+            Self::Head { .. } | Self::LabelledHead { .. } | Self::ResentHead { .. } => Lane::Main,
             Self::Part { .. } => Lane::Bulk,
         }
     }
@@ -180,7 +187,7 @@ impl ItemId {
     /// The name of one piece of message `id`.
     pub fn new(id: MessageId, kind: ItemKind) -> Self {
         let part = match kind {
-            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => None,
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } | ItemKind::ResentHead { .. } => None,
             ItemKind::Part { index } => Some(index),
         };
         Self { id, part }

@@ -174,3 +174,29 @@ fn open_n651_a_file_that_the_first_release_sent_is_known_on_another_device() {
     });
     assert_eq!(device.state(row), State::Saved, "it is called another message");
 }
+
+/// Sends a file under a label, and says whether its head asks to be stored again after a drop.
+fn goes_as_resent(device: &Device) -> bool {
+    device.with(|tx| tx.post(&peer().address().0, report(1), Some("x")));
+    device.with(|tx| {
+        let place = tx.db.outbox().get(tx.outbox_rows()?[0])?.unwrap().place;
+        let head = tx.outgoing().head_parcel(&peer().mailbox(), place)?.unwrap();
+        tx.outgoing().mark_saved(&head).map(|()| head.is_resent)
+    })
+}
+
+#[test]
+fn only_a_file_that_is_sent_again_undoes_a_drop_even_if_it_was_deleted() {
+    let device = Device::new();
+    assert_eq!([goes_as_resent(&device), goes_as_resent(&device)], [false, true]);
+    device.with(|tx| tx.delete(Row(1)));
+    assert!(goes_as_resent(&device));
+}
+
+/// To a device that has no record of the file, this is a first try, which may reach the swarm late.
+#[test]
+#[should_panic(expected = "stays dropped")]
+fn open_n934_so_does_one_that_the_senders_other_device_sends_again() {
+    goes_as_resent(&Device::new());
+    assert!(goes_as_resent(&Device::new()), "it is called saved, and stays dropped");
+}

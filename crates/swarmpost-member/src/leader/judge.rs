@@ -42,6 +42,16 @@ impl From<Fault> for Stop {
     }
 }
 
+/// An item without what only a request says of it.
+fn as_stored(item: &Item) -> Item {
+    match item.kind {
+        ItemKind::LabelledHead { parts } | ItemKind::ResentHead { parts, .. } => {
+            Item { kind: ItemKind::Head { parts }, ..item.clone() }
+        }
+        ItemKind::Head { .. } | ItemKind::Part { .. } => item.clone(),
+    }
+}
+
 impl Desk<'_> {
     /// `right` is whether the mailbox's record lets the sender store anything. A resend needs none.
     pub(super) fn judge_send(
@@ -53,12 +63,15 @@ impl Desk<'_> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
             let stored = match right {
+                Ok(())
+                    if matches!(item.kind, ItemKind::ResentHead { .. })
+                        && self.is_dropped_file(mailbox, item.id)? =>
+                {
+                    self.store(mailbox, &as_stored(item)).map(drop)
+                }
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
                 _ if let Some(other) = self.rival(mailbox, item)? => Err(Refusal::IdTaken(other).into()),
-                Ok(()) if let ItemKind::LabelledHead { parts } = item.kind => {
-                    self.store(mailbox, &Item { kind: ItemKind::Head { parts }, ..item.clone() }).map(drop)
-                }
-                Ok(()) => self.store(mailbox, item).map(drop),
+                Ok(()) => self.store(mailbox, &as_stored(item)).map(drop),
                 Err(error) => Err(Stop::Refused(error.into())),
             };
             match stored {
@@ -85,7 +98,7 @@ impl Desk<'_> {
     pub(super) fn judge_probe(&self, mailbox: &MailboxId, items: &[ItemId]) -> Result<Verdict, Fault> {
         let is_held = |&item: &ItemId| {
             Ok(item.part.is_some() && self.kept_part(mailbox, item)?.is_some()
-                || self.holds(mailbox, item)?)
+                || self.holds(mailbox, item)? && !self.is_dropped_file(mailbox, item.id)?)
         };
         let held = items.iter().map(is_held).collect::<Result<Vec<_>, Fault>>()?;
         // A full mailbox can then be watched without sending it a part each time.
@@ -123,7 +136,10 @@ impl Desk<'_> {
 
     /// The head that has had a labelled head's label first, unless that has expired.
     fn rival(&self, mailbox: &MailboxId, item: &Item) -> Result<Option<MessageId>, Fault> {
-        let ItemKind::LabelledHead { .. } = item.kind else { return Ok(None) };
+        let (ItemKind::LabelledHead { .. } | ItemKind::ResentHead { is_labelled: true, .. }) = item.kind
+        else {
+            return Ok(None);
+        };
         let (ids, expired) =
             (item.id.under_same_label(), self.ledger.expired().main.max(self.leader.draft.expired.main));
         let heads = self
@@ -144,9 +160,26 @@ impl Desk<'_> {
         {
             return Ok(true);
         }
-        // Once a head has expired, "saved" can be made true only by storing it again.
+        // Its head may be stored again, and will need a part that cannot be read.
+        if item.part.is_some() && self.is_dropped_file(mailbox, item.id)? {
+            return Ok(self.kept_part(mailbox, item)?.is_some());
+        }
+        Ok(self.unexpired_head(mailbox, item.id)?.is_some())
+    }
+
+    /// Once a head has expired, "saved" can be made true only by storing it again.
+    fn unexpired_head(&self, mailbox: &MailboxId, id: MessageId) -> Result<Option<Place>, Fault> {
         let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
-        Ok(self.find(mailbox, ItemId { id: item.id, part: None })?.is_some_and(|head| head.index > expired))
+        Ok(self.find(mailbox, ItemId { id, part: None })?.filter(|head| head.index > expired))
+    }
+
+    /// Whether the owner has dropped this message, and it has parts. Another of their devices may have only its head, and
+    /// have asked for it again.
+    fn is_dropped_file(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool, Fault> {
+        let dropped = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.main.dropped);
+        Ok(dropped > 0
+            && self.unexpired_head(mailbox, id)?.is_some_and(|head| head.number <= dropped)
+            && self.find(mailbox, ItemId { id, part: Some(0) })?.is_some())
     }
 
     pub(super) fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {
@@ -154,9 +187,9 @@ impl Desk<'_> {
             return Err(Refusal::DiskFull.into());
         }
         let places = match item.kind {
-            ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
-                self.find_parts(mailbox, item.id, parts)?
-            }
+            ItemKind::Head { parts }
+            | ItemKind::LabelledHead { parts }
+            | ItemKind::ResentHead { parts, .. } => self.find_parts(mailbox, item.id, parts)?,
             ItemKind::Part { .. } => Vec::new(),
         };
         if !self.has_quota_for(mailbox, item, &places) {
@@ -188,7 +221,7 @@ impl Desk<'_> {
         let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
         let free = self.free_bytes(mailbox);
         match item.kind {
-            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } | ItemKind::ResentHead { .. } => {
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
             }
             ItemKind::Part { index } => {

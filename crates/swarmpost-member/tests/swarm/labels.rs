@@ -1,10 +1,10 @@
 //! One label has one head, whichever device sends first.
 
 use swarmpost_base::{MessageId, NodeId};
-use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal};
+use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Reply};
 
 use crate::fleet::{DAY, Fleet, nodes};
-use crate::worker::{Mail, Owner, refused_after, saved, text, texts};
+use crate::worker::{Mail, Owner, head, part, refused_after, saved, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 
@@ -45,4 +45,33 @@ fn a_leader_that_is_cut_off_does_not_say_that_a_label_is_taken() {
     assert_eq!(fleet.send(LEADER, &ada, labelled(1)), saved(1));
     fleet.isolated.extend(nodes([1]));
     assert_ne!(fleet.send(LEADER, &ada, labelled(2)), refused_after(0, Refusal::IdTaken(version(1).id)));
+}
+
+/// Stores a file, drops it, and sends its head twice more as `kind`. Returns the heads that the mailbox then has.
+fn after_a_drop_and_a_resend(kind: ItemKind) -> Vec<Item> {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let file = Item { kind, ..head(1, 2) };
+    fleet.store(LEADER, &ada, &[part(1, 0), part(1, 1), file.clone()]);
+    assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![file.item_id()])), Reply::Probed(vec![false]));
+    (0..2).for_each(|_| assert_eq!(fleet.send(LEADER, &ada, vec![file.clone()]), saved(1)));
+    let heads = Vec::from_iter(
+        fleet.pages(LEADER, &ada, ada.fetch()).unwrap().into_iter().flat_map(|page| page.items),
+    );
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 2), [!heads.is_empty(); 2]);
+    heads
+}
+
+#[test]
+fn a_dropped_file_that_a_person_sends_again_is_stored_once_more() {
+    for is_labelled in [false, true] {
+        assert_eq!(after_a_drop_and_a_resend(ItemKind::ResentHead { parts: 2, is_labelled }), [head(1, 2)]);
+    }
+}
+
+#[test]
+fn a_late_retry_does_not_undo_a_drop() {
+    for kind in [ItemKind::Head { parts: 2 }, ItemKind::LabelledHead { parts: 2 }] {
+        assert_eq!(after_a_drop_and_a_resend(kind), []);
+    }
 }

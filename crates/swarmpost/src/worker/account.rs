@@ -11,7 +11,7 @@ use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
-use super::{files, session::Session};
+use super::{files, session::Session, suspending::put_off};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -48,7 +48,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
     let identity = secrets.identity()?;
     let passphrase = join.passphrase.then(|| first_passphrase(|| secrets.new_passphrase())).transpose()?;
-    let reclaimed = Home::reclaim(&session.folder, identity.clone());
+    let reclaimed = put_off(|| Ok(Home::reclaim(&session.folder, identity.clone())))?;
     let is_new = reclaimed.is_none();
     let (home, note) = match reclaimed {
         Some(home) => {
@@ -71,8 +71,10 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 .to_owned(),
         ),
     };
-    home.store(StoreMode::Shared)?.write(WallTime(0), |tx| {
-        if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
+    put_off(|| {
+        home.store(StoreMode::Shared)?.write(WallTime(0), |tx| {
+            if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
+        })
     })?;
     if join.passphrase {
         files::lock_away(session, &home)?;
@@ -110,7 +112,7 @@ fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()>
 }
 
 fn read<T>(home: &Home, work: impl FnOnce(&Tx) -> Result<T, Error>) -> Result<T, Error> {
-    home.store(StoreMode::Shared)?.read(WallTime(0), work)
+    put_off(|| home.store(StoreMode::Shared)?.read(WallTime(0), work))
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {

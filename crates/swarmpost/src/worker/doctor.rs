@@ -51,7 +51,7 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         report.add("downloads", Finding::Note(warning))?;
     }
     report.add("disk", free_space(home.path())?)?;
-    let store = match home.check() {
+    let store = match super::suspending::put_off(|| home.check()) {
         Ok(()) => Finding::Ok("every record passes its check".into()),
         Err(error) => Finding::Problem(error.to_string()),
     };

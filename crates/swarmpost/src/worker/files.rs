@@ -164,7 +164,8 @@ pub fn lock_away(session: &Session, home: &Home) -> anyhow::Result<()> {
     if !downloads.files().is_empty() {
         fs::remove_file(downloads.path().join(STAND_IN_NAME)).ok();
         let before = downloads.files().len();
-        let client = Client::open(home, Options { online: false, ..Options::default() })?;
+        let client =
+            super::suspending::watch(|| Client::open(home, Options { online: false, ..Options::default() }))?;
         let rows = client.read(|tx| Ok::<_, Error>(tx.tables().messages().rows()?))?;
         client.remove_copies(&rows)?;
         if let removed @ 1.. = before.saturating_sub(downloads.files().len()) {

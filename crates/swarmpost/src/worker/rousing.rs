@@ -36,11 +36,12 @@ pub fn watch(home: &Path) {
     STARTED.call_once(|| _ = thread::Builder::new().spawn(look));
 }
 
-/// Whether a process is writing to the store, or has the turn to print. Reading all of `/proc/locks` would be slow.
+/// Whether a process is writing to the store or closing it, or has the turn to print. Reading all of `/proc/locks` would be slow.
 fn holds_up(home: &Path, process: &str) -> bool {
-    let mut memory = home.join("mail.db").canonicalize().unwrap_or_default();
+    let main = home.join("mail.db").canonicalize().unwrap_or_default();
+    let mut memory = main.clone();
     memory.as_mut_os_string().push("-shm");
-    let inodes = [memory, home.join(printer::LOCK_FILE)].map(|file| Some(file.metadata().ok()?.ino()));
+    let inodes = [main, memory, home.join(printer::LOCK_FILE)].map(|file| Some(file.metadata().ok()?.ino()));
     let is_ours = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
         ["lock:", _, _, _, "WRITE", _, file, ..] => file
             .rsplit(':')

@@ -16,6 +16,7 @@ pub struct Session {
 impl Session {
     /// Reads the key, and asks for its passphrase if it has one.
     pub fn unlock(&self) -> anyhow::Result<Home> {
+        rousing::watch(&self.folder);
         let passphrase = self.is_locked().then(secrets::passphrase).transpose()?;
         Ok(Home::unlock(&self.folder, passphrase.as_deref())?)
     }
@@ -34,7 +35,6 @@ impl Session {
     }
 
     fn open(&self, options: Options) -> anyhow::Result<Client> {
-        rousing::watch(&self.folder);
         let home = self.unlock()?;
         let client = suspending::watch(|| Client::open(&home, options))?;
         // What the chat page was given was written first, so it is queued first. If that fails, it waits and is listed.

@@ -1,7 +1,7 @@
 //! Ctrl-Z, put off until this process holds nothing that another on its home would wait for.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -30,11 +30,24 @@ pub fn is_wanted() -> bool {
 
 /// Opening a client writes to its store, so a suspension waits for that too.
 pub fn watch(open: impl FnOnce() -> Result<Client, Error>) -> anyhow::Result<Client> {
+    let mut current = listening()?;
+    Ok(open().inspect(|client| *current = Some(client.downgrade()))?)
+}
+
+/// Puts a suspension off until `work` has ended, which opens and closes the store without a client.
+pub fn put_off<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    // Without a listener, Ctrl-Z acts at once.
+    let _current = listening();
+    work()
+}
+
+fn listening() -> io::Result<MutexGuard<'static, Option<WeakClient>>> {
     let mut current = CLIENT.lock().unwrap_or_else(PoisonError::into_inner);
-    if current.replace(WeakClient::default()).is_none() {
+    if current.is_none() {
+        *current = Some(WeakClient::default());
         listen()?;
     }
-    Ok(open().inspect(|client| *current = Some(client.downgrade()))?)
+    Ok(current)
 }
 
 fn listen() -> io::Result<()> {
