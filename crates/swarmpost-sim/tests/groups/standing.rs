@@ -515,3 +515,18 @@ fn leave_while_the_admin_is_away(is_admin_too: bool) {
     world.sync(&[newcomer]);
     assert_eq!([admin, newcomer].map(|worker| texts(&world, worker, group)), [["after the leave"]; 2]);
 }
+
+#[test]
+#[should_panic(expected = "it has no group")]
+fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
+    let mut world = losses::network(94);
+    let (group, [admin]) = team(&mut world, 0);
+    let bob = world.add_worker();
+    losses::lose(&mut world, losses::Loss::Restored, |world| {
+        make(world, admin, ADD, group, &[bob]);
+        world.sync(&[bob]);
+    });
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert!(!summaries(&world, restored).is_empty(), "it has no group");
+}

@@ -226,11 +226,21 @@ fn a_stranger_who_hands_a_group_over_gets_no_record_made_until_it_is_joined() {
     let summary = summaries(&world, bob).remove(0);
     assert!(summary.you_are_admin && summary.member_count == 1 && writes(&world, bob, seen).is_empty());
 
+    // The leave is only a rider so far. A device that starts from nothing shows which record the swarm has in force.
+    let in_force = |world: &mut World| {
+        let reader = world.restore_from_phrase(bob);
+        world.sync(&[reader]);
+        world.set_online(reader, false);
+        let followed = world.look(reader, |tx| tx.incoming().mailboxes());
+        followed.iter().find_map(|one| one.record).unwrap().id.number
+    };
+    let followed = world.look(bob, |tx| tx.incoming().mailboxes());
+    let before = followed.iter().find_map(|one| one.record).unwrap().id.number;
+    assert_eq!(in_force(&mut world), before);
+
     world.command(bob, |tx| tx.join_group(&group)).unwrap();
     world.sync(&[bob]);
-    let followed = world.look(bob, |tx| tx.incoming().mailboxes());
-    let mailbox = followed.iter().find(|one| one.record.is_some()).unwrap().mailbox;
-    assert!(writes(&world, bob, seen).iter().any(|(_, written)| *written == mailbox));
+    assert_eq!((in_force(&mut world), summaries(&world, bob)[0].member_count), (before + 1, 1));
 }
 
 #[test]
