@@ -140,9 +140,14 @@ impl Incoming<'_> {
     /// Delivers what was shown from mailboxes that are no longer read, since no cursor will pass it.
     pub fn deliver_stranded(&self) -> Result<()> {
         for name in self.0.db.ahead().stranded()? {
-            // A group is also not read while its record is fetched again.
+            // A group is also not read while its record is fetched again. And whoever is out of one may be added again,
+            // and then gets what lies before its pages, until that has expired.
             let is_paused = match self.0.db.mailboxes().find(&name)?.map(|mailbox| mailbox.keys) {
-                Some(Keys::Group(key)) => self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in()),
+                Some(Keys::Group(key)) => {
+                    let last = self.0.db.ahead().last::<Kept>(&name)?;
+                    last.is_some_and(|(_, expires_at)| self.0.wall() < expires_at)
+                        || self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in())
+                }
                 _ => false,
             };
             if !is_paused {

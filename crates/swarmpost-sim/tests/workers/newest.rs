@@ -239,6 +239,51 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
     }
 }
 
+/// A member who is put out of a group while its newest posts are ahead of the rest. Returns them, after its admin.
+fn removed_in_mid_catch_up(world: &mut World) -> ([Worker; 2], PublicKey, Vec<MessageId>) {
+    let (admin, member) = (writer(world), worker_on(world, Profile::EDGE));
+    let group = groups(world, admin, member, 1)[0];
+    world.set_online(member, false);
+    let posts = post(world, admin, group, 300);
+    world.sync(&[admin]);
+    world.set_online(member, true);
+    wait(world, "the newest", MINUTE, |world| shown(world, member).contains(&posts[299]));
+    world.set_online(member, false);
+    assert!(shown(world, member).len() < 200);
+    let people = [world.address(member)];
+    world.command(admin, |tx| tx.remove_members(&group, &people)).unwrap();
+    world.sync(&[admin]);
+    world.sync(&[member]);
+    ([admin, member], group, posts)
+}
+
+#[test]
+fn a_member_who_is_added_again_gets_a_catch_up_that_was_cut_in_order() {
+    let mut world = world(85, 8, 5);
+    let ([admin, member], group, mut posts) = removed_in_mid_catch_up(&mut world);
+    let people = [world.address(member)];
+    posts.extend(post(&mut world, admin, group, 3));
+    world.sync(&[admin]);
+    world.command(admin, |tx| tx.add_members(&group, &people)).unwrap();
+    world.sync(&[admin]);
+    world.sync(&[member]);
+    let entries = world.look(member, |tx| tx.new_messages(500));
+    assert!(delivered(&world, member) == posts, "they were not delivered in order");
+    assert!(entries.is_sorted_by_key(|entry| entry.row) && entries.iter().map(|entry| entry.id).eq(posts));
+}
+
+#[test]
+fn what_a_removed_member_was_shown_is_delivered_once_the_posts_before_it_have_expired() {
+    let mut world = world(86, 8, 5);
+    let ([_, member], _, posts) = removed_in_mid_catch_up(&mut world);
+    world.set_online(member, false);
+    world.leap(Duration::from_hours(15 * 24));
+    world.crash_worker(member);
+    world.sync(&[member]);
+    let (shown, delivered) = (shown(&world, member), delivered(&world, member));
+    assert!(posts.into_iter().filter(|id| shown.contains(id)).eq(delivered));
+}
+
 /// The onions of a duty that were answered after the first `skip` events: where among them, and for which mailbox.
 fn answered(world: &World, worker: Worker, skip: usize, wanted: Duty) -> Vec<(usize, MailboxId)> {
     let path = |(place, event): (usize, &Event)| match event {
