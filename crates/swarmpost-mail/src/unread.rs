@@ -30,7 +30,9 @@ impl Tx<'_> {
 
     /// Whether a message has come ahead of a backlog, so that earlier ones are still to arrive.
     pub fn is_ahead_of_backlog(&self, row: Row) -> Result<bool> {
-        Ok(self.db.ahead().is_early(row)?)
+        // Nothing arrives from a group that the worker is out of.
+        let early = if self.db.ahead().is_early(row)? { self.intact(row)? } else { None };
+        early.map_or(Ok(false), |record| Ok(self.db.mailboxes().is_reading(&record.mailbox)?))
     }
 
     /// [`Tx::mark_read`], which leaves each of [`Tx::unread_urgent`] for [`Tx::mark_one_read`].

@@ -275,7 +275,9 @@ fn a_member_who_is_added_again_gets_a_catch_up_that_was_cut_in_order() {
 #[test]
 fn what_a_removed_member_was_shown_is_delivered_once_the_posts_before_it_have_expired() {
     let mut world = world(86, 8, 5);
-    let ([_, member], _, posts) = removed_in_mid_catch_up(&mut world);
+    let ([_, member], group, posts) = removed_in_mid_catch_up(&mut world);
+    let newest = world.look(member, |tx| tx.history(&group, None, 1)).remove(0);
+    assert!(newest.id == posts[299] && !world.look(member, |tx| tx.is_ahead_of_backlog(newest.row)));
     world.set_online(member, false);
     world.leap(Duration::from_hours(15 * 24));
     world.crash_worker(member);
