@@ -18,7 +18,10 @@ mailbox. If both are gone, as after a restore of everything, the first `sync` of
 write for each change of seats, and a second read after a restore. Somebody who never had a group gets that exit once too.
 `losses::a_restored_device_finds_its_group_though_…` and `losses::a_device_whose_list_and_seat_were_both_lost_…` show these.
 
+**Two gaps in that.** Only `sync` gave the warning; the first `fetch` now gives it too, as a `note` (`remembering::a_device_that_finds_no_group_…`). And a home from 0.3.0 that only sent
+wrote no spare, though a `fetch` or a `sync` did. The list is now owed until it has one (`losses::a_home_from_before_the_spare_list_…`). Both tests were seen to fail without the fix.
+
 **Left.** If both copies' shards have a loss and the group's has none, an admin must still add the worker again. A device that finds some groups is not told that others
 may be missing, beyond the general warning of a loss.
 
-`losses::open_k14_…` shows what is left, and is expected to fail.
+`losses::open_k14_…` and `standing::open_k14_…` show what is left, and are expected to fail.

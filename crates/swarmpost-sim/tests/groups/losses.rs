@@ -320,6 +320,23 @@ fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId,
 }
 
 #[test]
+fn a_home_from_before_the_spare_list_writes_it_though_it_only_sends() {
+    let mut world = network(94);
+    let (group, [_, bob]) = team(&mut world, 0);
+    world.set_receive(bob, Receive::Manual);
+    go_offline(&mut world, &[bob]);
+    let forget = "DELETE FROM settings WHERE name = 'spare list of groups'";
+    assert_eq!(world.engine(bob).store().database().connection().execute(forget, []).unwrap(), 1);
+    let seen = world.events(bob).len();
+    post(&mut world, bob, group, "upgraded");
+    connect(&mut world, bob);
+    let written = BTreeMap::from_iter(writes(&world, bob, seen).into_iter().map(|(at, to)| (to, at)));
+    assert_eq!(written.len(), 2, "the group's mailbox, and the spare's");
+    assert_eq!(world.look(bob, |tx| tx.owed(None)), Vec::new());
+    assert_eq!(world.engine(bob).store().database().connection().execute(forget, []).unwrap(), 1);
+}
+
+#[test]
 fn a_restored_device_finds_its_group_though_the_shard_of_its_list_has_lost_everything() {
     let mut world = network(94);
     let (_, [_, bob]) = team(&mut world, 0);

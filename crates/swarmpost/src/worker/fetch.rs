@@ -57,6 +57,9 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let ended = ended?.ok_or_else(link::interrupted)?;
     let fetched = if is_fetched { Ok(()) } else { ended };
     warnings.tell(&client)?;
+    if is_fetched {
+        warn_of_lost_groups(&client, session.output)?;
+    }
     if fetched.is_ok() && printed == 0 && !session.output.is_json() {
         session.output.note("No new messages.");
     }
@@ -74,7 +77,7 @@ async fn follow(
     loop {
         let watching = async {
             tokio::select! {
-                ended = stay_fetched(client) => ended,
+                ended = stay_fetched(client, output) => ended,
                 ended = keep_warning(client, warnings) => ended,
             }
         };
@@ -100,13 +103,23 @@ async fn follow(
 }
 
 /// Fetches again after each lost link, which is how a follower learns that it is being turned away.
-async fn stay_fetched(client: &Client) -> Result<(), Error> {
+async fn stay_fetched(client: &Client, output: Output) -> Result<(), Error> {
     loop {
         client.fetch().await?;
+        warn_of_lost_groups(client, output)?;
         let mut changes = client.changes();
         while client.link().is_some() && changes.changed().await.is_ok() {}
         tokio::task::yield_now().await;
     }
+}
+
+fn warn_of_lost_groups(client: &Client, output: Output) -> Result<(), Error> {
+    if client.read(|tx| tx.groups().awaits_first_fetch())?
+        && client.write(|tx| tx.groups().take_lost_list_in_fetch())?
+    {
+        output.note(format!("warning: {}", link::NO_GROUPS));
+    }
+    Ok(())
 }
 
 async fn keep_warning(client: &Client, warnings: &mut Warnings) -> Result<(), Error> {

@@ -13,6 +13,9 @@ use super::warnings::{Warnings, why_failed};
 use super::{owed, session::Session, words::count};
 use crate::{exit::Exit, output::Output};
 
+/// What a device says that was restored after a loss.
+pub const NO_GROUPS: &str = "the network has had a loss, and this device has found no groups. If you had any, each comes back when one of its admins, or another device of yours, connects";
+
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// More than retries and keep-alives bring in, so that a map on a slow link counts as progress and they do not.
 const PROGRESS_BYTES: u64 = 16 * 1024;
@@ -175,9 +178,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             "{} from the chat page not sent; `swarmpost ui` shows why",
             count(unqueued, "message")
         ))),
-        0 if client.write(|tx| tx.groups().take_lost_list())? => Err(Exit::Refused.because(
-            "the network has had a loss, and this device has found no groups. If you had any, each comes back when one of its admins, or another device of yours, connects",
-        )),
+        0 if client.write(|tx| tx.groups().take_lost_list())? => Err(Exit::Refused.because(NO_GROUPS)),
         0 => Ok(()),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))

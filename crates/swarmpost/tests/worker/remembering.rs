@@ -162,6 +162,23 @@ fn a_reader_whose_unread_mail_went_with_a_restore_of_everything_is_told_once() {
 }
 
 #[test]
+fn a_device_that_finds_no_group_after_a_loss_says_so_in_its_first_fetch_and_its_first_sync() {
+    let mut world = World::running();
+    let (bob, all) = (world.worker("bob"), [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage]);
+    let is_told = |device: &Worker| device.run(&["--json", "fetch"]).stderr.contains("found no groups");
+    assert!(!is_told(&super::groups::from_phrase(&world, &bob, "before")));
+    copy_disks(&mut world, &all, "data", "backup");
+    bob.ok(&["group", "create", "team", "--wait"]);
+    copy_disks(&mut world, &all, "backup", "data");
+    operate(&world, &["new-history", "--yes", "--timeout", "60s"]);
+    world.up();
+    let restored = super::groups::from_phrase(&world, &bob, "after");
+    assert_eq!([(); 2].map(|()| is_told(&restored)), [true, false]);
+    restored.fails(&["sync"], 3, "found no groups");
+    restored.ok(&["sync"]);
+}
+
+#[test]
 fn mail_that_was_shown_early_keeps_its_rows_and_its_order_when_the_swarm_loses_it() {
     [(120, 135), (120, 130), (10, 135)].into_iter().for_each(|counts| lose_what_was_shown(counts, false));
 }

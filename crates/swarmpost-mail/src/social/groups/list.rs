@@ -13,6 +13,7 @@ use crate::Result;
 
 const STATE: &str = "list of groups";
 const UNCONFIRMED: &str = "restored, and yet to sync";
+const UNFETCHED: &str = "restored, and yet to fetch";
 const RECORD: &str = "record of the list of groups";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,10 +30,24 @@ struct ListState {
 impl Groups<'_> {
     /// Whether this device was restored after a loss and has found no group, so that some may be missing. It says so once.
     pub fn take_lost_list(self) -> Result<bool> {
-        if self.0.setting(UNCONFIRMED)? != Some(true) || self.is_list_owed()? {
+        self.take_loss_under(UNCONFIRMED)
+    }
+
+    /// The same for a fetch, which only warns, and so must leave it for a sync too.
+    pub fn take_lost_list_in_fetch(self) -> Result<bool> {
+        self.take_loss_under(UNFETCHED)
+    }
+
+    /// Whether that has yet to be asked. Other fetches need not write.
+    pub fn awaits_first_fetch(self) -> Result<bool> {
+        Ok(self.0.setting(UNFETCHED)? == Some(true))
+    }
+
+    fn take_loss_under(self, untold: &str) -> Result<bool> {
+        if self.0.setting(untold)? != Some(true) || self.is_list_owed()? {
             return Ok(false);
         }
-        self.0.set_setting(UNCONFIRMED, &false)?;
+        self.0.set_setting(untold, &false)?;
         let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
         let has_lost = own.is_some_and(|own| own.losses > 0) || self.history()? > 0;
         Ok(has_lost && self.all()?.is_empty())
@@ -40,7 +55,7 @@ impl Groups<'_> {
 
     /// Has both copies of the list fetched.
     pub(super) fn find_groups(self) -> Result<()> {
-        self.0.set_setting(UNCONFIRMED, &true)?;
+        [UNCONFIRMED, UNFETCHED].into_iter().try_for_each(|untold| self.0.set_setting(untold, &true))?;
         self.doubt_spare().and_then(|()| self.read_list_again())
     }
 
@@ -77,7 +92,10 @@ impl Groups<'_> {
 
     /// Whether the list is to be fetched, or may lack something.
     pub(super) fn is_list_owed(self) -> Result<bool> {
-        Ok(self.list_state()?.is_behind || self.is_list_in_doubt()? || self.spare()?.is_in_doubt)
+        let state = self.list_state()?;
+        // Releases up to 0.3.0 wrote no spare.
+        let lacks_spare = state.renewed_at.is_some() && !self.has_spare()?;
+        Ok(state.is_behind || lacks_spare || self.is_list_in_doubt()? || self.spare()?.is_in_doubt)
     }
 
     /// The next request, until the list and the device agree.
@@ -117,6 +135,7 @@ impl Groups<'_> {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
             None if let Some(task) = self.write_spare(&entries)? => Ok(Some(task)),
             None => {
+                self.note_spare_done()?;
                 let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
                 self.0.db.set_setting(STATE, &ListState { is_behind: false, renewed_at, ..state })?;
                 Ok(None)

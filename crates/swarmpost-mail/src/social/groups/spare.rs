@@ -31,6 +31,15 @@ impl Groups<'_> {
         Ok(self.0.db.setting(SPARE)?.unwrap_or_default())
     }
 
+    pub(super) fn has_spare(self) -> Result<bool> {
+        Ok(self.0.db.setting::<Spare>(SPARE)?.is_some())
+    }
+
+    /// Hears that it lacks nothing. A worker with no groups needs none.
+    pub(super) fn note_spare_done(self) -> Result<()> {
+        if self.has_spare()? { Ok(()) } else { Ok(self.0.db.set_setting(SPARE, &Spare::default())?) }
+    }
+
     /// Has it fetched. That happens only after a restore, a loss or a refusal.
     pub fn doubt_spare(self) -> Result<()> {
         self.put_spare(Spare { is_in_doubt: true, ..self.spare()? })
