@@ -30,6 +30,8 @@ const RESERVE_RATE: f64 = 30.0;
 const RESERVE_FOR_DIALS: f64 = 3.0 * DIAL_BYTES as f64;
 /// After so many large loans in a row are lost, they come no faster than the income pays for them.
 const LARGE_LOANS_LOST_MAX: u32 = 3;
+/// So many dials fit beside a follower's rounds, in 1 MB an hour.
+const OTHER_GUARD_GAP: Duration = Duration::from_mins(3);
 
 /// How likely a try is to work.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +53,8 @@ pub(crate) enum Loan {
     BlindDial,
     /// A follower's, soon after a link that worked.
     FollowerDial,
+    /// A follower's, to another guard than the one that reaches no middle.
+    OtherGuard,
     /// A dial after the other duty's has worked.
     SecondDial,
     /// A small try that watches for the end of an outage.
@@ -73,6 +77,7 @@ impl Loan {
             Self::Refused => 4,
             Self::Large => 5,
             Self::FollowerDial => 6,
+            Self::OtherGuard => 7,
         }
     }
 }
@@ -90,7 +95,7 @@ pub(crate) struct Budget {
     reserve: f64,
     filled_at: Moment,
     /// When each kind of loan was last made, by [`Loan::place`].
-    lent: [Option<(Moment, Loan)>; 7],
+    lent: [Option<(Moment, Loan)>; 8],
     large_loans_lost: u32,
 }
 
@@ -100,7 +105,7 @@ impl Default for Budget {
             income: INCOME_MAX,
             reserve: RESERVE_MAX,
             filled_at: Moment::default(),
-            lent: [None; 7],
+            lent: [None; 8],
             large_loans_lost: 0,
         }
     }
@@ -206,6 +211,7 @@ impl Budget {
         at + match loan {
             Loan::Dial(_) if loan == last => TRY_GAP_MAX + PATIENCE,
             Loan::BlindDial => 3 * TRY_GAP_MAX,
+            Loan::OtherGuard => OTHER_GUARD_GAP,
             Loan::Scout | Loan::FollowerDial => SCOUT_GAP_MAX,
             Loan::Large if self.large_loans_lost >= LARGE_LOANS_LOST_MAX => {
                 Duration::from_secs_f64(bytes as f64 / INCOME_RATE)

@@ -240,6 +240,8 @@ impl Dialler {
             is_sure.then_some(Loan::SecondDial),
             lacks_link.then_some(loan),
             is_followers.then_some(Loan::FollowerDial),
+            // Over TCP a follower's rounds leave no room for it.
+            (self.is_followers() && !lacks_link && !cx.memory.used_tcp).then_some(Loan::OtherGuard),
         ];
         // A follower's rounds can use up all income, and must not keep it with such a guard for good.
         let is_overdue = !lacks_link && cx.now >= self.last_at + OTHER_GUARD_GAP_MAX;

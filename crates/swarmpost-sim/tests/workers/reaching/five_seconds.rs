@@ -453,7 +453,21 @@ fn one_of_more_than_eight_dead_swarms_returns() {
     }));
 }
 
-/// To the follower that looks as if every middle were down, and it stays with the guard that it has.
+#[test]
+fn a_follower_finds_the_one_guard_that_reaches_the_middles_again_within_seven_minutes() {
+    for (seconds, returning) in [(30, 0), (300, 1), (300, 2), (1000, 0)] {
+        let (mut world, alice) = scene(1170 + returning as u64, 9, 5);
+        let (guards, middles) = (relays(&world, Duty::Read), relays(&world, Duty::Middle));
+        world.partition(&guards, &middles);
+        world.run(seconds * SECOND);
+        world.rejoin(&guards[returning..][..1], &middles);
+        let bob = writer(&mut world);
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the text", 7 * MINUTE, |world| delivered(world, alice).contains(&id));
+    }
+}
+
+/// To the follower that looks as if every middle were down, and its budget allows another guard only every few minutes.
 #[test]
 #[should_panic(expected = "waited 120s for the text")]
 fn open_n960_one_of_its_guards_reaches_the_middles_again() {

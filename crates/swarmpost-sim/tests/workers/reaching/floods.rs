@@ -169,6 +169,21 @@ fn all_loans_together_while_relays_are_down() {
     }
 }
 
+#[test]
+fn all_loans_together_over_udp_while_the_middles_are_down() {
+    for (seed, has_mail) in [(982, false), (982, true), (983, true)] {
+        let mut world = world(seed, 9, 5);
+        let Scene { alice, bob, .. } = follower_of(&mut world, 10);
+        world.set_online(bob, false);
+        relays(&world, Duty::Middle).into_iter().for_each(|node| world.kill(node));
+        if has_mail {
+            text(&mut world, alice, bob);
+            file(&mut world, alice, bob, 20_000);
+        }
+        assert_bounded(&mut world, alice, |_| {});
+    }
+}
+
 /// Any one of them may return, so the five seconds take a try at each.
 #[test]
 #[should_panic(expected = "beyond 1 MB an hour")]
