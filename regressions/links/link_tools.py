@@ -2,6 +2,7 @@
 
 import json
 import os
+import queue
 import socket
 import subprocess
 import threading
@@ -76,8 +77,9 @@ def load() -> str:
     return f"load average {os.getloadavg()[0]:.0f}"
 
 
-def proxy() -> dict[str, str]:
-    """Starts a plain HTTP proxy for loopback addresses, and returns the environment that names it."""
+def proxy(rate: int = 0) -> dict[str, str]:
+    """Starts a plain HTTP proxy for loopback addresses, and returns the environment that names it.
+    With a `rate`, it takes all that a guard sends at once, and passes on so many bytes a second."""
     server = socket.create_server(("127.0.0.1", 0), backlog=256)
 
     def copy(source: socket.socket, sink: socket.socket) -> None:
@@ -87,6 +89,22 @@ def proxy() -> dict[str, str]:
         for end in source, sink:
             with suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
+
+    def trickle(far: socket.socket, near: socket.socket) -> None:
+        held: queue.Queue[bytes] = queue.Queue()
+
+        def take() -> None:
+            with suppress(OSError):
+                while data := far.recv(2048):
+                    held.put(data)
+            held.put(b"")
+
+        threading.Thread(target=take, daemon=True).start()
+        with suppress(OSError):
+            while data := held.get():
+                time.sleep(len(data) / rate)
+                near.sendall(data)
+            near.shutdown(socket.SHUT_RDWR)
 
     def serve(near: socket.socket) -> None:
         with near, suppress(OSError, IndexError):
@@ -100,7 +118,7 @@ def proxy() -> dict[str, str]:
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
-                threading.Thread(target=copy, args=(far, near), daemon=True).start()
+                threading.Thread(target=trickle if rate else copy, args=(far, near), daemon=True).start()
                 copy(near, far)
 
     def accept() -> None:

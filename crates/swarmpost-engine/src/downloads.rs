@@ -29,7 +29,7 @@ const FAILING_JOBS_MAX: usize = 12;
 /// Each job costs a request and some padding. One that is cut short loses nothing, so slow links need no smaller ones.
 const JOB_BYTES: usize = 16 * PART_BYTES_MAX;
 /// Over TCP, as much is asked for ahead as has come in this long and a round trip. That doubles until the link is full.
-const TCP_LEAD_TIME: Duration = Duration::from_millis(1500);
+pub(crate) const TCP_LEAD_TIME: Duration = Duration::from_millis(1500);
 /// A file of up to this size is most likely read as a message is, and goes next after the backlog.
 const SMALL_FILE_BYTES: u64 = 16 * 1024;
 /// On a link that brings more bytes a second, half a part is sooner fetched again than stored.

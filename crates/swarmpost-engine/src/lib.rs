@@ -28,6 +28,7 @@ mod retry;
 mod sender;
 mod slot;
 mod slots;
+mod stride;
 mod timing;
 
 use std::time::Duration;

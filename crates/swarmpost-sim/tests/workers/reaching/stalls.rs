@@ -1,5 +1,6 @@
 //! Mail that stops though the guard still answers.
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use swarmpost_client::social::GROUPS_MAX;
 use swarmpost_radio::LinkSpec;
 use swarmpost_wire::peer::{Back, PeerFrame};
@@ -187,6 +188,37 @@ fn new_mail_does_not_wait_for_a_file_that_a_proxy_holds_and_the_link_stays_full(
         }
         let left = 36 * SECOND - (world.time() - start);
         wait(&mut world, "the file", left, |world| delivered(world, alice).contains(&big));
+    }
+}
+
+#[test]
+fn new_mail_does_not_wait_for_a_backlog_that_a_proxy_holds_and_the_link_stays_full() {
+    for (rate, count, bytes) in [(50_000, 400, 4000), (20_000, 1500, 270), (200_000, 1500, 4000)] {
+        let (mut world, alice, bob) = behind_slow_proxy(870, [1e6, f64::from(rate)]);
+        world.set_online(alice, false);
+        let (to, mut noise) = (world.address(alice), StdRng::seed_from_u64(1));
+        let mut backlog = Vec::new();
+        for _ in 0..count {
+            let letters = String::from_iter((0..bytes).map(|_| noise.random_range('!'..='~')));
+            backlog.push(world.queue(bob, to, Message::text(letters)));
+        }
+        await_outbox(&mut world, bob, 5 * MINUTE);
+        let (start, before) = (world.time(), world.traffic(alice).down_bytes);
+        world.set_online(alice, true);
+        world.run(8 * SECOND);
+        for _ in 0..3 {
+            let id = text(&mut world, bob, alice);
+            await_outbox(&mut world, bob, MINUTE);
+            let shows = |event: &Event| matches!(event, Event::Shown { id: shown, .. } if *shown == id);
+            let is_shown = |world: &World| world.events(alice).iter().any(shows);
+            wait(&mut world, "the text", 5 * SECOND, is_shown);
+            world.run(2 * SECOND);
+        }
+        assert!(delivered(&world, alice).len() < count, "the backlog is in too soon to show anything");
+        wait(&mut world, "the backlog", 2 * MINUTE, |world| delivered(world, alice).len() == count + 3);
+        assert_eq!(delivered(&world, alice)[..count], backlog);
+        let floor = (world.traffic(alice).down_bytes - before) as u32 * SECOND / rate;
+        assert!(world.time() - start < floor * 5 / 4, "{:?}, against {floor:?}", world.time() - start);
     }
 }
 
