@@ -245,10 +245,15 @@ impl Driver {
                 let (downloads, _) = tx.tables().files().wanted_totals()?;
                 // Any process takes these to the outbox.
                 let unqueued = tx.unqueued()?.iter().filter(|one| one.problem.is_none()).count() as u64;
-                Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0] + downloads + unqueued)
+                Ok::<_, Error>((
+                    tx.tables().outbox().addressed()?,
+                    tx.owed_counts()?[0] + downloads + unqueued,
+                ))
             };
-            let (before, value) = (queued()?, work(tx)?);
-            if queued()? > before { Err(Error::RoundProxy.into()) } else { Ok(value) }
+            let ((old_mail, old_rest), value, (mail, rest)) = (queued()?, work(tx)?, queued()?);
+            // Mail that leaves the outbox makes up for none that enters it.
+            let is_more = mail.difference(&old_mail).count() as u64 + rest > old_rest;
+            if is_more { Err(Error::RoundProxy.into()) } else { Ok(value) }
         })
     }
 

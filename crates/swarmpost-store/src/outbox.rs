@@ -1,5 +1,7 @@
 //! The outbox: which messages wait, in what order, and what is known of their attempts.
 
+use std::collections::BTreeSet;
+
 use rusqlite::Params;
 use swarmpost_base::{MailboxId, PublicKey};
 
@@ -270,6 +272,12 @@ impl Outbox<'_> {
                  AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
             (refusal, mailbox.as_bytes(), all, place),
         )
+    }
+
+    /// Each message's row, and the mailbox that it is for.
+    pub fn addressed(&self) -> Result<BTreeSet<(Row, MailboxId)>> {
+        let read = |found: &rusqlite::Row| Ok((found.get(0)?, mailbox_id(found.get(1)?)));
+        Ok(self.0.rows("SELECT row, mailbox FROM outbox", [], read)?.into_iter().collect())
     }
 
     /// Asks for another try of all refused mail. Returns whether there is any.

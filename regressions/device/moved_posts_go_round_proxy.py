@@ -1,0 +1,23 @@
+"""With a proxy set, `group move-posts` sends nothing through a follower that has none. Promise: L8. Control: no follower runs."""
+
+import time
+
+from device_kit import Listener
+from devices import offline
+from local_network import CONTROL, Worker, group, need, up, verdict, within
+from teams import change
+
+up()
+admin, worker = Worker(), Worker()
+group("first", admin, [worker])
+change(admin, "create", "second", worker.address)
+worker("sync").must()
+change(admin, "remove", "first", worker.address)
+need(worker("send", "first", "stranded", "--wait", "--timeout", 3).code == 3, "the post was not refused")
+if not CONTROL:
+    follower = Listener(worker, "fetch", "--follow")
+    time.sleep(2)
+    need(offline(worker, "send", "second", "direct").code == 1, "`send` was not refused")
+moved = offline(worker, "group", "move-posts", "first", "second")
+came = within(8, lambda: "stranded" in admin.fetch())
+verdict(not came, f"behind a dead proxy `move-posts` exits {moved.code}, and the admin has {admin.shown}")
