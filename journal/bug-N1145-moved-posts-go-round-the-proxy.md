@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** In that state each write lists the outbox twice.
 
-**Test.** `regressions/device/moved_posts_go_round_proxy`.
+**Test.** `regressions/groups/moved_posts_go_round_proxy`.

@@ -1,6 +1,6 @@
 //! Exit codes, by cause.
 
-use std::{fmt::Display, io, process::ExitCode};
+use std::{fmt::Display, io};
 
 use serde::Serialize;
 use serde_json::json;
@@ -50,13 +50,13 @@ struct Coded {
 }
 
 /// Prints the error, if there is one, and picks the exit code.
-pub fn report(result: anyhow::Result<()>, output: Output) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
+pub fn report(result: anyhow::Result<()>, output: Output) -> i32 {
+    let Err(error) = result else { return 0 };
     let exit = Exit::of(&error);
     // A reader such as `head` has gone away on purpose, and wants no complaint.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         let message = format!("{error:#}");
         output.notice("error", &json!({ "cause": exit, "message": message }), format!("error: {message}"));
     }
-    ExitCode::from(exit as u8)
+    exit as i32
 }

@@ -10,7 +10,7 @@ mod operator;
 mod output;
 mod worker;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -63,7 +63,7 @@ enum NodeCommand {
     Operator(operator::NodeCommand),
 }
 
-fn main() -> ExitCode {
+fn main() {
     swarmpost_client::abort_on_other_panics();
     let cli = Cli::parse();
     let output = Output::new(cli.json);
@@ -79,7 +79,9 @@ fn main() -> ExitCode {
             output::print_line(&String::from_utf8_lossy(&script))
         }
     };
-    exit::report(result, output)
+    // A runtime's threads may still run, and aws-lc aborts one that draws random bytes once its exit handler has. So none
+    // is run. All output is whole lines, which are written at once.
+    signal_hook::low_level::exit(exit::report(result, output))
 }
 
 /// Runs one command's async work. Each command makes its own runtime, because a node sizes its own.

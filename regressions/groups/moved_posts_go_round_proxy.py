@@ -1,10 +1,10 @@
 """With a proxy set, `group move-posts` sends nothing through a follower that has none. Promise: L8. Control: no follower runs."""
 
+import subprocess
 import time
 
-from device_kit import Listener
 from devices import offline
-from local_network import CONTROL, Worker, group, need, up, verdict, within
+from local_network import CONTROL, Worker, group, need, spawn, up, verdict, within
 from teams import change
 
 up()
@@ -15,7 +15,7 @@ worker("sync").must()
 change(admin, "remove", "first", worker.address)
 need(worker("send", "first", "stranded", "--wait", "--timeout", 3).code == 3, "the post was not refused")
 if not CONTROL:
-    follower = Listener(worker, "fetch", "--follow")
+    spawn("--home", worker.home, "fetch", "--follow", stdout=subprocess.DEVNULL)
     time.sleep(2)
     need(offline(worker, "send", "second", "direct").code == 1, "`send` was not refused")
 moved = offline(worker, "group", "move-posts", "first", "second")
