@@ -24,4 +24,7 @@ Hiding the runs in version 2, as extra mailboxes, was rejected: an old member wo
 **A held file** that expired before a drop was still called dropped, since the one page that answers a look cannot tell. If its time is up by the device's clock, the reason is now that its swarm no longer has it.
 The test is `a_held_file_that_may_have_expired_before_a_drop_…`.
 
-**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932). Marking first invitations would end that, but an admin who adds a member again cannot tell that theirs is not the first. It was not built.
+**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932). `regressions/groups/old_posts_counted_for_newcomer` is expected to fail.
+
+**What failed.** Marking first invitations was built: the device whose record gave out a seat said so in its invitation's stamp, and the reader trusted that. The newcomer's count was then right.
+But adding a member again gives a new seat, so that invitation was marked too, and N801 came back: three posts that had been missed went untold. A count that is too high is the lesser harm, so it was not landed.
