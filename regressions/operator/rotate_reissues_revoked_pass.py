@@ -10,7 +10,8 @@ from local_network import CONTROL, NET, ROOT, Worker, each, need, verdict
 
 
 def rotate_and_revoke():
-    old = run("network", "pass", "rotate", "--json").must().lines("invite")[0]["pass"] - 1
+    old = run("network", "invite", "--json").must().lines("invite")[0]["pass"]
+    run("network", "pass", "rotate").must()
     op("network", "pass", "revoke", old).must()
     invite()
 
