@@ -74,6 +74,15 @@ impl Tx<'_> {
         self.other_half(row)?.map_or(Ok(()), |other| self.delete_file_of_row(other))
     }
 
+    /// Removes the file of a note to oneself that has just been received, if it has been deleted from the sent half.
+    pub(crate) fn follow_sent_half(&self, row: Row) -> Result<()> {
+        let sent = self.other_half(row)?.map_or(Ok(None), |sent| self.intact(sent))?;
+        if sent.is_some_and(|sent| matches!(sent.body, Body::FileDeleted { .. })) {
+            self.unless_rejected(|| self.delete_file_of_row(row))?;
+        }
+        Ok(())
+    }
+
     fn delete_file_of_row(&self, row: Row) -> Result<()> {
         let (entry, record) = (self.entry(row)?, self.listed(row)?.record);
         if entry.file_deleted {
@@ -94,7 +103,14 @@ impl Tx<'_> {
                 whole => whole?.text,
             },
         };
-        self.remember_before_deleting(row, &entry.conversation, &record)?;
+        // A note's text is still to be received. See `follow_sent_half`.
+        let is_awaited =
+            entry.outgoing && entry.text_bytes == 0 && entry.conversation == self.identity().address().0;
+        if is_awaited {
+            self.remember_meaning(row, &entry.conversation, &record)?;
+        } else {
+            self.remember_before_deleting(row, &entry.conversation, &record)?;
+        }
         self.blank_ahead(&entry.conversation, &record)?;
         self.db.copies().forget(row)?;
         let (label, file_name) = (entry.message.label, entry.message.file_name);

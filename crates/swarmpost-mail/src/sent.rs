@@ -36,6 +36,11 @@ impl Tx<'_> {
         record: &Record,
     ) -> Result<()> {
         self.remember_content(row, conversation, record)?;
+        self.remember_meaning(row, conversation, record)
+    }
+
+    /// The part of that which keeps nothing from being received.
+    pub(crate) fn remember_meaning(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         let is_labelled = matches!(record.body, Body::Chat { label: Some(_), .. });
         match self.meaning(conversation, record.id)? {
             None if record.to.is_some() => self.remember_sent(row, conversation, record, is_labelled),

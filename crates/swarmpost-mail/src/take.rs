@@ -64,7 +64,10 @@ impl Tx<'_> {
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
-        if stored::parts(&record) == 0 { self.deliver(row, &record, digest) } else { Ok(()) }
+        if stored::parts(&record) == 0 {
+            self.deliver(row, &record, digest)?;
+        }
+        if conversation == self.identity().address().0 { self.follow_sent_half(row) } else { Ok(()) }
     }
 
     /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
@@ -82,7 +85,8 @@ impl Tx<'_> {
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;
         }
-        Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
+        self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?;
+        if conversation == self.identity().address().0 { self.follow_sent_half(row) } else { Ok(()) }
     }
 
     /// A new head's record, and the conversation that shows it, unless it is passed over.
@@ -142,7 +146,11 @@ impl Tx<'_> {
         }
         let can_come = is_note || !matches!(record.to, Some(To::Person));
         let label = label_name(conversation, record).filter(|_| is_note);
-        let mut names = printed_name(conversation, record).filter(|_| can_come).into_iter().chain(label);
+        // Without its file, it is known only by its ID.
+        let id = (is_note && matches!(record.body, Body::FileDeleted { .. }))
+            .then(|| name(&record.mailbox, record.id));
+        let mut names =
+            printed_name(conversation, record).filter(|_| can_come).into_iter().chain(label).chain(id);
         Ok(names.try_for_each(|name| self.db.seen().add(&name, None))?)
     }
 

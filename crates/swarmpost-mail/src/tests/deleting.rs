@@ -69,3 +69,28 @@ fn a_note_to_oneself_is_once_in_its_thread_whichever_half_comes_first() {
         assert_eq!(device.with(|tx| tx.history(&own.0, None, 9)).len(), 2);
     }
 }
+
+#[test]
+fn a_note_whose_file_is_deleted_comes_back_as_text_unless_all_of_it_is_deleted() {
+    for (is_ahead, is_all_deleted) in [(false, false), (true, false), (false, true), (true, true)] {
+        let device = Device::new();
+        let row = device.with(|tx| tx.post(&device.mailbox().0, photo(), None));
+        let head = device.with(|tx| {
+            let place = tx.db.outbox().get(row)?.unwrap().place;
+            let head = tx.outgoing().head_parcel(&device.mailbox(), place)?.unwrap();
+            tx.outgoing().mark_saved(&head).map(|()| head.item)
+        });
+        device.with(|tx| tx.delete_file(row));
+        if is_all_deleted {
+            device.with(|tx| tx.delete(row));
+        }
+        if is_ahead {
+            device.keep(1, vec![head]);
+            device.fill(Page { items: vec![device.text(1)], ..Page::default() });
+        } else {
+            device.receive(0, &[device.text(1), head]);
+        }
+        assert_eq!(device.shown(), ["1", "photo"][..if is_all_deleted { 1 } else { 2 }]);
+        assert_eq!(device.wanted(), None);
+    }
+}

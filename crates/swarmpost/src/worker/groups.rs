@@ -370,6 +370,9 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
         if is_alone || matches!(goal, None | Some(Goal::In { .. })) || changes == 0 && is_met != Some(true) {
+            if failure.event == GroupEventKind::Rejected {
+                client.write(|tx| tx.take_rejections(Some(&key)))?;
+            }
             return Err(Exit::Refused.because(&failure.text));
         }
         tell_events(client, output)?;

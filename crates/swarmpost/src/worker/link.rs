@@ -135,7 +135,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         outcomes(&client).await
     };
     let left = patience.run(&client, progress_bar(output), work).await?;
-    let (after, rejected) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.untold_rejections()?)))?;
+    let (after, rejected) = client.write(|tx| Ok::<_, Error>((tx.progress()?, tx.take_rejections(None)?)))?;
     Warnings::new(output).tell(&client)?;
 
     let (sent, failed) = client.read(|tx| {

@@ -1,5 +1,7 @@
 //! What has happened in each group, as its members are shown it. The field names are its JSON.
 
+use std::collections::BTreeMap;
+
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
@@ -11,6 +13,7 @@ use crate::{Result, Row, Tx};
 
 /// What a sentence names before it only counts.
 const NAMED_MAX: usize = 5;
+const REJECTIONS: &str = "unreported rejections";
 
 /// What happened. New variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,11 +96,17 @@ impl Tx<'_> {
         self.db.groups().take_new_events()?.into_iter().map(|event| self.describe_event(event)).collect()
     }
 
-    /// How many of the events that [`Tx::take_group_events`] would return say that a change was not made.
-    pub fn untold_rejections(&self) -> Result<u64> {
-        let sql = "SELECT sealed FROM group_events WHERE new";
-        let events: Vec<Logged> = self.rows(sql, [], |found| self.unseal(found.get(0)?))?;
-        Ok(events.iter().filter(|event| event.kind == GroupEventKind::Rejected).count() as u64)
+    /// How many changes were not made, since this was last called for their group or for all. It is for a program that
+    /// answers with that. [`Tx::take_group_events`] does not count, as its warning may go to a log that nobody reads.
+    pub fn take_rejections(&self, group: Option<&PublicKey>) -> Result<u64> {
+        let mut all = self.rejections()?;
+        let taken: u64 =
+            all.extract_if(.., |key, _| group.is_none_or(|group| group == key)).map(|(_, count)| count).sum();
+        if taken > 0 { self.set_setting(REJECTIONS, &all).map(|()| taken) } else { Ok(0) }
+    }
+
+    fn rejections(&self) -> Result<BTreeMap<PublicKey, u64>> {
+        Ok(self.setting(REJECTIONS)?.unwrap_or_default())
     }
 
     pub(super) fn name_or_address(&self, person: &Address) -> Result<String> {
@@ -165,6 +174,10 @@ impl Groups<'_> {
     pub(super) fn log(self, key: &PublicKey, kind: GroupEventKind, reason: Option<String>) -> Result<()> {
         if kind == GroupEventKind::Undone {
             self.0.db.display().pin_events(key)?;
+        } else if kind == GroupEventKind::Rejected {
+            let mut all = self.0.rejections()?;
+            *all.entry(*key).or_default() += 1;
+            self.0.set_setting(REJECTIONS, &all)?;
         }
         self.add_event(key, None, Logged { reason, ..self.event(kind) })
     }
