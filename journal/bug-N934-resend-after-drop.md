@@ -15,6 +15,6 @@ A probe no longer vouches for a dropped file. A device that lacks the parts take
 
 **Cost.** A new kind of item in a request, which members must be upgraded to take. The resent file counts against the quota until the next drop.
 
-**What is left.** A sender's device that has no record of the file takes its resend for a first try. Such a try may reach the swarm late, and so must not undo a drop. A new ID works.
+**What is left.** A sender's device that has no record of the file takes its resend for a first try. Such a try may reach the swarm late, and so must not undo a drop. One that packs the file another way is only told that the first is saved. The tester of the clients showed both (N1150). A new ID works.
 
-**Tests.** `a_dropped_file_that_a_person_sends_again_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…` and `regressions/device/resend_after_drop_says_saved`. `open_n934_…` is expected to fail.
+**Tests.** `a_dropped_file_that_a_person_sends_again_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…` and `regressions/device/resend_after_drop_says_saved`. `open_n934_…` and `regressions/device/resend_from_other_device_after_drop` are expected to fail.
