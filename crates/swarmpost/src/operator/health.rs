@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use swarmpost_directory::admin::{NOT_THE_OPERATOR, Status};
+use swarmpost_directory::admin::Status;
 use swarmpost_local::Operator;
 use swarmpost_map::NodeRole;
 
@@ -19,14 +19,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let (start, timeout) = (Instant::now(), session.timeout);
     // The directory's own nodes may be the ones that have yet to start.
     session.timeout = timeout.max(wait.unwrap_or_default());
-    let mut status = match overview::status(&mut session).await {
-        // No node may have been running when the earlier keys were tried.
-        Err(error) if error.to_string() == NOT_THE_OPERATOR => {
-            session.fall_back_to_earlier_key().await?;
-            overview::status(&mut session).await?
-        }
-        status => status?,
-    };
+    let mut status = overview::status(&mut session).await?;
     session.timeout = timeout;
     let waits = |status: &Status| {
         !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)

@@ -35,11 +35,7 @@ pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result
     if files::read_network(&file).is_ok_and(|held| held.salt != genesis.salt) {
         return Err(Exit::BadInput.because(format!("{node} is in another network than {}", file.display())));
     }
-    let mut session = Session {
-        operator: Operator::new(keys[0].clone(), genesis),
-        timeout: folder.timeout,
-        folder: folder.dir.clone(),
-    };
+    let mut session = folder.session(Operator::new(keys[0].clone(), genesis));
     if !session.take_key_of(&network)? {
         return Err(Exit::Refused.because(format!("{node} knows another key as its operator's")));
     }

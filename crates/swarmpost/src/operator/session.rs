@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use clap::Args;
 use swarmpost_base::SigningKey;
-use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
+use swarmpost_directory::admin::{AdminError, NOT_THE_OPERATOR, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
 use swarmpost_map::{Genesis, Network};
 use swarmpost_node::files::{self, NETWORK_FILE};
@@ -33,14 +33,20 @@ pub struct Session {
     pub operator: Operator,
     pub timeout: Duration,
     pub folder: PathBuf,
+    /// Whether the earlier keys were tried while no node gave a verdict on them.
+    is_key_in_doubt: bool,
 }
 
 impl Folder {
+    pub fn session(&self, operator: Operator) -> Session {
+        Session { operator, timeout: self.timeout, folder: self.dir.clone(), is_key_in_doubt: false }
+    }
+
     pub fn open(&self) -> anyhow::Result<Session> {
         let operator = Operator::open(&self.dir).map_err(|error| {
             Exit::BadInput.because(format!("{error:#}; --dir names the operator's folder"))
         })?;
-        Ok(Session { operator, timeout: self.timeout, folder: self.dir.clone() })
+        Ok(self.session(operator))
     }
 
     /// For a command that changes nothing, which a folder from `network monitor-key` may run too.
@@ -52,7 +58,7 @@ impl Folder {
         let open =
             || anyhow::Ok((files::read_key(&key)?, files::read_network(&self.dir.join(NETWORK_FILE))?));
         let (key, genesis) = open().map_err(|error| Exit::BadInput.because(error))?;
-        Ok(Session { operator: Operator::new(key, genesis), timeout: self.timeout, folder: self.dir.clone() })
+        Ok(self.session(Operator::new(key, genesis)))
     }
 }
 
@@ -115,10 +121,14 @@ impl Session {
                 operator.ask(&Request::Network { from_version: u64::MAX }).await.map(|_| operator)
             }));
         }
+        self.is_key_in_doubt = false;
         for ask in asks {
-            if let Ok(operator) = ask.await? {
-                self.operator = operator;
-                break;
+            match ask.await? {
+                Ok(operator) => {
+                    (self.operator, self.is_key_in_doubt) = (operator, false);
+                    break;
+                }
+                Err(error) => self.is_key_in_doubt |= !matches!(error, AdminError::Refused(_)),
             }
         }
         Ok(())
@@ -200,17 +210,23 @@ impl Session {
         mut attempt: impl AsyncFnMut(&mut Operator) -> Result<T, AdminError>,
     ) -> anyhow::Result<T> {
         let mut trouble = AdminError::Unavailable("no answer came in time".to_owned());
+        let timeout = self.timeout;
         let attempts = async {
             loop {
                 match attempt(&mut self.operator).await {
                     Ok(answer) => return Ok(answer),
+                    Err(AdminError::Refused(reason))
+                        if reason == NOT_THE_OPERATOR && self.is_key_in_doubt =>
+                    {
+                        self.fall_back_to_earlier_key().await?
+                    }
                     Err(AdminError::Refused(reason)) => return Err(Exit::Refused.because(reason)),
                     Err(error) => trouble = error,
                 }
                 tokio::time::sleep(RETRY_GAP).await;
             }
         };
-        let outcome = tokio::time::timeout(self.timeout, attempts).await;
+        let outcome = tokio::time::timeout(timeout, attempts).await;
         outcome.unwrap_or_else(|_| {
             Err(on_silence.because(format!(
                 "{trouble}. Mail does not depend on it, until most of a swarm reboots. If it has moved, run `swarmpost network find`."

@@ -164,6 +164,20 @@ fn a_network_from_before_its_key_was_replaced_comes_back_without_a_directory_nod
 }
 
 #[test]
+fn a_command_that_is_given_before_the_restored_nodes_answer_still_finds_the_earlier_key() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.ok("network replace-key");
+    site.restore(ALL);
+    let mut command = std::process::Command::new(crate::PROGRAM);
+    let command = command.args(["node", "list", "--timeout", "60s"]).current_dir(&site.folder);
+    let mut list = command.spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    site.start(ALL);
+    assert!(list.wait().unwrap().success());
+}
+
+#[test]
 fn a_renumbering_that_is_refused_reaches_no_node() {
     let mut site = Site::up(5);
     site.readdress(10);
