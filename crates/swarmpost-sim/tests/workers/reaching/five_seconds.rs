@@ -481,6 +481,22 @@ fn open_n960_one_of_its_guards_reaches_the_middles_again() {
     }));
 }
 
+/// Such a middle says that the swarm is out, which ends the follower's round.
+#[test]
+#[should_panic(expected = "over five seconds")]
+fn open_n1121_a_swarm_returns_while_two_of_three_middles_are_cut_off_from_it() {
+    assert_all_within_five_seconds((0..12).map(|phase| {
+        let (mut world, alice) = scene(1200 + u64::from(phase), 9, 5);
+        let members = world.nodes(NodeRole::Storage);
+        world.partition(&relays(&world, Duty::Middle)[..2], &members);
+        world.run(10 * SECOND);
+        set_down(&mut world, &members[..3], false, true);
+        world.run(length(40, phase));
+        set_down(&mut world, &members[..3], false, false);
+        fresh_delay(&mut world, alice)
+    }));
+}
+
 /// A follower's reads are made again too soon for that, so it must keep a late one open.
 #[test]
 fn a_follower_still_hears_members_that_take_four_seconds_to_answer() {
