@@ -163,7 +163,8 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         })?;
         anyhow::bail!("{} {why}", count(failed.len() as u64, "message"));
     }
-    let unqueued = client.read(|tx| tx.unqueued())?.len() as u64;
+    // Any others were written since this began, and are being prepared.
+    let unqueued = client.read(|tx| tx.unqueued())?.iter().filter(|one| one.problem.is_some()).count() as u64;
     let exit = if left.unknown > 0 { Exit::Unknown } else { Exit::Refused };
     match left.refused + left.unknown {
         0 if after.held > 0 => {
