@@ -112,7 +112,7 @@ impl Tx<'_> {
     pub(super) fn is_request(&self, key: &PublicKey, about: &About) -> Result<bool> {
         Ok(match about.group {
             _ if about.written_to || *key == self.identity().address().0 => false,
-            Some(group) => !self.is_contact(&group.admin)?,
+            Some(group) => !self.is_contact(&group.admin)? || self.groups().is_nameless(key)?,
             None => about.name.is_none(),
         })
     }

@@ -30,6 +30,11 @@ pub enum InputError {
     /// It is neither an address nor a known name.
     #[error("no contact or group is called \"{0}\", and an address starts with sp1")]
     UnknownName(String),
+    /// The name is that of a group which a restored device found only on the spare list.
+    #[error(
+        "the network has lost what you called your groups, so \"{0}\" may be another one now. Check its members, and run `swarmpost group join` with its name"
+    )]
+    NameLost(String),
     /// The name is that of a group which is a request.
     #[error(
         "\"{name}\" is a group that you were added to by {inviter}, who is not a contact. If that is the one you mean, run `swarmpost group join` with its name, or add them as a contact"

@@ -6,7 +6,7 @@ use swarmpost_base::ShardId;
 use swarmpost_client::social::TaskName;
 use swarmpost_directory::admin::Request;
 use swarmpost_wire::held::Held;
-use swarmpost_wire::mail::{Op, Reply};
+use swarmpost_wire::mail::{LossMark, Op, Page, Reply};
 
 use super::standing::{ADD, PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
 use super::*;
@@ -298,7 +298,7 @@ fn a_device_whose_list_and_seat_were_both_lost_says_that_groups_may_be_missing()
     assert!(world.command(restored, |tx| tx.groups().take_lost_list()).unwrap(), "it calls the sync done");
 }
 
-/// Answers a device's requests for its list from `swarm`. Returns the mailbox that it asked first.
+/// Answers a device's requests for its list from `swarm`, which has lost what it lacks. Returns the mailbox that it asked first.
 fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId, Held>) -> MailboxId {
     let serve = |tx: &Tx| {
         let mut first = None;
@@ -310,6 +310,11 @@ fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId,
                 Op::PutRecord(put) => {
                     held.apply(put);
                     tx.groups().take_reply(&task, &Reply::RecordPut)?;
+                }
+                Op::Fetch(_) => {
+                    let loss = held.record().is_none().then_some(LossMark([1; 8]));
+                    tx.groups()
+                        .take_reply(&task, &Reply::Page(Page { loss, end: true, ..Page::default() }))?;
                 }
                 other => panic!("{other:?}"),
             }
@@ -349,6 +354,43 @@ fn a_restored_device_finds_its_group_though_the_shard_of_its_list_has_lost_every
     go_offline(&mut world, &[restored]);
     serve_list(&mut world, restored, &mut swarm);
     assert_eq!(summaries(&world, restored).len(), 1);
+}
+
+#[test]
+fn a_device_whose_lists_are_lost_says_so_though_its_own_mailbox_had_no_loss() {
+    let mut world = network(94);
+    let (_, [_, bob]) = team(&mut world, 0);
+    let restored = world.restore_from_phrase(bob);
+    go_offline(&mut world, &[restored]);
+    serve_list(&mut world, restored, &mut BTreeMap::new());
+    assert!(world.command(restored, |tx| tx.groups().take_lost_list()).unwrap(), "it calls the sync done");
+}
+
+#[test]
+fn groups_names_are_refused_until_joined_on_a_device_that_finds_only_the_spare_list() {
+    for seed in 94..98 {
+        let mut world = network(seed);
+        let (theirs, [admin, bob]) = team(&mut world, 0);
+        let own = world.command(bob, |tx| tx.create_group("team")).unwrap();
+        world.sync(&[bob]);
+        go_offline(&mut world, &[bob]);
+        let named = |world: &World, one| {
+            world.look(one, |tx| Ok(["team", "team-2"].map(|name| tx.resolve(name).ok())))
+        };
+        assert_eq!(named(&world, bob), [Some(own), Some(theirs)]);
+        let mut swarm = BTreeMap::new();
+        world.command(bob, |tx| tx.groups().note_restored()).unwrap();
+        let list = serve_list(&mut world, bob, &mut swarm);
+        swarm.remove(&list);
+
+        let (restored, friend) = (world.restore_from_phrase(bob), world.address(admin));
+        go_offline(&mut world, &[restored]);
+        world.command(restored, |tx| tx.add_contact("Jonas", &friend)).unwrap();
+        serve_list(&mut world, restored, &mut swarm);
+        assert_eq!(named(&world, restored), [None, None], "{seed}");
+        world.command(restored, |tx| tx.join_group(&own)).unwrap();
+        assert_eq!(Vec::from_iter(named(&world, restored).into_iter().flatten()), [own], "{seed}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use swarmpost_base::WallTime;
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
 use swarmpost_group::{Entry, List};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::mail::Op;
+use swarmpost_wire::mail::{Fetch, LossMark, Op};
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
 
 use super::{Groups, Kept, Task, TaskName};
@@ -14,6 +14,9 @@ use crate::Result;
 const STATE: &str = "list of groups";
 const UNCONFIRMED: &str = "restored, and yet to sync";
 const UNFETCHED: &str = "restored, and yet to fetch";
+/// Whether a restored device has yet to ask, should it find no group, if the shard of its list has had a loss.
+const MUST_ASK: &str = "restored, and yet to ask of a loss";
+const SHARD_HAS_LOST: &str = "the list's shard has had a loss";
 const RECORD: &str = "record of the list of groups";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,14 +52,29 @@ impl Groups<'_> {
         }
         self.0.set_setting(untold, &false)?;
         let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
-        let has_lost = own.is_some_and(|own| own.losses > 0) || self.history()? > 0;
+        let has_lost = own.is_some_and(|own| own.losses > 0)
+            || self.history()? > 0
+            || self.0.setting(SHARD_HAS_LOST)? == Some(true);
         Ok(has_lost && self.all()?.is_empty())
     }
 
     /// Has both copies of the list fetched.
     pub(super) fn find_groups(self) -> Result<()> {
-        [UNCONFIRMED, UNFETCHED].into_iter().try_for_each(|untold| self.0.set_setting(untold, &true))?;
+        [UNCONFIRMED, UNFETCHED, MUST_ASK]
+            .into_iter()
+            .try_for_each(|untold| self.0.set_setting(untold, &true))?;
         self.doubt_spare().and_then(|()| self.read_list_again())
+    }
+
+    /// Whether the device has been restored, and has yet to read both copies.
+    pub(super) fn is_finding_groups(self) -> Result<bool> {
+        Ok(self.0.setting(MUST_ASK)? == Some(true))
+    }
+
+    /// Hears the mark on the list's mailbox. No answer about a record has one.
+    pub(super) fn take_list_mark(self, loss: Option<LossMark>) -> Result<()> {
+        self.0.set_setting(SHARD_HAS_LOST, &loss.is_some())?;
+        self.0.set_setting(MUST_ASK, &false)
     }
 
     /// Has the list fetched, as a device must that has just been restored.
@@ -80,10 +98,11 @@ impl Groups<'_> {
         self.change_list(|state| state.is_behind = true)
     }
 
-    /// Whether the device has been restored, and has yet to hear what the list says.
+    /// Whether the device has been restored, and has yet to hear what the list and its spare say.
     pub(in crate::social) fn is_list_unread(self) -> Result<bool> {
-        self.list_state()
-            .map(|state| state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none())
+        let state = self.list_state()?;
+        Ok(state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none()
+            || self.is_finding_groups()? && self.spare()?.is_in_doubt)
     }
 
     pub(super) fn is_list_in_doubt(self) -> Result<bool> {
@@ -95,7 +114,11 @@ impl Groups<'_> {
         let state = self.list_state()?;
         // Releases up to 0.3.0 wrote no spare.
         let lacks_spare = state.renewed_at.is_some() && !self.has_spare()?;
-        Ok(state.is_behind || lacks_spare || self.is_list_in_doubt()? || self.spare()?.is_in_doubt)
+        Ok(state.is_behind
+            || lacks_spare
+            || self.is_finding_groups()?
+            || self.is_list_in_doubt()?
+            || self.spare()?.is_in_doubt)
     }
 
     /// The next request, until the list and the device agree.
@@ -117,6 +140,13 @@ impl Groups<'_> {
             return Ok(Some(self.read_spare()));
         }
         let mut all = self.all()?;
+        if self.is_finding_groups()? {
+            if all.is_empty() {
+                let fetch = Fetch { limit: Some(0), ..Fetch::default() };
+                return Ok(task(Op::Fetch(fetch), Some(list.key().clone())));
+            }
+            self.0.set_setting(MUST_ASK, &false)?;
+        }
         all.retain(|kept| !kept.tracker.entry.seats.is_empty());
         let choices = self.choices_to_write(&all, list.choices(&held))?;
         let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));

@@ -1,7 +1,9 @@
 //! A second copy of the worker's list, in another mailbox, so that one shard's loss hides no group from a restored device.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use swarmpost_base::WallTime;
+use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_group::{Entry, List};
 use swarmpost_wire::held::Held;
@@ -12,6 +14,7 @@ use super::{Groups, Task, TaskName};
 use crate::Result;
 
 const SPARE: &str = "spare list of groups";
+const NAMELESS: &str = "groups that only the spare list had";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Spare {
@@ -81,9 +84,22 @@ impl Groups<'_> {
         let slots = pages.into_iter().flat_map(|page| page.slots);
         let held = record.map(|record| Held::default().followed_by(record, slots));
         let held = held.filter(|held| held.is_signed(&list.mailbox())).unwrap_or_default();
-        list.entries(&held).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        let entries = list.entries(&held);
+        if self.is_finding_groups()? {
+            let keys = |entries: &[(u32, Entry)]| {
+                BTreeSet::from_iter(entries.iter().map(|(_, entry)| entry.charter.conversation()))
+            };
+            let listed = List::of(self.0.identity()).entries(&self.list_record()?);
+            self.0.set_setting(NAMELESS, &(&keys(&entries) - &keys(&listed)))?;
+        }
+        entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
         self.put_spare(Spare { held, is_in_doubt: false, ..self.spare()? })?;
         self.list_is_behind()
+    }
+
+    /// Whether this device was restored, and the list had lost what the worker called a group. The spare has no names.
+    pub(in crate::social) fn is_nameless(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.setting::<BTreeSet<PublicKey>>(NAMELESS)?.is_some_and(|all| all.contains(key)))
     }
 
     fn put_spare(self, spare: Spare) -> Result<()> {

@@ -170,7 +170,10 @@ impl Groups<'_> {
 
     /// Takes any other reply.
     pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<Answered> {
-        let is_done = matches!(reply, Reply::RecordPut | Reply::Probed(_) | Reply::Sent { saved: 1.., .. });
+        let is_done = matches!(
+            reply,
+            Reply::RecordPut | Reply::Page(_) | Reply::Probed(_) | Reply::Sent { saved: 1.., .. }
+        );
         let is_outdated = matches!(
             reply,
             Reply::Declined(
@@ -216,6 +219,7 @@ impl Groups<'_> {
                     false => self.list_put_answered(put, is_done)?,
                 }
             }
+            (TaskName::List, Op::Fetch(_), Reply::Page(page)) => self.take_list_mark(page.loss)?,
             (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
             (TaskName::Notice(place), ..) if is_done || is_refused => {
                 self.notice_answered(place, refusal.filter(|_| !is_done))?
