@@ -161,6 +161,9 @@ impl Links {
     /// Tells every worker to move on, but leaves the links open for replies still to come.
     pub fn send_all_away(&mut self, cx: &mut Context<'_>) {
         self.stopping = true;
+        // A map that is being held back may name the only guards that are left.
+        self.maps_sent_at = None;
+        self.send_new_map(cx);
         self.open.keys().for_each(|&link| notify(cx, link, COME_BACK_SOON));
     }
 

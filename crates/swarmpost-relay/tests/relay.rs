@@ -448,6 +448,21 @@ fn a_large_map_update_waits_a_second_at_most_and_a_small_one_not_at_all() {
 }
 
 #[test]
+fn a_guard_that_stops_first_sends_the_map_that_it_was_holding_back() {
+    let mut bench = Bench::new();
+    let mut change = |node| {
+        let key = bench.keyring.newest();
+        bench.network.change(|map, _| _ = map.onion_keys.insert(NodeId(node), vec![key]));
+        bench.step(|relay, cx| relay.network_changed(cx)).notices
+    };
+    change(100);
+    assert!(change(101).is_empty(), "it is not held back");
+    // With nothing to answer, it would exit at once.
+    bench.ask(1, &[7]);
+    assert!(matches!(bench.event(Event::Stop).notices[..], [Notice::Map(_), Notice::GoAway { .. }]));
+}
+
+#[test]
 fn a_middle_pushes_back_for_a_member_that_is_behind_and_for_no_other() {
     let mut bench = Bench::new();
     let legs: Vec<_> = (0..32).map(|_| bench.pass_on(7, 1).0.opened()[0]).collect();
