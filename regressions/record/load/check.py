@@ -178,6 +178,11 @@ class Check:
                 if message in self.at_risk and self.devices[device]["habit"] == "restored":
                     self.survivors[message] = device
 
+    def may_be_stored_again(self, message):
+        """A loss may have taken it while its sender still owed it, or before it was sent again."""
+        stops = [loss["stopped"] for loss in self.events["loss"] if message.written < loss["stopped"]]
+        return message in self.at_risk and (len(message.sends) > 1 or message.saved > min(stops))
+
     def is_excused(self, message, t0):
         """Whether a read that begins at t0 may lack it."""
         if message not in self.at_risk or self.saved_again.get(message, NEVER) < t0:
@@ -280,6 +285,7 @@ class Check:
                         is_gone = (
                             is_out
                             or self.is_excused(message, NEVER)
+                            or self.may_be_stored_again(message)
                             or self.may_be_dropped(device, message, line["at"])
                             or line["at"] > message.written + self.retention
                         )
@@ -387,7 +393,13 @@ class Check:
         for device, seen in self.seen.items():
             boxes = defaultdict(list)
             for message, sights in seen.items():
-                if not message.is_ambiguous and (message not in self.at_risk or len(message.sends) == 1):
+                # A file that is sent again after a drop is stored again, in another place.
+                is_renewed = message.large and any(
+                    message.written < drop["t1"] and drop["t0"] < send["t1"]
+                    for drop in self.drops[message.to]
+                    for send in message.sends[1:]
+                )
+                if not message.is_ambiguous and not self.may_be_stored_again(message) and not is_renewed:
                     boxes[message.to].append((sights[0][1]["row"], message))
             for mailbox, rows in boxes.items():
                 yield device, mailbox, [message for _, message in sorted(rows, key=lambda pair: pair[0])]
@@ -429,6 +441,8 @@ class Check:
                     for other_row, other in newest[send["device"]][-30:]:
                         may_pass = message.large and (
                             not other.large
+                            or self.options["quota"]
+                            and not other.sends[0]["letter"]["data"]
                             or other.sends[0]["letter"]["urgent"]
                             or min(m.sends[0]["letter"]["bytes"] for m in (message, other)) < 16000
                         )
@@ -678,7 +692,9 @@ class Check:
             ):
                 self.expect(
                     last["state"] == "saved",
-                    "W4 G13 queued mail is sent",
+                    "C11 N1101 saved mail does not turn failed"
+                    if last["state"] == "failed" and any(line["state"] == "saved" for _, line in states)
+                    else "W4 G13 queued mail is sent",
                     f"{device}: {message} ends as {last['state']} {last.get('reason')}",
                 )
 
@@ -793,6 +809,9 @@ class Check:
                 m for m in self.by_mailbox[person] if m.saved < NEVER
             }
             missed = {m for m in stored - set(self.seen[device]) if not self.is_excused(m, NEVER)}
+            if self.options["quota"]:  # Expiry can make room for refused mail even after the last fetch has begun.
+                began = max(command["t0"] for command in last if command["words"][0] == "fetch")
+                missed = {message for message in missed if message.saved < began}
             if self.retention == NEVER:
                 self.expect(
                     len(missed) <= status["dropped"],
@@ -815,7 +834,7 @@ class Check:
                 for command in last
                 if command.get("whole")
                 for line in command["out"]
-                if "group" in line
+                if "group" in line and line.get("state") != "failed"
             )
             for post, count in posts.items():
                 message = self.messages.get((self.names[post[1]], post[0], post[2]))
@@ -933,7 +952,9 @@ class Check:
                 and len(f["nodes"]) <= (1 if f["what"] == "relay" else 2)
                 for f in faults
             )
-            is_mild |= self.options.get("single", False)
+            is_mild |= self.options.get("single", False) and not any(
+                f["what"] in ("full", "below_three") for f in faults
+            )
             is_mild &= len(round["lanes"]) == 1 and len({node for f in faults for node in f["nodes"]}) <= 2
             if (
                 not is_mild
@@ -1017,6 +1038,99 @@ class Check:
                             f"{device} waited {wait:.1f} s for {message} from {began}",
                         )
 
+    def rule_remains(self):
+        for look in self.events["remains"]:
+            spans = [(max(f["t0"], look["seen"]), min(f["t1"] + 3, look["at"])) for f in self.events["fault"]]
+            off = sum(any(a <= second <= b for a, b in spans) for second in range(int(look["at"]) + 1))
+            self.expect(
+                not look["found"] or look["at"] - look["seen"] < 2 * self.retention + off + 5,
+                "C5 expired mail leaves the disk",
+                f"{look}; faults took {off} s",
+            )
+
+    def is_plain(self, command, seconds):
+        words = command["words"]
+        return (
+            "--timeout" in words
+            and float(words[words.index("--timeout") + 1]) >= seconds
+            and not (command["signal"] or self.devices[command["device"]]["link"] or self.was_frozen(command))
+        )
+
+    def rule_full_disks(self):
+        for round in self.events["round"]:
+            if set(sum(round["lanes"], [])) <= {"full", "one_full"}:
+                for c in self.commands:
+                    if c["words"][0] == "fetch" and round["t0"] < c["t0"] < round["t1"] and self.is_plain(c, 5):
+                        self.expect(c["code"] == 0, "C20 full disks serve reads", f"{c['device']} #{c['n']} {c['t0']}")
+
+    def rule_others_are_saved(self):
+        """A text does not wait while others to its mailbox are saved throughout, unless the relays are in trouble."""
+        waits = [c for c in self.commands if c["words"][0] == "send" and "--wait" in c["words"] and c["out"]]
+        for c in waits if not self.options["quota"] else ():
+            if self.is_plain(c, 10) and c["letter"]["bytes"] < 7000 and c["letter"]["to"] not in self.groups:
+                saves = [
+                    other["t1"]
+                    for other in waits
+                    if other["letter"]["to"] == c["letter"]["to"]
+                    and other["code"] == 0
+                    and c["t0"] < other["t0"] < other["t1"] < c["t0"] + 10
+                ]
+                faults = [f for f in self.events["fault"] if f["t0"] < c["t1"] and c["t0"] < f["t1"]]
+                is_rough = any(f["what"] in ("lossy", "resets", "partition", "stutter", "crash_loop") for f in faults)
+                if not is_rough and (c["code"] == 0 or saves and min(saves) < c["t0"] + 2 and len(saves) > 2):
+                    self.expect(
+                        c["code"] in (0, 2),
+                        "C14 a text is saved while others are",
+                        f"{c['device']} #{c['n']} {c['t0']} exited {c['code']}; others {saves}; {[f['what'] for f in faults]}",
+                    )
+
+    def rule_status(self):
+        """What an operator is told in the middle of faults."""
+        for status in self.events["status"]:
+            verdict = next((line["verdict"] for line in status["out"] if "verdict" in line), None)
+            said = f"status {status['t0']}..{status['t1']} exited {status['code']}: {verdict}"
+            self.expect(not status["alarm"] or self.events["loss"], "O2 N820 no false alarm of a restore", said)
+            self.expect((status["code"] == 0) == (verdict == "healthy"), "O2 exits 0 only if healthy", said)
+            if any(w["t0"] < status["t0"] and status["t1"] < w["t1"] for w in self.events["no_quorum"]):
+                self.expect(verdict in ("failing", None), "O3 failing without a quorum", said)
+
+    def rule_rolling(self):
+        for roll in self.events["rolled"]:
+            self.expect(roll["ready"] == 0, "O7 ready after a restart", f"{roll}")
+        for fault in self.events["fault"]:
+            for command in self.commands if fault["what"] in ("rolling", "two_any") else ():
+                words, device = command["words"], command["device"]
+                is_text = words[0] == "send" and "--wait" in words and command["letter"]["bytes"] < 7000
+                if (
+                    (is_text and command["letter"]["to"] not in self.groups or words[0] == "fetch")
+                    and "--timeout" in words
+                    and float(words[words.index("--timeout") + 1]) >= 5
+                    and fault["t0"] < command["t0"] < fault["t1"]
+                    and not (command["signal"] or self.devices[device]["link"] or self.options["quota"])
+                    and not any(link["device"] == device for link in self.events["link"])
+                ):
+                    self.expect(
+                        command["code"] in (0, 2),
+                        "O6 O7 C35 mail flows in a rolling restart, or with any two dead",
+                        f"{device} #{command['n']} {words[0]} {command['t0']}..{command['t1']} exited {command['code']} in {fault}",
+                    )
+
+    def rule_followers_strictly(self):
+        """A save shows that the swarm was reachable. From then on only a fault that is under way excuses a follower."""
+        harmless = ("grow", "shrink", "directory", "directory_disk", "clocks", "settings", "rolling", "two_any")
+        for wait, device, message, began in self.waits:
+            if self.devices[device]["link"] or message in self.at_risk or message.saved < began:
+                continue
+            during = [f for f in self.events["fault"] + self.events["link"] if f["t0"] < began + 5 and began < f["t1"]]
+            during = [f for f in during if f["what"] not in harmless and f.get("device", device) == device]
+            is_mild = all(f["what"] in ("kill", "term", "pause", "reboot", "lose") for f in during)
+            if is_mild and len({node for f in during for node in f["nodes"]}) <= 2:
+                self.expect(
+                    wait < 5,
+                    "B2 L1 follower in 5 s of a save",
+                    f"{device} waited {wait:.1f} s for {message} from {began}; {[(f['what'], f['nodes']) for f in during]}",
+                )
+
     def rule_nodes(self):
         for exit in self.events["exit"]:
             wanted = {"SIGKILL": -9, "SIGTERM": 0, "retire": 0}.get(exit["asked"])
@@ -1029,7 +1143,7 @@ class Check:
                 exit["code"] == 1
                 and dials
                 and any(dials[-1])
-                and re.search(r"error: cannot open .*\(os error 5\)\n$", exit["said"])
+                and re.search(r"error: cannot (open|read) .*\(os error 5\)\n$", exit["said"])
             )
             self.expect(
                 could_not_start

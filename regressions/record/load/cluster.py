@@ -153,7 +153,12 @@ class Record:
 class Dials(ctypes.Structure):
     """Shared with shim.c. Indexed by read, write, sync, name."""
 
-    _fields_ = [("fail", ctypes.c_uint64 * 4), ("slow", ctypes.c_uint64 * 4), ("failed", ctypes.c_uint64)]
+    _fields_ = [
+        ("fail", ctypes.c_uint64 * 4),
+        ("slow", ctypes.c_uint64 * 4),
+        ("failed", ctypes.c_uint64),
+        ("skew", ctypes.c_int64),
+    ]
 
 
 class Node:
@@ -163,13 +168,16 @@ class Node:
         self.folder, self.runtime = cluster.root / self.name, Path("/dev/shm") / self.name
         self.address, self.metrics = (f"{self.machine.addresses[0]}:{port}" for port in (7000, 7001))
         self.process, self.leaving, self.id, self.duty, self.swarm = None, False, None, None, None
-        options = f"--role {role} --host {self.name} --address {self.address} --metrics {self.metrics}"
+        self.host = self.name
+        if role == "storage" and cluster.hosts:
+            self.host = f"rack{next(cluster.racks) % cluster.hosts}"
+        options = f"--role {role} --host {self.host} --address {self.address} --metrics {self.metrics}"
         if role == "relay":
             options += f" --listen 0.0.0.0:7000 --public-address {self.machine.addresses[1]}:7000"
         self.log, self.synced, self.env = cluster.root / f"{self.name}.log", Path(f"{self.runtime}.synced"), None
-        if role != "relay":
-            self.folder.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "disk", self.folder], check=True)
+        self.folder.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "disk", self.folder], check=True)
+        if True:
             dials = Path(f"{self.runtime}.dials")
             dials.write_bytes(bytes(ctypes.sizeof(Dials)))
             with dials.open("r+b") as file:
@@ -177,7 +185,7 @@ class Node:
             self.env = [
                 "env",
                 f"LD_PRELOAD={cluster.shim}",
-                f"DISK_UNDER={self.folder}/data",
+                f"DISK_UNDER={self.folder}/{cluster.under}",
                 f"DISK_DIALS={dials}",
                 f"DISK_SYNCED={self.synced}",
             ]
@@ -246,7 +254,8 @@ class Node:
 
 class Cluster:
     def __init__(self, root, record, log="info"):
-        self.log = log
+        self.under = "data"
+        self.log, self.hosts, self.racks = log, 0, itertools.count()
         self.root, self.record, self.nodes, self.gone = root, record, [], []
         self.invite, self.shim = root / "invite", root / "shim.so"
         subprocess.run(

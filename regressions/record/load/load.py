@@ -39,7 +39,7 @@ from cluster import (
 from far_link import SlowLink
 
 FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose,damage,damage,index,full,full,errors,errors,slow,files,blackout,hang,one_full,clone,directory_disk"
-ALONE = ("below_three", "loss", "restore")
+ALONE = ("below_three", "loss", "restore", "rolling", "two_any")
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seed", type=int, default=1)
@@ -68,14 +68,24 @@ parser.add_argument("--far", type=float, default=0, help="the share of devices b
 parser.add_argument("--wan", type=int, default=0, help="milliseconds from each of the first nodes to any other")
 parser.add_argument("--log", default="info", help="the level of every node's log")
 parser.add_argument("--single", action="store_true", help="one fault a round, on two nodes at most, so mail must flow")
+parser.add_argument("--hosts", type=int, default=0, help="storage nodes share so many hosts")
+parser.add_argument(
+    "--watch", type=float, default=1.5, help="seconds between an operator's looks at the status; 0 for none"
+)
+parser.add_argument("--whole-disk", action="store_true", help="disk faults strike `keys` too")
+parser.add_argument("--headless", action="store_true", help="the directory is off during each round's faults")
 options = parser.parse_args()
 WITHOUT = set(options.without.split(","))
 enter_sandbox()
 signal(SIGINT, default_int_handler)  # A shell's `&` would leave it ignored in every command.
 ROOT = options.folder.resolve()
 ROOT.mkdir(parents=True)
+for name in "homes", "files":  # A shared disk's fsyncs can take seconds, which is no fault of the run.
+    (ROOT / name).mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", name, ROOT / name], check=True)
 record = Record(ROOT / "record.jsonl")
 cluster = Cluster(ROOT, record, options.log)
+cluster.hosts, cluster.under = options.hosts, "" if options.whole_disk else "data"
 stopping, labels, commands = threading.Event(), itertools.count(1), itertools.count(1)
 people, groups, threads = {}, {}, []
 
@@ -488,6 +498,51 @@ def vouch():
         group["admin"]("sync", "--timeout", 5)
 
 
+def watch(draw):
+    """An operator who looks at the status in the middle of faults, from a folder of their own."""
+    folder = ROOT / "watcher"
+    folder.mkdir(exist_ok=True)
+    for name in "operator.key", "network.toml":
+        shutil.copy(ROOT / name, folder)
+    began, (code, lines) = now(), cluster.operate("network", "status", "--dir", folder, "--timeout", "12s", keep=False)
+    record("status", t0=began, t1=now(), code=code, out=lines, alarm=(folder / "restore-seen").exists())
+
+
+samples = []
+
+
+def sample_disks(draw):
+    """Notes a few bytes of some stored items, and looks for them on every disk after twice the retention."""
+    files = {}
+    for node in cluster.of("storage"):
+        for path in (node.folder / "data").glob("**/*"):
+            with suppress(OSError):
+                if "set-aside" not in path.parts and path.suffix in (".segment", ".heads"):
+                    files[path] = path.read_bytes()
+    segments = [path for path in files if path.suffix == ".segment"]
+    for path in draw.sample(segments, min(len(segments), 10)):
+        content, place, last = files[path], 0, None
+        while place + 30 <= len(content):
+            length = int.from_bytes(content[place + 22 : place + 26], "little")
+            body = content[place + 30 : place + 30 + length]
+            if content[place + 4] == ord("E") and len(body) == length > 250 and body[:2] == b"\2\0":
+                last = body[2:90]  # Its mailbox, number and tag, which a resend does not share.
+            place += 30 + length
+        samples.extend([(now(), last)] * bool(last))
+    for seen, piece in [one for one in samples if now() - one[0] > 2 * options.retention]:
+        found = [str(path.relative_to(ROOT)) for path, content in files.items() if piece in content]
+        record("remains", seen=seen, found=found[:8])
+        if not found:
+            samples.remove((seen, piece))
+
+
+def spellings(address):
+    """Pieces of the key in an address, as a log might print them."""
+    bits = "".join(f"{'qpzry9x8gf2tvdw0s3jn54khce6mua7l'.index(letter):05b}" for letter in address[3:])
+    data = bytes(int(bits[at : at + 8], 2) for at in range(0, len(bits) - 7, 8))
+    return [form for at in (1, 5, 10) for form in (data[at : at + 6].hex(), str(list(data[at : at + 5]))[1:-1])]
+
+
 def tidy(draw):
     for path in ROOT.glob("homes/*/downloads/*"):
         with suppress(OSError):
@@ -540,7 +595,7 @@ class Faults:
 
     @contextmanager
     def taking(self, what, nodes, count, bad=False):
-        count = min(count, 2) if options.single else count
+        count = min(count, 2) if options.single and what != "below_three" else count
         with self.lock:
             free = [node for node in nodes if node not in self.busy and node.process]
             taken = self.draw.sample(free, min(count, len(free), 2 - self.bad if bad else count))
@@ -851,7 +906,7 @@ class Faults:
                     limits[node.process.pid] = resource.prlimit(
                         node.process.pid,
                         resource.RLIMIT_NOFILE,
-                        (len(os.listdir(f"/proc/{node.process.pid}/fd")) - self.draw.choice([0, 3, 30]), hard),
+                        (max(3, len(os.listdir(f"/proc/{node.process.pid}/fd")) - self.draw.choice([0, 3, 30])), hard),
                     )
             self.hold()
             for pid, limit in limits.items():
@@ -933,7 +988,8 @@ class Faults:
                     self.draw.choice([self.bounce, self.freeze, self.sever, partial(self.bounce, reboot=True)])(
                         self.draw.sample(nodes, self.draw.choice([1, 2, len(nodes)]))
                     )
-                if self.is_healthy():
+                # In the first seconds after a start, a stranded shard is only said to have no leader.
+                if self.is_healthy() and not time.sleep(5) and self.is_healthy():
                     break
             record(
                 "loss",
@@ -1142,6 +1198,156 @@ class Faults:
             self.hold()
             cluster.operate("network", "set", "--copy-bytes-per-second", options.copy_pace)
 
+    def clocks(self):
+        """Wall clocks jump, and stay wrong through other faults."""
+        pool = self.draw.choice([self.target, cluster.of("directory"), cluster.of("directory") + cluster.of("storage")])
+        with self.taking("clocks", [], 0):
+            nodes, same = self.draw.sample(pool, self.draw.choice([1, 2, len(pool)])), self.draw.random() < 0.5
+            skews = [-400 * 86400, -86400, -7200, 7200, 20 * 86400, 500 * 86400]
+            one = self.draw.choice(skews)
+            for node in nodes:
+                node.dials.skew = one if same else self.draw.choice(skews)
+            record("clocks", skews={node.name: node.dials.skew for node in nodes})
+            self.hold(), self.hold(), self.hold()
+            for node in nodes:
+                node.dials.skew = 0
+
+    def relay_disk(self):
+        """Two relays' disks hang, fail or fill. It needs --whole-disk."""
+        with self.taking("relay_disk", cluster.of("relay"), 2) as nodes:
+            how = self.draw.choice(["hang", "fail", "full"])
+            record("relay_disk", how=how)
+            if how == "full":
+                for node in nodes:
+                    limit = f"remount,size={shutil.disk_usage(node.folder).used}"
+                    subprocess.run(["mount", "-o", limit, node.folder], capture_output=True)
+                self.hold(), self.hold()
+                [subprocess.run(["mount", "-o", "remount,size=2g", node.folder], check=True) for node in nodes]
+            else:
+                dial = ("slow", lambda: [0, 1, 1, 1]) if how == "hang" else ("fail", lambda: [0, 1000, 1000, 1000])
+                with self.dialled(nodes, *dial):
+                    self.hold(), self.hold()
+
+    def dead_disk(self):
+        """Two members' disks fail or hang in every write and fsync."""
+        dial = self.draw.choice([("slow", lambda: [0, 1, 1, 1]), ("fail", lambda: [0, 1000, 1000, 1000])])
+        with self.taking("dead_disk", self.target, 2, bad=True) as nodes, self.dialled(nodes, *dial):
+            self.hold(), self.hold()
+
+    def unplug(self):
+        """Machines lose power, so that no connection is closed, and come back knowing none."""
+        pool = self.draw.choice([self.target, cluster.of("relay"), cluster.of("directory"), cluster.nodes])
+        with self.taking("unplug", pool, self.draw.choice([1, 2, 2, 5])) as nodes:
+            others = [node.machine for node in cluster.nodes if node not in nodes] + [ROUTER]
+            with dropping(both_ways([node.machine for node in nodes], others)):
+                for node in nodes:
+                    node.stop()
+                    shutil.rmtree(node.runtime, ignore_errors=True)
+                    subprocess.run([*node.machine.enter, "ss", "-K", "-t", "state", "connected"], capture_output=True)
+                self.hold()
+            [node.start() for node in nodes]
+
+    def tiers(self):
+        """Two whole tiers cannot reach each other."""
+        relays = cluster.of("relay")
+        middles = [node for node in relays if "middle" in (node.duty or "").lower()]
+        rest = self.draw.choice([self.target, cluster.of("storage"), [node for node in relays if node not in middles]])
+        with self.taking("tiers", [], 0):
+            these, those = [node.machine for node in middles], [node.machine for node in rest]
+            with dropping(self.draw.choice([both_ways(these, those), one_way(these, those), one_way(those, these)])):
+                self.hold(), self.hold()
+
+    def thin(self):
+        """Mail is saved on a bare majority, and two of those then lose their disks as the others come back."""
+        with self.taking("thin", self.target, 2, bad=True) as doomed:
+            with self.taking("thin_cut", self.target, (len(self.target) - 1) // 2) as away:
+                rest = [node.machine for node in cluster.nodes if node not in away]
+                with dropping(both_ways([node.machine for node in away], rest)):
+                    time.sleep(self.draw.uniform(2, 6))
+                    [node.signal(SIGSTOP) for node in doomed]
+                    [node.stop() for node in doomed]
+                for node in doomed:
+                    shutil.rmtree(node.folder / "data", ignore_errors=True)
+                    if (node.folder / "old").exists() and self.draw.random() < 0.7:
+                        subprocess.run(["cp", "-a", "old", "data"], cwd=node.folder, check=True)
+                    if self.draw.random() < 0.5:
+                        shutil.rmtree(node.runtime, ignore_errors=True)
+                [node.start() for node in doomed]
+            with self.taking("pause", [node for node in self.target if node not in away], 1) as last:
+                self.freeze(last)
+
+    def hosts(self):
+        """Two whole hosts fail."""
+        names = self.draw.sample(sorted({node.host for node in cluster.of("storage")}), 2)
+        with self.taking("hosts", [node for node in cluster.of("storage") if node.host in names], 99) as nodes:
+            self.draw.choice([self.bounce, self.freeze, partial(self.bounce, reboot=True)])(nodes)
+
+    def kill_all(self):
+        """Every member is killed at once, perhaps with slow fsyncs, and no machine reboots."""
+        with self.taking("kill_all", self.target, 7) as nodes:
+            with self.dialled(nodes, "slow", lambda: [0, 0, self.draw.choice([0, 600_000]), 0]):
+                self.bounce(nodes, self.draw.choice([SIGKILL, SIGKILL, SIGTERM]))
+                time.sleep(4)
+
+    def suspend(self):
+        """Every node stands still, and they wake one by one."""
+        with self.taking("suspend", cluster.nodes, 99) as nodes:
+            [node.signal(SIGSTOP) for node in nodes]
+            self.hold()
+            gap = self.draw.choice([0, 0.05, 0.3])
+            for node in nodes:
+                node.signal(SIGCONT)
+                time.sleep(gap)
+
+    def readdress(self):
+        """Members come back on other ports, and their new cards are admitted."""
+        with self.taking("readdress", [n for n in self.target if not n.leaving], self.draw.choice([1, 2, 5])) as nodes:
+
+            def move(node):
+                old, node.address = node.address, f"{node.machine.addresses[0]}:{7002 + next(labels) % 20000}"
+                settings = node.folder / "node.toml"
+                settings.write_text(settings.read_text().replace(f'"{old}"', f'"{node.address}"'))
+
+            self.bounce(nodes, SIGTERM, meanwhile=move)
+            cards = ROOT / f"cards{next(labels)}"
+            said = "".join(cluster.must("config", "check", "--dir", node.folder) for node in nodes)
+            cards.write_text("\n".join(word for word in said.split() if word.startswith("swarmpost-card-")))
+            for _ in range(30 * bool(nodes)):
+                if cluster.operate("network", "admit", cards)[0] == 0:
+                    break
+                time.sleep(2)
+
+    def rolling(self):
+        """Runs alone. The guide's rolling restart, of as many nodes at a time as `ok-to-stop` allows."""
+        with self.taking("rolling", [], 0):
+            for _ in range(4):
+                nodes = self.draw.sample(self.target, 2) + self.draw.sample(cluster.nodes, 3)
+                nodes = [node for node in dict.fromkeys(nodes) if node.id and node.process]
+                while nodes and cluster.operate("node", "ok-to-stop", *(node.id for node in nodes))[0]:
+                    nodes.pop()
+                if nodes:
+                    began, reboot = now(), self.draw.random() < 0.5
+                    self.bounce(nodes, SIGTERM, reboot)
+                    code = cluster.operate("node", "ready", *(node.id for node in nodes), "--wait", "40s")[0]
+                    record("rolled", nodes=[node.name for node in nodes], reboot=reboot, t0=began, t1=now(), ready=code)
+
+    def two_any(self):
+        """Runs alone. Any two nodes die silently, mostly ones that share work."""
+        relays = cluster.of("relay")
+        duty = self.draw.choice(relays).duty
+        pool = self.draw.choice(
+            [[node for node in relays if node.duty == duty], relays, relays + self.target, self.target]
+        )
+        with self.taking("two_any", pool, 2) as nodes:
+            others = [node.machine for node in cluster.nodes if node not in nodes] + [ROUTER]
+            if self.draw.random() < 0.5:
+                [node.signal(SIGSTOP) for node in nodes]
+                time.sleep(10)
+                [node.signal(SIGCONT) for node in nodes]
+            else:
+                with dropping(both_ways([node.machine for node in nodes], others)):
+                    time.sleep(10)
+
     def back_up(self):
         for node in self.draw.sample(cluster.of("storage"), 4) + [self.draw.choice(cluster.of("directory"))]:
             shutil.rmtree(node.folder / "old", ignore_errors=True)
@@ -1169,7 +1375,12 @@ class Faults:
                 time.sleep(self.draw.uniform(0, 2))
                 guarded(getattr(self, kind))
 
+        heads = cluster.of("directory") * options.headless
+        how = self.draw.choice([SIGKILL, SIGSTOP]) if heads else None
+        [node.stop() if how == SIGKILL else node.signal(SIGSTOP) for node in heads]
         each(run, lanes)
+        time.sleep(6 * bool(heads))
+        [node.start() if how == SIGKILL else node.signal(SIGCONT) for node in heads]
         for words, nodes, code in self.retirements:
             for _ in range(5):
                 if code:
@@ -1242,6 +1453,10 @@ def main():
         if device.link:
             repeat(f"{device.name} link", 25, device.flaky)
     repeat("tidy", 5, tidy)
+    if options.retention and options.file_bytes < 2_000_000:
+        repeat("samples", 10, sample_disks)
+    if options.watch:
+        repeat("watch", options.watch, watch)
     for number in range(2 * ("visit" not in WITHOUT)):
         repeat(f"visitor {number}", 4, partial(visit, new_machine()))
     if groups and "members" not in WITHOUT:
@@ -1291,6 +1506,7 @@ def main():
         log = node.log.read_text(errors="replace")
         secrets = [WORKER_IP, *(person.address for person in people.values())]
         secrets += [f"{device.machine.addresses[0]}:" for device in devices if device.link]
+        secrets += [form for person in people.values() for form in spellings(person.address)]
         record(
             "log",
             node=node.name,
