@@ -12,6 +12,6 @@ Status: fixed
 
 **Tried first.** Retiring only the busy guard gave the new ones nothing either: its workers go to the two that they had drawn already. The runbook keeps that step for one guard that stands out.
 
-**Cost.** More relays get to see each worker's address.
+**Cost.** More relays get to see each worker's address. A worker who has not connected in between takes about 12 s over its first send, to find the map.
 
 **Test.** `regressions/operator/new_guards_get_nobody` follows the runbook for both duties. It failed with the old advice, and with the first try.

@@ -37,7 +37,7 @@ for duty in "read", "send":
     if CONTROL:
         invite()
         workers = each(lambda _: Worker(), range(40), 4)
-    if not all(all(each(use, workers, 4)) for _ in range(2)):
+    if not all(all(each(use, workers, 20)) for _ in range(2)):
         verdict(False, f"mail does not flow once the {duty} guards are replaced")
     shares[duty] = [*map(circuits, new)]
 verdict(
