@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** K14's spare had the list's entries, and none of its names.
 
 **Fix.** On a restored device, a group that only the spare has is a request, whoever made it. Its name is refused until the worker joins it, or another device puts the names back. Groups' names are also refused
-until both copies have been read. **Cost:** one `group join` for each group after such a loss. The page calls that group's founder no contact, even if they are one.
+until the spare has been read, if the list is gone. At first that held even with the list there, so the spare's swarm alone could stop all posts by name; `…_while_only_the_spare_is_unread` shows that. **Cost:** one `group join` for each group after such a loss. The page calls that group's founder no contact, even if they are one.
 
 **Tried first.** Copying the names to the spare. The script passed, but the extra writes made a race likely: when two devices write their names for a renamed group, the group that had the name may end as `team-3`.
 `names::a_name_that_the_worker_took_from_a_group_…` then failed at 28 of 30 shifts of its seeds, against 6 of 30 before, so that was undone. In the failure that was traced, the name was refused, and led to no other group.

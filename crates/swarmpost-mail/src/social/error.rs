@@ -30,9 +30,9 @@ pub enum InputError {
     /// It is neither an address nor a known name.
     #[error("no contact or group is called \"{0}\", and an address starts with sp1")]
     UnknownName(String),
-    /// The name is that of a group which a restored device found only on the spare list.
+    /// The name is that of a group which a restored device found without the worker's name for it.
     #[error(
-        "the network has lost what you called your groups, so \"{0}\" may be another one now. Check its members, and run `swarmpost group join` with its name"
+        "this device has not found what you called that group, so \"{0}\" may be another one than before. Check its members, and run `swarmpost group join` with its name"
     )]
     NameLost(String),
     /// The name is that of a group which is a request.

@@ -34,7 +34,7 @@ impl Tx<'_> {
                 membership: Membership::Left | Membership::Removed | Membership::Closed, ..
             }) => Ok(key),
             Some(group) if super::is_request(self, &key)? && self.reservation(text)? != Some(Some(key.0)) => {
-                if self.groups().is_nameless(&key)? {
+                if self.is_contact(&group.admin)? {
                     return Err(InputError::NameLost(tidy(text)).into());
                 }
                 Err(InputError::Unconfirmed { name: tidy(text), inviter: self.address_text(&group.admin)? }

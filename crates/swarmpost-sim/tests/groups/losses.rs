@@ -388,9 +388,36 @@ fn groups_names_are_refused_until_joined_on_a_device_that_finds_only_the_spare_l
         world.command(restored, |tx| tx.add_contact("Jonas", &friend)).unwrap();
         serve_list(&mut world, restored, &mut swarm);
         assert_eq!(named(&world, restored), [None, None], "{seed}");
+
+        // The list that it has put back has no names either, like one by 0.3.0.
+        let next = world.restore_from_phrase(bob);
+        go_offline(&mut world, &[next]);
+        world.command(next, |tx| tx.add_contact("Jonas", &friend)).unwrap();
+        serve_list(&mut world, next, &mut swarm);
+        assert_eq!(named(&world, next), [None, None], "{seed}");
+
         world.command(restored, |tx| tx.join_group(&own)).unwrap();
         assert_eq!(Vec::from_iter(named(&world, restored).into_iter().flatten()), [own], "{seed}");
     }
+}
+
+#[test]
+fn a_restored_device_takes_the_lists_names_while_only_the_spare_is_unread() {
+    let mut world = network(94);
+    let (group, [_, bob]) = team(&mut world, 0);
+    go_offline(&mut world, &[bob]);
+    let mut swarm = BTreeMap::new();
+    world.command(bob, |tx| tx.groups().note_restored()).unwrap();
+    let list = serve_list(&mut world, bob, &mut swarm);
+    let restored = world.restore_from_phrase(bob);
+    go_offline(&mut world, &[restored]);
+    let read_list = |tx: &Tx| {
+        let task = tx.groups().task(TaskName::List)?.unwrap();
+        let Op::GetRecord(known) = &task.request.op else { panic!("it reads first") };
+        tx.groups().take_record(&task, swarm[&list].pages(known, 0).collect())?;
+        tx.resolve("team")
+    };
+    assert_eq!(world.command(restored, read_list).unwrap(), group);
 }
 
 #[test]

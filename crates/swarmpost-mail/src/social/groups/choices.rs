@@ -45,10 +45,26 @@ impl Groups<'_> {
         Ok(choices)
     }
 
+    /// A list's choices, without those that tell a restored device nothing: release 0.3.0 left a group's as it was when
+    /// another took its name, so two may have the same.
+    pub(super) fn choices_to_take(self, list: &List, held: &Held) -> Result<BTreeMap<PublicKey, Choice>> {
+        let (mut choices, mut by_name) = (list.choices(held), BTreeMap::<_, Vec<_>>::new());
+        for (key, choice) in &choices {
+            by_name.entry(self.0.name_hash(&choice.name)).or_default().push(*key);
+        }
+        list.reserved(held).iter().for_each(|reserved| _ = by_name.remove(&reserved.name));
+        for key in by_name.values().filter(|keys| keys.len() > 1).flatten() {
+            if self.is_finding_groups()? || self.is_nameless(key)? {
+                choices.remove(key);
+            }
+        }
+        Ok(choices)
+    }
+
     /// Takes the names that the list `next` has, and `held` had not. A name goes to the group that had it, whichever this
     /// device met first. One that the worker may have used for two things on two devices goes to neither.
     pub(super) fn take_names(self, list: &List, held: &Held, next: &Held) -> Result<()> {
-        let (tx, before, choices) = (self.0, list.choices(held), list.choices(next));
+        let (tx, before, choices) = (self.0, list.choices(held), self.choices_to_take(list, next)?);
         let (mut chosen, mut later) = (Vec::new(), Vec::new());
         for (key, choice) in choices.iter().filter(|(key, choice)| before.get(key) != Some(choice)) {
             let Some(mut kept) = self.get(key)? else { continue };

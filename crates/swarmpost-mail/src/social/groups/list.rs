@@ -98,11 +98,13 @@ impl Groups<'_> {
         self.change_list(|state| state.is_behind = true)
     }
 
-    /// Whether the device has been restored, and has yet to hear what the list and its spare say.
+    /// Whether the device has been restored, and has yet to hear what the list says, or its spare if it is gone.
     pub(in crate::social) fn is_list_unread(self) -> Result<bool> {
         let state = self.list_state()?;
         Ok(state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none()
-            || self.is_finding_groups()? && self.spare()?.is_in_doubt)
+            || self.is_finding_groups()?
+                && self.spare()?.is_in_doubt
+                && self.list_record()?.record().is_none())
     }
 
     pub(super) fn is_list_in_doubt(self) -> Result<bool> {
@@ -200,7 +202,9 @@ impl Groups<'_> {
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
-        list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        let entries = list.entries(&next);
+        self.note_nameless(&entries)?;
+        entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
         [&held, &next].into_iter().try_for_each(|record| self.note_maker_of(record))?;
         self.take_names(&list, &held, &next)?;
         self.change_list(|state| {

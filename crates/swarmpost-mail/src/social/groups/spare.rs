@@ -85,19 +85,25 @@ impl Groups<'_> {
         let held = record.map(|record| Held::default().followed_by(record, slots));
         let held = held.filter(|held| held.is_signed(&list.mailbox())).unwrap_or_default();
         let entries = list.entries(&held);
-        if self.is_finding_groups()? {
-            let keys = |entries: &[(u32, Entry)]| {
-                BTreeSet::from_iter(entries.iter().map(|(_, entry)| entry.charter.conversation()))
-            };
-            let listed = List::of(self.0.identity()).entries(&self.list_record()?);
-            self.0.set_setting(NAMELESS, &(&keys(&entries) - &keys(&listed)))?;
-        }
+        self.note_nameless(&entries)?;
         entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
         self.put_spare(Spare { held, is_in_doubt: false, ..self.spare()? })?;
         self.list_is_behind()
     }
 
-    /// Whether this device was restored, and the list had lost what the worker called a group. The spare has no names.
+    /// Hears of the entries of either copy. A restored device notes those for which the list has no name.
+    pub(super) fn note_nameless(self, entries: &[(u32, Entry)]) -> Result<()> {
+        if !self.is_finding_groups()? {
+            return Ok(());
+        }
+        let choices = self.choices_to_take(&List::of(self.0.identity()), &self.list_record()?)?;
+        let mut nameless = self.0.setting::<BTreeSet<PublicKey>>(NAMELESS)?.unwrap_or_default();
+        let keys = entries.iter().map(|(_, entry)| entry.charter.conversation());
+        nameless.extend(keys.filter(|key| !choices.contains_key(key)));
+        self.0.set_setting(NAMELESS, &nameless)
+    }
+
+    /// Whether this device was restored, and found a group without what the worker called it. The spare has no names.
     pub(in crate::social) fn is_nameless(self, key: &PublicKey) -> Result<bool> {
         Ok(self.0.setting::<BTreeSet<PublicKey>>(NAMELESS)?.is_some_and(|all| all.contains(key)))
     }

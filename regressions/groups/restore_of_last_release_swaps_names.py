@@ -1,0 +1,28 @@
+"""A worker who loses a laptop on 0.3.0, and restores with this release, finds each group's name leading to the same group, or nowhere.
+
+Promises: W24, W26. Control: the laptop was upgraded, and synced, before it was lost.
+"""
+
+import os
+
+import local_network
+from local_network import CONTROL, PROGRAM, Worker, need, up, verdict
+
+up()
+local_network.PROGRAM = os.environ["SWARMPOST_0_3"]
+worker, jonas, leila = Worker(), Worker(), Worker()
+worker("contact", "add", "Jonas", jonas.address).must()
+jonas("group", "create", "team", worker.address, "--wait").must()
+worker("sync").must()
+worker("group", "create", "team", leila.address, "--wait").must()
+need(worker.send("team-2", "for Jonas") and "for Jonas" in jonas.fetch(), "Jonas's group is not `team-2`")
+local_network.PROGRAM = PROGRAM
+if CONTROL:
+    worker("sync").must()
+device = worker.restored()
+device("contact", "add", "Jonas", jonas.address).must()
+device("sync").must()
+is_saved = device.send("team-2", "for Jonas again")
+verdict(
+    "for Jonas again" not in leila.fetch(), f"saved: {is_saved}; Jonas has {jonas.fetch()}, and Leila {leila.shown}"
+)

@@ -1,0 +1,54 @@
+"""A name leads to the same group on the second device that is restored after one swarm's loss, or is refused.
+
+Promises: W24, W26. Control: no swarm is lost.
+"""
+
+import shutil
+import sys
+
+from fleet import swarms
+from local_network import CONTROL, Worker, each, need, run, verdict, within
+
+(lost, *kept), _ = swarms(14)
+need(len(kept) == 1, "not two swarms")
+
+
+def prepare(_: int) -> tuple[Worker, Worker, str]:
+    worker, other = Worker(), Worker()
+    worker("contact", "add", "Jonas", other.address).must()
+    other("group", "create", "team", worker.address, "--wait").must()
+    worker("sync").must()
+    worker("group", "create", "team", "--wait").must()  # Jonas's is now `team-2`.
+    for command in "sync", "drop":  # Fourteen days take the invitations too.
+        worker(command).must()
+    groups = worker("group", "list").must().lines("group")
+    return worker, other, next(one["key"] for one in groups if one["name"] == "team" and one["group"]["you_are_admin"])
+
+
+people = each(prepare, range(40), 12)
+if not CONTROL:
+    name = f"swarm{lost[0].listed()['swarm']}"
+    for member in lost:
+        member.stop()
+        shutil.rmtree(member.folder / "data")
+    for member in lost:
+        member.start()
+    need(within(90, lambda: run("network", "accept-loss", name, "--yes").code == 0), "the loss was not accepted")
+    run("network", "status", "--wait", "60s").must()
+
+
+def leaks(who: tuple[Worker, Worker, str]) -> bool:
+    worker, other, own = who
+    worker.restored()("sync", "--timeout", 10)
+    device = worker.restored()
+    device("contact", "add", "Jonas", other.address).must()
+    device("sync", "--timeout", 10)
+    sent = device("send", "team", "not for Jonas", "--wait", "--timeout", 8)
+    is_saved = sent.code == 0
+    groups = device("group", "list").must().lines("group")
+    print([(one["name"], one["key"] == own) for one in groups], sent.code, sent.err[-150:].strip(), file=sys.stderr)
+    return is_saved and "not for Jonas" in other.fetch()
+
+
+count = sum(each(leaks, people))
+verdict(not count, f"on {count} of 40 restored devices, a post to the worker's own `team` went to Jonas's group")
