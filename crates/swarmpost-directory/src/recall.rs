@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{Network, NodeRole, NodeState, ShardPlan};
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_map::{Network, NodeRole, NodeState};
 use swarmpost_service::Context;
 use swarmpost_wire::report::Control;
 
@@ -24,8 +24,6 @@ pub(crate) struct Recall {
     asking: Option<(NodeId, Moment)>,
     disbelieved: BTreeSet<NodeId>,
     next_summons: Moment,
-    /// See [`deserted`].
-    pub deserted: Vec<ShardId>,
 }
 
 impl Recall {
@@ -48,15 +46,6 @@ impl Recall {
         self.asking.is_some()
     }
 
-    /// A map that was ignored for the sake of these shards would now be taken, so it is asked for again.
-    pub fn set_deserted(&mut self, shards: Vec<ShardId>) {
-        if shards.iter().any(|shard| self.deserted.binary_search(shard).is_err()) {
-            self.asking = None;
-            self.disbelieved.clear();
-        }
-        self.deserted = shards;
-    }
-
     /// Asks `nodes` for a report, now and then.
     pub fn summon(&mut self, cx: &mut Context<'_>, nodes: &[NodeId]) {
         if cx.now.moment >= self.next_summons {
@@ -70,31 +59,12 @@ impl Recall {
 pub(crate) fn awaited(network: &Network, fleet: &Fleet, given_up: &BTreeSet<NodeId>) -> Vec<NodeId> {
     // With no witness at all, nobody can be done without.
     let has_witness = holders(network).any(|node| fleet.last_sighting(node).is_some());
-    let is_excused =
-        |node: NodeId| is_lost(network, node) || has_witness && is_given_up(network, fleet, given_up, node);
-    unheard(network, fleet).filter(|&node| !is_excused(node)).collect()
-}
-
-/// The shards whose history is over: each member is gone, is in a later one or has no copy.
-pub(crate) fn deserted(network: &Network, fleet: &Fleet, given_up: &BTreeSet<NodeId>) -> Vec<ShardId> {
-    let is_deserted = |(shard, plan): &(ShardId, &ShardPlan)| {
-        let may_hold = |node| match fleet.is_up(node) {
-            true => fleet.copy(node, *shard).is_some_and(|copy| copy.history <= plan.history),
-            false => !is_lost(network, node) && !is_given_up(network, fleet, given_up, node),
-        };
-        // Disks that are only not mounted have no copies either.
-        let has_left = |node| !fleet.is_up(node) || fleet.copy(node, *shard).is_some();
-        !plan.members().any(may_hold) && plan.members().any(has_left)
+    let is_excused = |node: &NodeId| {
+        network.roster.nodes[node].state == NodeState::Lost
+            || has_witness
+                && (given_up.contains(node) || fleet.absence(*node) >= network.roster.policy.replace_after)
     };
-    (0..).map(ShardId).zip(&network.roster.shards).filter(is_deserted).map(|(shard, _)| shard).collect()
-}
-
-fn is_lost(network: &Network, node: NodeId) -> bool {
-    network.roster.nodes.get(&node).is_none_or(|record| record.state == NodeState::Lost)
-}
-
-fn is_given_up(network: &Network, fleet: &Fleet, given_up: &BTreeSet<NodeId>, node: NodeId) -> bool {
-    given_up.contains(&node) || fleet.absence(node) >= network.roster.policy.replace_after
+    unheard(network, fleet).filter(|node| !is_excused(node)).collect()
 }
 
 /// Those who have not shown that `network` is the newest, unless most have. The lost, and `given_up`, are not asked.

@@ -20,7 +20,7 @@ use crate::{ByteStream, frame, lock, violation, within};
 /// The operator's largest request.
 pub const REQUEST_BYTES_MAX: usize = 1 << 20;
 /// Anyone else's. Whoever can reach the port may call, thousands of times at once.
-const OTHERS_REQUEST_BYTES_MAX: usize = 1024;
+pub const OTHERS_REQUEST_BYTES_MAX: usize = 1024;
 /// The largest answer.
 pub const ANSWER_BYTES_MAX: usize = 16 << 20;
 /// What framing adds to either.

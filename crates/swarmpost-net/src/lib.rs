@@ -17,7 +17,7 @@ mod tcp;
 mod udp;
 mod workers;
 
-pub use call::{ANSWER_BYTES_MAX, Calls, REQUEST_BYTES_MAX, call, call_at};
+pub use call::{ANSWER_BYTES_MAX, Calls, OTHERS_REQUEST_BYTES_MAX, REQUEST_BYTES_MAX, call, call_at};
 pub use listener::{Listener, Services};
 pub use nap::napping_runtime;
 pub use peer::PeerLinks;

@@ -6,10 +6,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::ShardId;
 use swarmpost_directory::admin::{Request, Response, Status};
 use swarmpost_map::Network;
+use swarmpost_net::{OTHERS_REQUEST_BYTES_MAX, REQUEST_BYTES_MAX};
 use swarmpost_node::files;
 use swarmpost_wire::report::Reached;
 
-use super::session::Session;
+use super::session::{MONITOR_KEY_FILE, Session};
 
 /// The highest version of the map that a status has shown.
 const VERSION_FILE: &str = "version-seen";
@@ -104,11 +105,27 @@ async fn ask_commits(session: &mut Session, status: &Status) -> Option<Commits> 
 
 /// The shards that lack their noted entries, and how far others have got. Members of an earlier release say neither.
 async fn compare(session: &mut Session, start: u64) -> (Vec<ShardId>, Entries) {
-    let noted = read_marks(session, ENTRIES_FILE, start);
-    match session.operator.ask(&Request::Compare(noted)).await {
-        Ok(Response::Compared { lacking, reached }) => (lacking, reached),
-        _ => Default::default(),
+    let noted: Entries = read_marks(session, ENTRIES_FILE, start);
+    let is_monitor = session.folder.join(MONITOR_KEY_FILE).exists();
+    let bytes_max = if is_monitor { OTHERS_REQUEST_BYTES_MAX } else { REQUEST_BYTES_MAX };
+    let (mut all_lacking, mut all_reached) = (Vec::new(), Entries::new());
+    for batch in batches(noted.clone(), bytes_max) {
+        let answer = session.operator.ask(&Request::Compare(batch.clone())).await;
+        let Ok(Response::Compared { lacking, mut reached }) = answer else { break };
+        // A note is raised only once the shard has been asked for it.
+        reached.retain(|shard, _| batch.contains_key(shard) || !noted.contains_key(shard));
+        all_lacking.extend(lacking);
+        all_reached.extend(reached);
     }
+    (all_lacking, all_reached)
+}
+
+/// Splits `entries` until each request for them fits.
+fn batches(mut entries: Entries, bytes_max: usize) -> Vec<Entries> {
+    let fits = Request::Compare(entries.clone()).to_call().len() <= bytes_max;
+    let Some(&middle) = entries.keys().nth(entries.len() / 2).filter(|_| !fits) else { return vec![entries] };
+    let rest = entries.split_off(&middle);
+    [batches(entries, bytes_max), batches(rest, bytes_max)].concat()
 }
 
 /// What was noted of each shard, in the history of maps with this `start`.

@@ -382,6 +382,24 @@ fn the_status_sees_that_one_message_is_gone_though_a_member_was_off_and_the_logs
 }
 
 #[test]
+fn a_monitors_folder_goes_on_noting_entries_when_they_no_longer_fit_one_request() {
+    let mut site = Site::empty();
+    let cards = [site.add("directory", 3), site.add("relay", 6), site.add("storage", 5)].concat();
+    site.write("cards", &cards);
+    site.ok("network init cards --expect-nodes 150");
+    site.start_from(1);
+    site.settle();
+    site.ok("network monitor-key monitor");
+    let noted = || {
+        site.run("network status --dir monitor --timeout 60s");
+        std::fs::read(site.path("monitor/entries-seen")).unwrap()
+    };
+    let before = noted();
+    site.ok("check --timeout 60s");
+    assert!(noted() != before, "the saved canary is not noted");
+}
+
+#[test]
 fn a_new_history_is_signed_by_the_present_key_however_many_came_before() {
     let mut site = Site::with_workers();
     (0..8).for_each(|_| _ = site.ok("network replace-key"));
