@@ -317,11 +317,8 @@ impl<R: Role> Agent<R> {
         from_directory: bool,
         out: &mut Vec<Action>,
     ) -> Result<(), UpdateError> {
-        let deserted = self.role.as_ref().map_or(&[][..], R::deserted_shards);
         match self.genesis.updated(&self.network, update)? {
-            Some(network)
-                if !from_directory && self.progress.has_outlived(&self.network, &network, deserted) =>
-            {
+            Some(network) if !from_directory && self.progress.has_outlived(&self.network, &network) => {
                 tracing::debug!(
                     version = network.version,
                     "ignoring a map from a future that a restore gave up"

@@ -52,18 +52,14 @@ impl ProgressRecord {
 
     /// Whether `later` gives up a shard's history that went on after that. The directory has been restored since, and the shard
     /// has saved what that map would throw away. A history's number is the time at which it began.
-    ///
-    /// A clock may have been wrong, so nothing is kept for the `deserted` shards, of whose history no copy is left.
-    pub fn has_outlived(&self, held: &Network, later: &Network, deserted: &[ShardId]) -> bool {
+    pub fn has_outlived(&self, held: &Network, later: &Network) -> bool {
         let went_on = |(shard, reached): (&ShardId, &Reached)| {
             let history = |network: &Network| {
                 network.roster.shards.get(shard.0 as usize).map_or(0, |plan| plan.history)
             };
             let heard =
                 self.heard_at.get(shard).map_or(0, |wall| History::log_number(History::start_at(*wall)));
-            !deserted.contains(shard)
-                && history(held) == reached.history
-                && (reached.history + 1..heard).contains(&history(later))
+            history(held) == reached.history && (reached.history + 1..heard).contains(&history(later))
         };
         later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
     }

@@ -136,10 +136,6 @@ impl Office {
         self.fleet.shunned = nodes;
     }
 
-    pub fn deserted_shards(&self) -> &[ShardId] {
-        &self.recall.deserted
-    }
-
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
         self.overloaded.insert(node, now);
     }
@@ -341,8 +337,6 @@ impl Office {
         self.fleet.advance(cx.now.moment, &state.network);
         let is_early = cx.network.version > GENESIS_VERSION && !self.fleet.has_heard_most(&cx.network.roster);
         let is_sure = self.is_sure(cx, state);
-        let deserted = (!is_sure).then(|| recall::deserted(cx.network, &self.fleet, &self.named_as_gone()));
-        self.recall.set_deserted(deserted.unwrap_or_default());
         if self.recall.fleet_is_ahead(cx, &self.fleet)
             || !is_sure && !self.has_recalled(cx, state)
             || is_early

@@ -505,10 +505,6 @@ impl Role for Seat {
         self.told_lost.iter().copied().collect()
     }
 
-    fn deserted_shards(&self) -> &[ShardId] {
-        self.office.as_ref().map_or(&[], Office::deserted_shards)
-    }
-
     fn check_files(&mut self) {
         self.replicas.check_files();
     }

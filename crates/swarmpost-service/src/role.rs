@@ -42,10 +42,6 @@ pub trait Role {
     fn lacking(&self, _entries: &BTreeMap<ShardId, Reached>) -> Vec<ShardId> {
         Vec::new()
     }
-    /// The shards of whose history, as this map has it, a directory that may have been restored finds no copy left.
-    fn deserted_shards(&self) -> &[ShardId] {
-        &[]
-    }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.

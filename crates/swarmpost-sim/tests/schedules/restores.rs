@@ -293,6 +293,30 @@ fn a_later_disk_with_an_accepted_loss_and_its_map_costs_no_mail_before_the_new_h
     }
 }
 
+#[test]
+fn a_later_disk_with_an_accepted_loss_costs_no_mail_while_the_other_members_are_late_and_declared_lost() {
+    let (mut world, mailbox, founder, future) = restored_from_before_an_accepted_loss(false);
+    world.run(seconds(3));
+    let (saved, mut late) = (world.save_many(&mailbox, 3), world.members(&mailbox));
+    world.run(seconds(3));
+    let directory = world.nodes(NodeRole::Directory);
+    each(&mut world, &[&late[..], &directory].concat(), World::power_cut);
+    late.retain(|node| *node != founder);
+    world.roll_back(founder, &future);
+    each(&mut world, &[&directory[..], &[founder]].concat(), World::start);
+    world.run(seconds(5));
+    world.order(Request::DeclareLost(late.clone()));
+    world.run(seconds(30));
+    each(&mut world, &late, World::start);
+    world.run(seconds(30));
+    let sets_aside =
+        |node: &NodeId| world.disk(*node).files().iter().any(|(path, _)| path.starts_with("set-aside"));
+    assert!(!late.iter().any(sets_aside), "a sound member has given its log up");
+    world.start_new_history();
+    world.heal();
+    assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
+}
+
 /// The status does not advise accepting a loss, which would go on from the later disk.
 fn assert_waits_for_advice(world: &mut World, advice: &str) {
     let shard = world.status().shards.remove(0);
