@@ -1,18 +1,16 @@
 # N1122: after all relays have hung, a waiting send sits out minutes
 
-Status: partly fixed
+Status: open
 
 **Found by** the tester of links (a model).
 
-**How it showed.** Every relay hung for 15 to 100 s, and woke. A waiting `send --wait` or `sync` then took one to three minutes or more, where 15 s are promised. Relays that were killed and started again held nothing up. Nothing is lost.
+**How it showed.** Every relay hung for 15 to 100 s, and woke. A waiting `send --wait` or `sync` then took one to three minutes or more, where 15 s are promised. Relays that were killed and started again held nothing up. A follower's outbox behind a proxy waited as long. Nothing is lost.
 
-**Cause.** A hung relay's host answers knocks by TCP, so the device dials it. About 16 such dials in 12 s emptied the budget, reserve and all. The dial after the relays woke then waited for a loan.
+**Cause**, by a proxy's record and the code. A hung relay's host answers knocks by TCP, so the device dials it. About 16 such dials in 12 s emptied the budget, reserve and all. The dial after the relays woke then waited for a loan.
 
-**Fix.** On a device that last used QUIC, once seven handshakes in a row have not finished, a dial that no answer by UDP speaks for leaves the reserve alone. A follower's read link is as it was.
-After a hang of 35 s, one command of twelve then took over 25 s, against four of twelve before, on a very busy machine. That one was not traced.
+**Tried.** On a device that last used QUIC, once seven handshakes in a row had not finished, a dial that no answer by UDP spoke for left the reserve alone.
+Over four runs 5 of 28 commands by QUIC were still late, against 4 of 12 in one run before, and a schedule for the simulator passed with or without it. That shows no effect, so it was undone. The late ones were not traced.
 
-**Cost.** If UDP is newly blocked while seven relays hang, the next is dialled later.
+Behind a proxy only a dial shows that a relay has woken. One every 12 s would cost about 3 MB an hour, as it does a follower. That was not tried.
 
-**Open** behind a proxy, where only a dial shows that a relay has woken. One every 12 s would cost about 3 MB an hour, as it does [a follower](bug-N841-repeated-hangs-deafen-a-tcp-follower.md). That was not tried.
-
-**Tests.** `floods::a_waiting_send_goes_soon_after_hung_relays_wake`, in the simulator. `regressions/links/sender_after_hang` is expected to fail.
+**Test**, expected to fail: `regressions/links/sender_after_hang`.

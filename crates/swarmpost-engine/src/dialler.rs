@@ -245,13 +245,7 @@ impl Dialler {
         ];
         // A follower's rounds can use up all income, and must not keep it with such a guard for good.
         let is_overdue = !lacks_link && cx.now >= self.last_at + OTHER_GUARD_GAP_MAX;
-        // Frozen relays must leave the reserve for the dial after they wake, which an answer by UDP will show.
-        let seems_frozen = !is_promising && !cx.memory.used_tcp && !self.is_followers();
-        let claim = match () {
-            () if is_sure || self.is_hurried || is_overdue => Claim::Fresh,
-            () if seems_frozen => Claim::Stale,
-            () => claim,
-        };
+        let claim = if is_sure || self.is_hurried || is_overdue { Claim::Fresh } else { claim };
         if let Err(at) = cx.budget.pay_dial(cx.now, claim, &Vec::from_iter(loans.into_iter().flatten())) {
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
         }

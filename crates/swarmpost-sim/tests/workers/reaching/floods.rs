@@ -231,33 +231,3 @@ fn assert_frozen_relays_cost_under(bytes_an_hour: u64) {
     world.nodes(NodeRole::Relay).into_iter().for_each(|relay| world.set_paused(relay, true));
     assert_within(&mut world, alice, [300_000, bytes_an_hour], |_| {});
 }
-
-/// Someone who is no follower has a text waiting, with or without a fetch, while every relay hangs.
-fn assert_sending_resumes_after_a_hang(is_over_tcp: bool) {
-    for (seed, (seconds, fetches)) in
-        (990..).zip([20, 30, 40, 60, 100].into_iter().flat_map(|it| [(it, false), (it, true)]))
-    {
-        let (mut world, alice, bob) = scene(seed, 9);
-        world.set_receive(alice, Receive::Manual);
-        world.link_of(alice).block_udp(Direction::Up, is_over_tcp);
-        world.cut_links(alice);
-        world.sync(&[alice]);
-        world.set_online(alice, false);
-        world.crash_worker(alice);
-        let relays = world.nodes(NodeRole::Relay);
-        relays.iter().for_each(|&relay| world.set_paused(relay, true));
-        let id = text(&mut world, alice, bob);
-        world.set_online(alice, true);
-        if fetches {
-            world.with_engine(alice, |engine, now| engine.fetch(now.moment));
-        }
-        world.run(seconds * SECOND);
-        relays.iter().for_each(|&relay| world.set_paused(relay, false));
-        wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, alice, id));
-    }
-}
-
-#[test]
-fn a_waiting_send_goes_soon_after_hung_relays_wake() {
-    assert_sending_resumes_after_a_hang(false);
-}
