@@ -63,6 +63,8 @@ struct Message {
     due_by: u64,
     /// If it was saved again once this number had expired: that number, and when.
     renewed: Option<(u64, Duration)>,
+    /// Whether a loss may have taken a part and left its head.
+    may_lack_part: bool,
 }
 
 /// A page as a reader saw it.
@@ -208,6 +210,7 @@ impl Account {
             number: None,
             due_by: u64::MAX,
             renewed: None,
+            may_lack_part: false,
         };
         let message = self.messages.entry(id).or_insert(new);
         message.open_attempts += 1;
@@ -241,6 +244,7 @@ impl Account {
         let Self { key, mut messages, order, tags, mark, old_marks, has_stand_ins, .. } =
             std::mem::take(self);
         for (id, message) in &mut messages {
+            message.may_lack_part |= message.pieces > 1 && !survives(*id, message.pieces);
             // Of a worker's file, only the least number of pieces is known.
             message.saved.take_if(|_| message.digest.is_none() || !survives(*id, message.pieces));
             (message.number, message.due_by, message.renewed) = (None, u64::MAX, None);
@@ -291,7 +295,11 @@ impl Account {
             });
         }
         let may_repeat = |message: &Message| message.may_be_gone(now, retention, self.dropped_through);
-        if let Some(other) = message.number.filter(|_| !may_repeat(message)) {
+        // A head whose part was given up is still served, and a resend stores the message once more.
+        let is_made_whole = self.has_stand_ins
+            && message.may_lack_part
+            && self.order.values().filter(|each| **each == id).count() == 2;
+        if let Some(other) = message.number.filter(|_| !may_repeat(message) && !is_made_whole) {
             return Err(format!("once: {id:?} is at both {other} and {number}"));
         }
         for (&other_number, other_id) in self.order.iter().filter(|(other, _)| **other != number) {

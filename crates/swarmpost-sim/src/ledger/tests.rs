@@ -149,6 +149,22 @@ fn after_an_accepted_loss_what_survived_is_still_owed_and_the_mark_must_change()
 }
 
 #[test]
+fn only_a_file_that_may_have_lost_a_part_is_stored_twice_and_no_more_often() {
+    for (pieces, survives, found, is_broken) in [
+        (3, false, &[A, A][..], false),
+        (3, false, &[A, A, A], true),
+        (3, true, &[A, A], true),
+        (1, false, &[A, A], true),
+    ] {
+        let mut ledger = Ledger::new(Duration::from_secs(RETENTION_SECONDS));
+        ledger.attempt(MAILBOX, A, pieces, None, Duration::ZERO);
+        ledger.account(MAILBOX).give_up(|_, _| survives);
+        ledger.account(MAILBOX).has_stand_ins = true;
+        assert_eq!(page(&mut ledger, 3, 0, 0, found).is_err(), is_broken);
+    }
+}
+
+#[test]
 fn a_forked_map_or_a_node_that_comes_back_is_caught() {
     let (mut maps, [mut one, mut other]) = (Maps::default(), [(); 2].map(|()| TestNetwork::new(6, 1, 5, 1)));
     let (node, record) = one.network.roster.nodes.last_key_value().map(|(id, it)| (*id, it.clone())).unwrap();
