@@ -32,6 +32,7 @@ class Mender:
         self.on_accepting: Callable[[], None] | None = None
         self.named_since: dict[Identity, float] = {}
         self.copied_since: dict[Identity, float] = {}
+        self.exited_beside_copy: set[Identity] = set()
 
     def mend(self, on_accepting: Callable[[], None] | None = None) -> None:
         """Returns once the status is content, which is when the harm counts as over.
@@ -103,10 +104,11 @@ class Mender:
         site = identity.home
         if is_running(site) or identity.is_dead:
             return False
-        if identity in self.copied_since:
-            # It has exited since the wait began, so the status had no two processes to name.
-            del self.copied_since[identity]
-            self.estate.stop([each for each in identity.sites if each is not site])
+        if self.copied_since.pop(identity, None) is not None:
+            # The status had no two processes to name. A second exit means that a copy bars it.
+            if identity in self.exited_beside_copy:
+                self.estate.stop([each for each in identity.sites if each is not site])
+            self.exited_beside_copy.add(identity)
         if site.process and site.process.returncode and not self.put_back_papers(site):
             self.heed(site, self.estate.last_words(site))
         self.estate.start([site])
@@ -196,6 +198,7 @@ class Mender:
         copies = [s for s in identity.sites if s is not identity.home and is_running(s)]
         if not copies:
             self.copied_since.pop(identity, None)
+            self.exited_beside_copy.discard(identity)
             return False
         said = " ".join(each["message"] for each in findings if each["kind"] == COPY_FINDING)
         is_named = bool(re.search(rf"\b{identity.name}\b", said))

@@ -90,6 +90,7 @@ class Verdicts:
             self.faults.prober.send(self.faults.letter(), 3)
         wait_until("accept-loss", lambda: self.fleet.command(*accept, "--yes").returncode == 0)
         self.faults.expect_service("after accept-loss")
+        self.faults.crew.vouch()
         self.fleet.settle()
         self.fleet.must("node", "retire", *names)
 

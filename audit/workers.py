@@ -221,6 +221,11 @@ class Crew:
             self.admin.must("group", "remove", GROUP, member.address, "--wait")
             self.fleet.record.removals.append(Removal(member.name, GROUP, now()))
 
+    def vouch(self) -> None:
+        """After a loss, the group's posts wait for this."""
+        words = ("group", "vouch", GROUP, "--wait")
+        wait_until("the admin's word", lambda: self.admin.run(*words).returncode == 0)
+
     def stop(self) -> None:
         self.stopping.set()
         for job in self.jobs:
