@@ -1,6 +1,6 @@
 # N1146: a queued post that another device sends by its printed ID is twice in the first one's history
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the clients (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** N938's fix hides the other device's copy only if this one's may have been stored. This one is sent afterwards.
 
-**Why it is open.** It was found too late for a fix, and none was tried. Hiding the copy alone would leave `history` with a cancelled post that every member has, if the worker then cancels theirs.
+**Fix.** When the other device's copy is read, the queued post counts as saved and leaves the outbox. Hiding the copy alone would have let the worker cancel a post that every member has.
 
-**Test.** `regressions/groups/queued_post_twice_in_history` is expected to fail.
+**Cost.** None.
+
+**Test.** `regressions/groups/queued_post_twice_in_history`.

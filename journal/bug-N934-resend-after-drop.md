@@ -1,6 +1,6 @@
 # N934: a file that another device dropped does not come again under the same ID
 
-Status: fixed, but for a resend by another of the sender's devices
+Status: fixed, but for two narrow cases
 
 **Found by** the tester of the clients (a model).
 
@@ -15,6 +15,12 @@ A probe no longer vouches for a dropped file. A device that lacks the parts take
 
 **Cost.** A new kind of item in a request, which members must be upgraded to take. The resent file counts against the quota until the next drop.
 
-**What is left.** A sender's device that has no record of the file takes its resend for a first try. Such a try may reach the swarm late, and so must not undo a drop. One that packs the file another way is only told that the first is saved. The tester of the clients showed both (N1150). A new ID works.
+**The rest (N1150).** The same tester showed that a sender's device with no record of the file was still told "saved", and so was one that packed it another way. Such a device takes its resend for a first try.
+Now a device seals a labelled file's head to the same bytes each time. A swarm stores a dropped file again if the head's bytes differ, or if its ID differs only in the packing. A reader who lost the file gives its row the new ID and parts, also when the resend is under its printed ID.
+Comparing the bytes alone would not have done, as each retry was sealed afresh.
 
-**Tests.** `a_dropped_file_that_a_person_sends_again_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…` and `regressions/device/resend_after_drop_says_saved`. `open_n934_…` and `regressions/device/resend_from_other_device_after_drop` are expected to fail.
+**Its cost.** Whoever has the sender's key can test a guess at such a head, as its ID already allowed. A retry undoes a drop if its head has changed meanwhile, as when a post is sealed for a group's new record. Readers hide that repeat.
+
+**What is left.** A note to oneself that is packed another way stays lost, since its two halves are matched by their ID. So, by the code, does a file that a release up to 0.3.0 sent and another device resends: the swarm cannot match the two IDs' contents. A new ID works.
+
+**Tests.** `a_dropped_file_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…`, `only_a_labelled_files_head_…`, and `regressions/device/resend_*after_drop*`. `regressions/device/note_packed_anew_after_drop` is expected to fail.

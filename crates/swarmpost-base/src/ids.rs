@@ -71,6 +71,13 @@ pub struct MessageId(pub [u8; 16]);
 impl MessageId {
     /// How much of a labelled message's ID depends on the label alone.
     pub const LABEL_BYTES: usize = 8;
+    /// How much of it depends on the label and on what the message says. The rest stands for its packing.
+    pub const CONTENT_BYTES: usize = Self::LABEL_BYTES + 5;
+
+    /// Whether two labelled IDs stand for one message, however each is packed.
+    pub fn says_same(self, other: Self) -> bool {
+        self.0[..Self::CONTENT_BYTES] == other.0[..Self::CONTENT_BYTES]
+    }
 
     /// All IDs that have this one's label, if it has one.
     pub fn under_same_label(self) -> std::ops::RangeInclusive<Self> {

@@ -90,9 +90,15 @@ impl Home {
             name.starts_with(SET_ASIDE_PREFIX) && name.contains(STORE_FILE)
                 || name.starts_with(NEXT_STORE_FILE)
         };
-        let files = fs::read_dir(path).into_iter().flatten().flatten();
+        let files = fs::read_dir(&path).into_iter().flatten().flatten();
         let stores = files.filter(|file| file.file_name().to_str().is_some_and(is_store));
         let mut stores = Vec::from_iter(stores.map(|file| file.path()));
+        // Of a linked store only the link was set aside. The one in use may have been moved to its place since.
+        let live = path.as_ref().join(STORE_FILE).canonicalize().ok();
+        let targets = stores.iter().filter(|store| store.is_symlink()).flat_map(|link| link.canonicalize());
+        let linked =
+            targets.filter(|target| Some(target) != live.as_ref()).flat_map(|target| with_suffixes(&target));
+        stores.extend(Vec::from_iter(linked.filter(|file| file.exists())));
         stores.sort();
         stores
     }

@@ -83,10 +83,35 @@ pub fn seal_head(
 pub fn seal_post(
     sender: &Identity,
     to: &Destination,
+    end: (u32, u32),
+    id: MessageId,
+    stamp: Stamp,
+    content: &Content,
+) -> Result<Item, SealError> {
+    seal_letter(sender, to, end, id, stamp, content, false)
+}
+
+/// The same, such that a retry has the same bytes. Whoever has the sender's key can then test a guess at the whole head,
+/// so it is only for a message whose ID allows that already.
+pub fn seal_repeatably(
+    sender: &Identity,
+    to: &Destination,
+    end: (u32, u32),
+    id: MessageId,
+    stamp: Stamp,
+    content: &Content,
+) -> Result<Item, SealError> {
+    seal_letter(sender, to, end, id, stamp, content, true)
+}
+
+fn seal_letter(
+    sender: &Identity,
+    to: &Destination,
     (record, lag_seconds): (u32, u32),
     id: MessageId,
     stamp: Stamp,
     content: &Content,
+    is_repeatable: bool,
 ) -> Result<Item, SealError> {
     content.check()?;
     let (clear, overhead) = match to {
@@ -103,7 +128,14 @@ pub fn seal_post(
     let sealed = match to {
         Destination::Person(address) => {
             let key = address.sealing_key().ok_or(SealError::BadRecipient)?;
-            key.seal(&context, &plaintext).map_err(|_| SealError::BadRecipient)?
+            let sealed = if is_repeatable {
+                let seed =
+                    sender.derive_secret("swarmpost 4 seed of head", &codec::encode(&(&context, &plaintext)));
+                key.seal_repeatably(&seed, &context, &plaintext)
+            } else {
+                key.seal(&context, &plaintext)
+            };
+            sealed.map_err(|_| SealError::BadRecipient)?
         }
         Destination::Group(keys) => keys.cipher().seal(group_nonce(id), &context, plaintext),
         Destination::Members(_) => return Err(SealError::BadRecipient),

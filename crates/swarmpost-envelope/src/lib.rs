@@ -17,7 +17,9 @@ mod parts;
 pub use address::{Address, AddressError, WrittenAddress};
 pub use content::{Content, HEAD_CONTENT_BYTES_MAX};
 pub use group::{GroupId, GroupKeys};
-pub use head::{Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head, seal_post};
+pub use head::{
+    Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head, seal_post, seal_repeatably,
+};
 pub use identity::{Identity, PhraseError};
 pub use key_file::KeyFileError;
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};

@@ -14,7 +14,7 @@ use crate::take::short_hash;
 use crate::{Result, Row, Tx, stored};
 
 const LABEL_END: usize = MessageId::LABEL_BYTES;
-const CONTENT_END: usize = LABEL_END + 5;
+const CONTENT_END: usize = MessageId::CONTENT_BYTES;
 
 impl Tx<'_> {
     /// The ID that `label` stands for in a conversation, so that its recipient sees a repeat once. It changes nothing.
@@ -91,7 +91,7 @@ impl Tx<'_> {
         packed: &Packed,
     ) -> Result<MessageId> {
         let own = self.derived_id(id, packed);
-        if !says_same(id, own) {
+        if !id.says_same(own) {
             return Ok(id);
         }
         let first = self.tied_id(conversation, id)?;
@@ -106,13 +106,13 @@ impl Tx<'_> {
         let id = match self.others_copy(conversation, id.under_same_label())? {
             Some((row, record)) => {
                 let is_same = stored::content(&record).map(|content| content.is(packed.message()));
-                if !is_same.unwrap_or(says_same(record.id, own)) {
+                if !is_same.unwrap_or(record.id.says_same(own)) {
                     return Err(InputError::IdReused(row).into());
                 }
                 // A post is sent again as it went. A note to oneself gets parts of its own.
                 if record.mailbox == self.identity().mailbox() { own } else { record.id }
             }
-            None if first.is_some_and(|first| !says_same(first, own) && !is_released(first)) => {
+            None if first.is_some_and(|first| !first.says_same(own) && !is_released(first)) => {
                 return Err(InputError::IdRetired.into());
             }
             None => own,
@@ -155,7 +155,7 @@ impl Tx<'_> {
         own: &Record,
         other: MessageId,
     ) -> Result<bool> {
-        if says_same(own.id, other) {
+        if own.id.says_same(other) {
             return Ok(true);
         }
         let Body::Chat { label: Some(label), .. } = &own.body else { return Ok(false) };
@@ -186,7 +186,7 @@ impl Tx<'_> {
             Some(row) if let Some(record) = self.intact(row)? => {
                 self.is_same_message(group, row, &record, id)?
             }
-            _ => says_same(own, id),
+            _ => own.says_same(id),
         };
         Ok(if is_same { own } else { id })
     }
@@ -221,10 +221,6 @@ impl Tx<'_> {
 /// What travels in place of a label that is too long, since the recipient tells a repeat by it.
 pub(crate) fn stand_in(label: &str) -> Option<String> {
     (label.len() > LABEL_BYTES_MAX).then(|| blake3::hash(label.as_bytes()).to_hex().to_string())
-}
-
-fn says_same(one: MessageId, other: MessageId) -> bool {
-    one.0[..CONTENT_END] == other.0[..CONTENT_END]
 }
 
 /// Where the name of a label is kept that is too long for its message to hold.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
-use swarmpost_envelope::Destination;
+use swarmpost_envelope::{Destination, seal_post, seal_repeatably};
 use swarmpost_store::{Body, Listed, Loss, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
@@ -180,15 +180,18 @@ impl Outgoing<'_> {
             Some(_) => return Ok(None),
             None => None,
         };
+        let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
+        let is_labelled = match self.0.db.messages().id(queued.row)? {
+            Some(id) => self.0.tied_id(&conversation, id)? == Some(id),
+            None => false,
+        };
         let item = self.unless_damaged(queued.row, |record| {
             let lag_seconds = self.0.lag_seconds(queued.row, record)?;
             Ok(self
-                .seal(record, group, has_checked_address, lag_seconds)
+                .seal(record, group, has_checked_address, lag_seconds, is_labelled)
                 .filter(|_| record.mailbox == *mailbox))
         })?;
         let Some(item) = item else { return Ok(None) };
-        let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
-        let is_labelled = self.0.tied_id(&conversation, item.id)? == Some(item.id);
         let is_resent =
             item.kind != ItemKind::Head { parts: 0 } && self.0.resent_files()?.contains(&queued.row.0);
         let tried = queued.stage == Stage::Unknown;
@@ -219,21 +222,16 @@ impl Outgoing<'_> {
         group: Option<(Destination, u32)>,
         has_checked_address: bool,
         lag_seconds: u32,
+        is_labelled: bool,
     ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
         let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
-        swarmpost_envelope::seal_post(
-            self.0.identity(),
-            &to,
-            (group_record, lag_seconds),
-            record.id,
-            stamp,
-            &content,
-        )
-        .ok()
+        // By its bytes a swarm tells a retry of a dropped file from another device's resend.
+        let seal = if is_labelled && content.parts() > 0 { seal_repeatably } else { seal_post };
+        seal(self.0.identity(), &to, (group_record, lag_seconds), record.id, stamp, &content).ok()
     }
 
     fn unless_damaged(

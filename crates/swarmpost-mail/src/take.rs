@@ -42,6 +42,13 @@ impl Tx<'_> {
         let (is_new, follows) = (self.first_sight(&mailbox, id)?, Follows::of(&opened));
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
+            Content::Chat { manifest: Some(_), .. } if self.repack_lost(arrival, &opened)? => {
+                // If it is new, it goes on to be counted, and is hidden as a repeat.
+                self.await_lost_parts(arrival, digest)?;
+                if !is_new {
+                    return Ok(());
+                }
+            }
             Content::Group(event) if arrival.repeated || !is_new => {
                 return self.unless_rejected(|| self.groups().hear(&mailbox, opened.from, event)).map(drop);
             }
@@ -106,9 +113,24 @@ impl Tx<'_> {
     }
 
     fn unless_repeat(&self, conversation: Option<PublicKey>, record: &Record) -> Result<Option<PublicKey>> {
-        let is_repeat =
-            conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, record))?;
-        Ok(conversation.filter(|_| !is_repeat))
+        let Some(conversation) = conversation else { return Ok(None) };
+        self.settle_queued_post(&conversation, record)?;
+        Ok((!self.is_repeat(&conversation, record)?).then_some(conversation))
+    }
+
+    /// A post that waits here is saved once another of the worker's devices has sent it under its printed ID.
+    fn settle_queued_post(&self, group: &PublicKey, record: &Record) -> Result<()> {
+        let is_own_post =
+            record.from == self.identity().address().0 && record.mailbox != self.identity().mailbox();
+        if let Some(id) = labelled_as(&record.body).filter(|_| is_own_post)
+            && let Some(row) = self.find(group, id, true)?
+            && matches!(self.outbox_state(row)?, Some(State::Queued | State::Refused(_)))
+            && self.intact(row)?.is_some_and(|own| printed_name(group, &own) == printed_name(group, record))
+        {
+            self.outgoing().end(row, Phase::Done, State::Saved)?;
+            self.db.sent().echoed(group, id, Some(row))?;
+        }
+        Ok(())
     }
 
     /// Of two copies under one label, the first in the swarm's order is delivered. If the other was shown early, it
@@ -259,7 +281,7 @@ impl Tx<'_> {
     fn is_under_printed_id(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         let Some(name) = printed_name(conversation, record) else { return Ok(false) };
         let find =
-            |outgoing| labelled_as(record).map_or(Ok(None), |id| self.find(conversation, id, outgoing));
+            |outgoing| labelled_as(&record.body).map_or(Ok(None), |id| self.find(conversation, id, outgoing));
         // This device's own post is not kept as received too.
         let first = match find(true)? {
             Some(own) if self.may_be_stored(own) && record.from == self.identity().address().0 => Some(own),
@@ -277,8 +299,35 @@ impl Tx<'_> {
         record: &Record,
         row: Option<Row>,
     ) -> Result<()> {
-        let name = labelled_as(record).and_then(|_| printed_name(conversation, record));
+        let name = labelled_as(&record.body).and_then(|_| printed_name(conversation, record));
         Ok(name.map_or(Ok(()), |name| self.db.seen().add(&name, row))?)
+    }
+
+    /// If a head is a lost file's under another ID, gives that message its ID and parts. Returns whether it is.
+    ///
+    /// Its sender's other device may have packed it another way, or made a label of its printed ID.
+    fn repack_lost(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        let (id, key, body) = (arrival.id, &arrival.mailbox.0, stored::body(opened.content.clone()));
+        // The halves of a note to oneself are matched by their ID.
+        if *key == opened.from.0 {
+            return Ok(false);
+        }
+        let mut rows = self.db.messages().lost_among(id.under_same_label())?;
+        if let Some(printed) = labelled_as(&body) {
+            rows.extend(self.db.messages().lost_among(printed..=printed)?);
+        }
+        for row in rows {
+            let Some(old) = self.intact(row)? else { continue };
+            let new = Record { id, body: body.clone(), from: opened.from.0, ..old.clone() };
+            let is_same = [label_name, printed_name]
+                .iter()
+                .any(|name| name(key, &old).is_some_and(|old| name(key, &new) == Some(old)));
+            if old.id != id && old.mailbox == arrival.mailbox && is_same && self.lacks_parts(row, &old)? {
+                self.drop_parts(row)?;
+                return Ok(self.db.messages().put_with_id(row, &new).map(|()| true)?);
+            }
+        }
+        Ok(false)
     }
 
     /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
@@ -328,15 +377,15 @@ fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
 }
 
 /// The ID that a message's label spells, if any.
-fn labelled_as(record: &Record) -> Option<MessageId> {
-    let Body::Chat { label: Some(label), .. } = &record.body else { return None };
+fn labelled_as(body: &Body) -> Option<MessageId> {
+    let Body::Chat { label: Some(label), .. } = body else { return None };
     Some(MessageId(HEXLOWER.decode(label.as_bytes()).ok()?.try_into().ok()?))
 }
 
 /// What `seen` knows a message by that has no label, or such a one. The former is remembered so only once it is deleted.
 fn printed_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     let has_label = matches!(record.body, Body::Chat { label: Some(_), .. });
-    let id = if has_label { labelled_as(record)? } else { record.id };
+    let id = if has_label { labelled_as(&record.body)? } else { record.id };
     Some(short_hash(&conversation.0, &[&record.from.0[..], &id.0, &sent::hash_of(record)?].concat()))
 }
 

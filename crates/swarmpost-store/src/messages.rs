@@ -196,6 +196,13 @@ impl Messages<'_> {
         self.0.column(sql, (ids.start().0, ids.end().0, conversation.0))
     }
 
+    /// The received messages that have failed, and whose IDs are among these.
+    pub fn lost_among(&self, ids: RangeInclusive<MessageId>) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages INDEXED BY messages_by_id
+                   WHERE id BETWEEN ? AND ? AND phase = 3 AND NOT outgoing ORDER BY row";
+        self.0.column(sql, (ids.start().0, ids.end().0))
+    }
+
     /// How many are delivered and not yet handed to a program.
     pub fn unshown_count(&self) -> Result<u64> {
         self.0.count("messages WHERE new")
@@ -251,6 +258,12 @@ impl Messages<'_> {
     pub fn put(&self, row: Row, record: &Record) -> Result<()> {
         let sql = "UPDATE messages SET sealed = ?, urgent = urgent OR ? WHERE row = ?";
         self.0.run(sql, (self.0.seal(record), record.is_urgent(), row))
+    }
+
+    /// The same, where the record has another ID.
+    pub fn put_with_id(&self, row: Row, record: &Record) -> Result<()> {
+        self.0.run("UPDATE messages SET id = ? WHERE row = ?", (record.id.0, row))?;
+        self.put(row, record)
     }
 
     /// Turns a received message into one that this device has sent, in the same place.

@@ -193,10 +193,17 @@ fn only_a_file_that_is_sent_again_undoes_a_drop_even_if_it_was_deleted() {
     assert!(goes_as_resent(&device));
 }
 
-/// To a device that has no record of the file, this is a first try, which may reach the swarm late.
 #[test]
-#[should_panic(expected = "stays dropped")]
-fn open_n934_so_does_one_that_the_senders_other_device_sends_again() {
-    goes_as_resent(&Device::new());
-    assert!(goes_as_resent(&Device::new()), "it is called saved, and stays dropped");
+fn only_a_labelled_files_head_is_sealed_alike_each_time() {
+    for (message, label, is_alike) in
+        [(report(1), Some("x"), true), (report(1), None, false), (Message::text("a"), Some("x"), false)]
+    {
+        let device = Device::new();
+        let row = device.with(|tx| tx.post(&peer().address().0, message, label));
+        let [first, retry] = [(); 2].map(|()| {
+            let place = device.with(|tx| Ok(tx.db.outbox().get(row)?)).unwrap().place;
+            device.with(|tx| tx.outgoing().head_parcel(&peer().mailbox(), place)).unwrap().item
+        });
+        assert_eq!(first == retry, is_alike);
+    }
 }

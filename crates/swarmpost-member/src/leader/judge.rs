@@ -63,10 +63,7 @@ impl Desk<'_> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
             let stored = match right {
-                Ok(())
-                    if matches!(item.kind, ItemKind::ResentHead { .. })
-                        && self.is_dropped_file(mailbox, item.id)? =>
-                {
+                Ok(()) if self.renews_dropped_file(mailbox, item)? => {
                     self.store(mailbox, &as_stored(item)).map(drop)
                 }
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
@@ -132,6 +129,24 @@ impl Desk<'_> {
             }
         }
         Ok(Verdict::OnCommit(Reply::Dropped))
+    }
+
+    /// Whether a head is for a file that has been dropped, and is no retry of the head that was stored.
+    fn renews_dropped_file(&mut self, mailbox: &MailboxId, item: &Item) -> Result<bool, Fault> {
+        let (ItemKind::LabelledHead { parts: 1.. } | ItemKind::ResentHead { .. }) = item.kind else {
+            return Ok(false);
+        };
+        let Some(place) = self.unexpired_head(mailbox, item.id)? else {
+            // It may be the same file, packed another way.
+            let rival = self.rival(mailbox, item)?.filter(|other| other.says_same(item.id));
+            return rival.map_or(Ok(false), |other| self.is_dropped_file(mailbox, other));
+        };
+        // A device seals a labelled file's head alike each time, so other bytes are another device's.
+        Ok(self.is_dropped_file(mailbox, item.id)?
+            && (matches!(item.kind, ItemKind::ResentHead { .. })
+                || self
+                    .read_item(mailbox, item.item_id(), &place)
+                    .is_none_or(|first| first.body != item.body)))
     }
 
     /// The head that has had a labelled head's label first, unless that has expired.

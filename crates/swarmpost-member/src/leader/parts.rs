@@ -82,7 +82,7 @@ impl Desk<'_> {
                 unfinished.insert(*mailbox, now + RETRY_WAIT);
                 return Err(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS }.into());
             }
-            let Some(part) = self.read_part(mailbox, ItemId { id, part: Some(index) }, place) else {
+            let Some(part) = self.read_item(mailbox, ItemId { id, part: Some(index) }, place) else {
                 self.leader.renewals.unreadable.insert(place.index);
                 return Err(Refusal::PartsMissing.into());
             };
@@ -103,9 +103,9 @@ impl Desk<'_> {
         }))
     }
 
-    fn read_part(&mut self, mailbox: &MailboxId, part: ItemId, place: &Place) -> Option<Item> {
+    pub(super) fn read_item(&mut self, mailbox: &MailboxId, item: ItemId, place: &Place) -> Option<Item> {
         let entry = self.replicas.entries(self.shard, place.index, place.index, 0).ok()?.pop()?;
         let Command::Mail(mail) = Command::decode(&entry.data).ok()? else { return None };
-        (mail.mailbox == *mailbox && mail.item_id() == part).then(|| mail.item(&entry.data))
+        (mail.mailbox == *mailbox && mail.item_id() == item).then(|| mail.item(&entry.data))
     }
 }
