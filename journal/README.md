@@ -115,17 +115,11 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
-- [A member who was added again got a backlog out of order](bug-N903-readded-backlog-out-of-order.md)
-- [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
-- [N949: the runbook for an overloaded relay does nothing for a guard](bug-N949-new-guards-get-nobody.md)
-- [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
-- [N1020: `group vouch --wait` can exit 0 and give no word](bug-N1020-vouch-before-hearing-of-loss.md)
-- [N1021: a moved home silently drops a queued removal](bug-N1021-moved-home-drops-removal.md)
-- [N1022: mail that waited for room on the disk is called expired](bug-N1022-crowded-mail-called-expired.md)
-- [N1040: a directory from backups of different ages can ignore the fleet's map](bug-N1040-backups-of-different-ages.md)
-- [N1041: evicting the directory's leader takes 12 s](bug-N1041-evicting-the-leader-is-slow.md)
-- [N1042: a status with one member off notes no commits](bug-N1042-status-notes-no-commits.md)
-- [N1043: a restore that loses little passes the noted commits](bug-N1043-restart-passes-the-noted-commits.md)
+- [N1101: a saved message can turn `failed` when it is sent again](bug-N1101-saved-turns-failed.md)
+- [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
+- [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
+- [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
+- [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
 
 ### Partly fixed
 
@@ -151,14 +145,16 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
-- [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 - [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
+- [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
 - [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
-- [N948: after a history that fast clocks had begun, `new-history` was refused](bug-N948-history-from-a-fast-clock.md)
 - [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
-- [N991: a store's log could be laid over a backup from just after a deletion](bug-N991-log-after-a-deletion-not-counted.md)
+- [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
+- [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
+- [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
+- [N1144: a device that was restored from a list by 0.3.0 swapped two groups' names](bug-N1144-list-without-names-swaps-them.md)
 
 ### Fixed
 
@@ -330,6 +326,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A pause of most of a swarm used up the retention](bug-N212-pause-uses-up-retention.md)
 - [After an outage, a leader's clock could stay stopped](bug-N213-clock-stays-stopped.md)
 - [An admin whose leave waited held everybody's posts](bug-N220-leaving-admin-never-vouches.md)
+- [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
 - [N222: a sound resend of what 0.3.0 had sent was called a different message](bug-N222-sound-resend-called-conflict.md)
 - [An admin who has not taken a group up does not vouch for it](bug-N223-stranger-admin-never-vouches.md)
 - [After a loss, stepping down overtook an announcement](bug-N224-step-down-after-loss.md)
@@ -446,6 +443,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N842: the row that `fetch` prints for a note to oneself is not in `history`](bug-N842-note-to-oneself-has-another-row.md)
 - [N901: a file that one history held twice put a backlog out of order](bug-N901-resent-file-reorders-backlog.md)
 - [N902: a move could put two voters on one host](bug-N902-two-voters-on-one-host.md)
+- [A member who was added again got a backlog out of order](bug-N903-readded-backlog-out-of-order.md)
 - [N920: a file that was sent on a page with a proxy went round it](bug-N920-page-file-goes-round-proxy.md)
 - [N921: commands that ran while a photo was prepared made it "Not sent", and it went all the same](bug-N921-commands-fail-a-photo.md)
 - [N922: a note to oneself came back after it was deleted](bug-N922-deleted-note-comes-back.md)
@@ -471,6 +469,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N945: no alert fired for a restore of everything](bug-N945-monitor-misses-a-restore.md)
 - [A short `fetch` never got as far as the DNS name](bug-N946-name-is-called-too-late.md)
 - [N947: a card that a fast clock had made could not be replaced once `card` was deleted](bug-N947-card-from-a-fast-clock.md)
+- [N948: after a history that fast clocks had begun, `new-history` was refused](bug-N948-history-from-a-fast-clock.md)
+- [N949: the runbook for an overloaded relay did nothing for a guard](bug-N949-new-guards-get-nobody.md)
 - [N950: after a restore of everything, the status was Healthy while any shard moved](bug-N950-restore-hidden-by-a-move.md)
 - [N951: one `pass rotate` ended the alarm for a restore](bug-N951-rotate-hides-a-restore.md)
 - [A wait for the outbox ended on a refusal that no longer held](bug-N961-sync-ends-on-an-outdated-refusal.md)
@@ -484,3 +484,32 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N980: the clumsy worker demanded a post that had expired](bug-N980-clumsy-worker-owes-expired-post.md)
 - [N981: K23's fix kept an idle follower from resting](bug-N981-idle-follower-wakes-for-locks.md)
 - [N990: a log that was taken back and set aside again was not taken back a second time](bug-N990-log-taken-back-is-forgotten.md)
+- [N991: a store's log could be laid over a backup from just after a deletion](bug-N991-log-after-a-deletion-not-counted.md)
+- [N1020: `group vouch --wait` can exit 0 and give no word](bug-N1020-vouch-before-hearing-of-loss.md)
+- [N1021: a moved home silently drops a queued removal](bug-N1021-moved-home-drops-removal.md)
+- [N1022: mail that waited for room on the disk is called expired](bug-N1022-crowded-mail-called-expired.md)
+- [N1040: a directory from backups of different ages can ignore the fleet's map](bug-N1040-backups-of-different-ages.md)
+- [N1041: evicting the directory's leader takes 12 s](bug-N1041-evicting-the-leader-is-slow.md)
+- [N1042: a status with one member off notes no commits](bug-N1042-status-notes-no-commits.md)
+- [N1043: a restore that loses little passes the noted commits](bug-N1043-restart-passes-the-noted-commits.md)
+- [N1100: a command that had done its work could die of SIGABRT as it exited](bug-N1100-abort-at-exit.md)
+- [N1123: followers wait nine seconds when their read guards are replaced](bug-N1123-retired-guard-keeps-the-map.md)
+- [N1124: steps of the runbook for overload did not do what they said](bug-N1124-overload-runbook-lacks-steps.md)
+- [N1140: a removal on the page waited for photos, and a later post overtook it](bug-N1140-removal-on-the-page-waited-for-photos.md)
+- [N1141: Ctrl-Z on a command that was closing its store stopped the others](bug-N1141-ctrl-z-outside-the-client.md)
+- [N1142: a restored device that had lost its groups said nothing](bug-N1142-lost-list-goes-untold.md)
+- [N1143: a device that found only the spare list swapped two groups' names](bug-N1143-spare-list-swaps-names.md)
+- [N1145: `group move-posts` went round the proxy](bug-N1145-moved-posts-go-round-the-proxy.md)
+- [N1146: a queued post that another device sends by its printed ID is twice in the first one's history](bug-N1146-queued-post-twice-in-history.md)
+- [N1147: `status` swallowed a rejection, so every command exited 0](bug-N1147-status-swallows-rejection.md)
+- [N1148: after `delete --file` on a note to oneself, `fetch` never printed its text](bug-N1148-note-without-file-never-printed.md)
+- [N1151: `sync` called a photo not sent that was only being prepared](bug-N1151-sync-calls-preparing-not-sent.md)
+- [N1152: the second device that was restored after the loss of a list swapped names](bug-N1152-second-restore-swaps-names.md)
+- [N1160: a removal that was held for an admin's word outlived a later addition](bug-N1160-held-ousting-outlives-its-undoing.md)
+- [N1180: `delete` said `erased` with a copy in a subfolder of `downloads`](bug-N1180-erased-with-a-copy-in-a-subfolder.md)
+- [N1190: after an interrupted eviction, `ok-to-stop` let a needed directory node stop](bug-N1190-ok-to-stop-after-a-cut-eviction.md)
+- [N1200: a command that is given before the restored nodes answer is refused for its key](bug-N1200-early-command-misses-the-earlier-key.md)
+- [N1210: a status from the monitor's folder misses a restore, on a network of the default size](bug-N1210-monitor-cannot-compare.md)
+- [N1211: a later disk with an accepted loss wins while the other members are late](bug-N1211-later-disk-wins-while-members-are-late.md)
+- [N1250: after the repair of a linked store, `delete` named only the link](bug-N1250-linked-store-stays-unnamed.md)
+- [N1251: a resent file that no longer fitted kept its sender's text out](bug-N1251-resent-file-blocks-text.md)

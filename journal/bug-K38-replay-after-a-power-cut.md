@@ -15,5 +15,6 @@ This replaces a first fix, in which a middle synced before its own refusals. Tha
 
 **Left.** A read, or a write that was not refused, can be opened a second time after a power cut. It does what the worker's own retry would, and the relay cannot open the answer.
 A member whose `keys` folder is on a full disk still refuses, so that `DiskFull` stays a refusal, and forgets that onion at a restart.
+The tester of links (a model) read in `replay.rs` that any other failed write of the record has the same effect. That was not shown, and is not mended.
 
 **Tests.** `liars::a_replay_of_a_refused_send_…` in the simulator, which failed without the fix. `open_k38_…` in `swarmpost-onion` is expected to fail.

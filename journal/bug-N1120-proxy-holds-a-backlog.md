@@ -1,6 +1,6 @@
 # N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of links (a model), trying another trigger for N782.
 

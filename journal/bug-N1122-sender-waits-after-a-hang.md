@@ -1,6 +1,6 @@
 # N1122: after all relays have hung, a waiting send sits out minutes
 
-Status: open
+Status: partly fixed
 
 **Found by** the tester of links (a model).
 

@@ -1,6 +1,6 @@
 # N1144: a device that was restored from a list by 0.3.0 swapped two groups' names
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the client (a model).
 
