@@ -10,6 +10,9 @@ Status: partly fixed
 
 **Fix.** A restored device takes no name that the list gives two groups and reserves for neither. Those groups are requests, and their names are refused until they are joined. **Cost:** a `group join` for each.
 
-**Left.** A list by 0.3.0 has no trace of a contact who took a group's name. A device that is restored from it gives that name to the group again.
+Nor has a list by 0.3.0 any trace of a contact who took a group's name. So no name is taken from a list that reserves none, and a worker of this release who has no name to reserve says so on the list.
+**Cost:** a device that is restored before any of its owner's has synced with this release needs `group join` for every group.
 
-**Test.** On real processes: `groups/restore_of_last_release_swaps_names`.
+**Left.** The first restored device reserves names of its own. A second one then trusts what 0.3.0 wrote, and gives a group back a name that a contact had taken.
+
+**Test.** On real processes: `groups/restore_of_last_release_swaps_names` and `groups/restore_of_last_release_gives_name_back`, both seen to fail without the fix. `groups/second_restore_of_last_release_gives_name_back` shows what is left, and is expected to fail.

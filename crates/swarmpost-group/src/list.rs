@@ -66,6 +66,8 @@ pub struct Reserved {
 impl Reserved {
     /// No name has this hash. It says that the worker has had more than one device.
     pub const SEVERAL_DEVICES: Self = Self { name: [0; 32], group: None };
+    /// Nor this. It says that there was no name to reserve, which a list by 0.3.0 does not.
+    pub const NO_NAMES: Self = Self { name: [1; 32], group: None };
 }
 
 /// The keys to one worker's list.

@@ -142,6 +142,11 @@ impl Tracker {
         }
     }
 
+    /// Hears that the invitations after a loss were not sent.
+    pub(super) fn forget_invited(&mut self) {
+        self.vouching.invited_in = Era::default();
+    }
+
     pub(super) fn forget_told(&mut self) -> bool {
         !std::mem::take(&mut self.vouching.told).is_empty()
     }

@@ -39,6 +39,7 @@ impl Tracker {
     /// Puts off an admin's chores, which others can call for, until the record is next opened or a change is queued.
     pub fn put_off_chores(&mut self, archive: &Archive) {
         self.forget_told();
+        self.forget_invited();
         let is_asked = matches!(self.standing, Standing::Leaving | Standing::Left)
             || archive.wishes().any(|wish| !matches!(wish, Wish::Release(..)));
         if let Some(view) = self.view.as_mut().filter(|_| !is_asked) {

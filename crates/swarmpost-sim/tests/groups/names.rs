@@ -217,3 +217,17 @@ fn the_name_of_a_group_that_is_over_can_be_chosen_again() {
         assert_eq!([named(&world, device, "team"), named(&world, device, "team-2")], [Some(new), Some(old)]);
     }
 }
+
+#[test]
+fn a_worker_with_no_contacts_keeps_a_joined_groups_name_on_a_restored_device() {
+    let mut world = world(79);
+    let (group, [admin]) = team(&mut world, 0);
+    let bob = world.add_worker();
+    super::standing::make(&mut world, admin, super::standing::ADD, group, &[bob]);
+    world.sync(&[bob]);
+    world.command(bob, |tx| tx.join_group(&group)).unwrap();
+    world.sync(&[bob]);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!(named(&world, restored, "team"), Some(group));
+}

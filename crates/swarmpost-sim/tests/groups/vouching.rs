@@ -521,3 +521,21 @@ fn a_demotion_that_waits_for_an_admins_word_is_taken_back_by_a_later_promotion()
     assert_eq!(summaries(&world, ann)[0].questions, [""; 0]);
     assert_eq!(summaries(&world, ann)[0].admins.len(), 2);
 }
+
+#[test]
+fn an_admin_who_takes_the_group_up_by_vouching_invites_everybody_again() {
+    let mut world = network(148);
+    let [founder, admin, bob] = [(); 3].map(|()| world.add_worker());
+    lose(&mut world, Loss::Restored, |world| {
+        let group = world.command(founder, |tx| tx.create_group("team")).unwrap();
+        make(world, founder, ADD, group, &[admin, bob]);
+        make(world, founder, PROMOTE, group, &[admin]);
+        make(world, founder, DEMOTE, group, &[founder]);
+        world.sync(&[admin]);
+        super::standing::drop_mail(world, bob);
+    });
+    take_turns(&mut world, &[admin]);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored).len(), 1);
+}

@@ -46,14 +46,15 @@ impl Groups<'_> {
     }
 
     /// A list's choices, without those that tell a restored device nothing: release 0.3.0 left a group's as it was when
-    /// another took its name, so two may have the same.
+    /// another took its name, so two may have the same. It reserved no names, so in a list with none any may have gone to a contact.
     pub(super) fn choices_to_take(self, list: &List, held: &Held) -> Result<BTreeMap<PublicKey, Choice>> {
         let (mut choices, mut by_name) = (list.choices(held), BTreeMap::<_, Vec<_>>::new());
         for (key, choice) in &choices {
             by_name.entry(self.0.name_hash(&choice.name)).or_default().push(*key);
         }
-        list.reserved(held).iter().for_each(|reserved| _ = by_name.remove(&reserved.name));
-        for key in by_name.values().filter(|keys| keys.len() > 1).flatten() {
+        let reserved = list.reserved(held);
+        reserved.iter().for_each(|reserved| _ = by_name.remove(&reserved.name));
+        for key in by_name.values().filter(|keys| keys.len() > 1 || reserved.is_empty()).flatten() {
             if self.is_finding_groups()? || self.is_nameless(key)? {
                 choices.remove(key);
             }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Entry, List};
+use swarmpost_group::{Entry, List, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Fetch, LossMark, Op};
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
@@ -153,8 +153,12 @@ impl Groups<'_> {
         let choices = self.choices_to_write(&all, list.choices(&held))?;
         let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
         let is_whole = held.lacking() == Shelves::default();
+        let mut reserved = self.0.reserved_names()?;
+        if reserved.is_empty() {
+            reserved.push(Reserved::NO_NAMES);
+        }
         let next = match is_whole {
-            true => list.with_names(&held, &entries, &choices, &self.0.reserved_names()?),
+            true => list.with_names(&held, &entries, &choices, &reserved),
             // A device that knows of no group has nothing to put in its place.
             false => (!entries.is_empty()).then(|| list.mended(&held)),
         };

@@ -1,0 +1,28 @@
+"""A name that a contact took from a group on 0.3.0 does not lead to that group on the second device that is restored.
+
+Promises: W24, W26 (N1144). Control: the laptop was upgraded, and synced, before it was lost.
+"""
+
+import os
+
+import local_network
+from local_network import CONTROL, PROGRAM, Worker, need, up, verdict
+
+need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
+up()
+local_network.PROGRAM = os.environ["SWARMPOST_0_3"]
+worker, jonas, nurse = Worker(), Worker(), Worker()
+worker("contact", "add", "Jonas", jonas.address).must()
+jonas("group", "create", "clinic", worker.address, "--wait").must()
+worker("sync").must()
+worker("contact", "add", "clinic", nurse.address).must()
+worker("sync").must()
+need(worker.send("clinic", "for the nurse") and "for the nurse" in nurse.fetch(), "the contact is not `clinic`")
+local_network.PROGRAM = PROGRAM
+if CONTROL:
+    worker("sync").must()
+worker.restored()("sync").must()
+device = worker.restored()
+device("sync").must()
+is_saved = device.send("clinic", "for the nurse again")
+verdict("for the nurse again" not in jonas.fetch(), f"saved: {is_saved}; the group's admin has {jonas.shown}")
