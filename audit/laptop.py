@@ -60,12 +60,17 @@ class Laptop:
         return self.person.must("status").lines[0]
 
     def sync(self) -> Answer:
+        """An admin who is asked for their word gives it, and syncs again."""
+        answer = self.sync_once()
+        if "wait for you as its admin" not in answer.said:
+            return answer
+        for line in self.person.must("group", "list").lines:
+            if line["group"]["asks_your_word"]:
+                self.run("group", "vouch", line["name"], "--wait", "--timeout", 6)
+        return self.sync_once()
+
+    def sync_once(self) -> Answer:
         answer = self.run("sync", "--timeout", 15)
-        if "wait for you as its admin" in answer.said:
-            for line in self.person.must("group", "list").lines:
-                if line["group"]["asks_your_word"]:
-                    self.run("group", "vouch", line["name"], "--wait", "--timeout", 6)
-            answer = self.run("sync", "--timeout", 15)
         self.look()
         if answer.code == 0:
             left = [name for name, line in self.memory.lines.items() if line["state"] in UNSENT]

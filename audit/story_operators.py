@@ -247,10 +247,10 @@ def empty_data(town: Town, _: random.Random) -> None:
     town.must("network", "start-over", "--yes", "--timeout", "60s")
     fleet.settle()
     # The loss may have undone a removal, so posts wait for the word of the group's admin.
-    post = bob.send("team", 5)
-    town.expect(post.saved == NEVER, "a post waits for its group's admin after a loss")
     ann.deliver(bob)
     everyone_reads(ann)
+    post = bob.send("team", 5)
+    town.expect(post.saved == NEVER, "a post waits for its group's admin after a loss")
     ann.change("vouch", "team")
     bob.flush(post)
     town.run("network", "start-over", "--yes")

@@ -14,6 +14,9 @@ if not CONTROL:
     op("network", "new-history", "--yes").must()
     settle().must()
 at(admin, "sync").must()
+early = member.restored()
+at(early, "sync")
+is_invited = bool(early("group", "list").must().lines("group"))  # The admin need only connect for that.
 at(admin, "group", "vouch", "team", "--wait").must()
 need(admin.send("team", "after the loss"), "the post was not saved")
 device = member.restored()
@@ -23,6 +26,6 @@ at(device, "sync")
 groups = [line["name"] for line in device("group", "list").must().lines("group")]
 is_told = synced.code != 0 or "group" in synced.out + synced.err
 verdict(
-    "after the loss" in device.fetch() or is_told,
+    is_invited and ("after the loss" in device.fetch() or is_told),
     f"sync exited {synced.code}; the device has the groups {groups} and the posts {device.shown}",
 )

@@ -218,8 +218,11 @@ fn a_device_that_is_restored_after_its_list_was_lost_is_invited_again() {
         });
         let group = world.look(admin, |tx| tx.resolve("team"));
         post(&mut world, admin, group, "after the loss");
-        attend(&mut world, &[admin]);
+        world.sync(&[admin]);
         let restored = world.restore_from_phrase(bob);
+        world.sync(&[restored]);
+        assert_eq!(summaries(&world, restored).len(), 1, "the admin need only connect: {loss:?}");
+        attend(&mut world, &[admin]);
         world.sync(&[restored]);
         assert_eq!(texts(&world, restored, group), ["after the loss"], "{loss:?}");
     }

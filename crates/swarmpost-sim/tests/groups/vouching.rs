@@ -539,3 +539,20 @@ fn an_admin_who_takes_the_group_up_by_vouching_invites_everybody_again() {
     world.sync(&[restored]);
     assert_eq!(summaries(&world, restored).len(), 1);
 }
+
+#[test]
+fn an_admins_word_frees_no_stepping_down_that_a_backup_has_brought_back() {
+    let mut world = network(149);
+    let (group, [ann, heir]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[heir]);
+    lose(&mut world, Loss::Restored, |_| {});
+    queue(&mut world, ann, DEMOTE, group, &[ann]);
+    take_turns_but(&mut world, &[ann], &[ann]);
+    let backup = world.back_up_home(ann);
+    world.command(ann, |tx| tx.cancel_changes(&group)).unwrap();
+    let copy = world.restore_home(&backup);
+    world.command(copy, |tx| tx.groups().note_copied()).unwrap();
+    take_turns(&mut world, &[copy, heir]);
+    assert!(summaries(&world, copy)[0].you_are_admin, "she has stepped down unasked");
+    assert_eq!(summaries(&world, copy)[0].questions.len(), 1);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_group::{IntentId, Reserved};
+use swarmpost_group::{Cause, IntentId, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::RecordId;
 
@@ -39,6 +39,12 @@ impl Groups<'_> {
             waiting.extend(self.archive(&kept.key())?.intent_ids());
         }
         self.0.set_setting(INHERITED, &waiting)?;
+        // The original may have given such a stepping down up, so an admin's word no longer frees it.
+        for (key, mut decisions) in self.all_decisions()? {
+            let waiting = decisions.questions.iter_mut().filter(|one| one.cause == Cause::OwnWord);
+            waiting.for_each(|question| question.cause = Cause::Inherited);
+            self.put_decisions(&key, decisions)?;
+        }
         self.note_other_device()
     }
 
