@@ -69,7 +69,9 @@ struct Handle {
 impl Client {
     /// Starts a client on a home, which other processes may be using too. It must be called inside a tokio runtime.
     pub fn open(home: &Home, options: Options) -> Result<Self> {
-        Self::start(home.store(options.store_mode)?, Some(home), options)
+        let store = home.store(options.store_mode)?;
+        crate::printed::store_kept_marks(home.path(), &store, (options.wall_clock)());
+        Self::start(store, Some(home), options)
     }
 
     /// Starts a client that keeps nothing on disk. It must be called inside a tokio runtime.

@@ -28,6 +28,8 @@ mod machine;
 mod options;
 mod overwriting;
 mod preparing;
+#[doc(hidden)]
+pub mod printed;
 mod routing;
 mod sharing;
 mod transfer_lock;

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
-use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, codec};
+use serde::Serialize;
+use swarmpost_base::codec;
+pub use swarmpost_client::printed::LOCK_FILE;
+use swarmpost_client::printed::Mark;
 use swarmpost_client::social::{FileState, Line};
 use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, StillPacked, Tx};
 use tokio::sync::{MutexGuard, watch};
@@ -19,7 +21,6 @@ use crate::output::Output;
 
 /// Each message is marked in the lock file as soon as it is printed, and in the store with this many to a commit.
 const BATCH_MESSAGES: u32 = 256;
-pub const LOCK_FILE: &str = "printing.lock";
 /// Enough for a batch of [`Mark`]s.
 const LOCK_FILE_BYTES: usize = 32 * BATCH_MESSAGES as usize;
 const LOCK_RETRY: Duration = Duration::from_millis(20);
@@ -141,43 +142,16 @@ struct Printed {
     path: Option<String>,
 }
 
-/// That a message was printed, and in what state.
-#[derive(Serialize, Deserialize)]
-struct Mark {
-    row: Row,
-    id: MessageId,
-    is_whole: bool,
-    is_lost: bool,
-}
-
-impl Mark {
-    fn of(entry: &Entry) -> Self {
-        let (is_whole, is_lost) = (entry.state == State::Delivered, entry.state == State::Lost);
-        Self { row: entry.row, id: entry.id, is_whole, is_lost }
-    }
-
-    fn store(&self, tx: &Tx) -> Result<(), Error> {
-        match self.is_whole {
-            true => tx.mark_shown(self.row).map(drop),
-            false => Ok(tx.tables().messages().note(self.row, self.is_lost)?),
-        }
-    }
-}
-
 impl Writer {
     /// Stores the marks that an earlier batch could not, and makes sure of room for the next.
     fn store_kept_marks(&self) -> anyhow::Result<()> {
         let mut kept = vec![0; LOCK_FILE_BYTES];
         if self.lock.read_exact_at(&mut kept, 0).is_ok() {
-            let marks: Vec<Mark> = codec::decode_prefix(&kept).map(|(marks, _)| marks).unwrap_or_default();
+            let marks = Mark::all_in(&kept);
             if marks.is_empty() {
                 return Ok(());
             }
-            self.client.write(|tx| {
-                // The store may have been replaced since.
-                let is_there = |mark: &&Mark| tx.entry(mark.row).is_ok_and(|entry| entry.id == mark.id);
-                marks.iter().filter(is_there).try_for_each(|mark| mark.store(tx))
-            })?;
+            self.client.write(|tx| marks.iter().try_for_each(|mark| mark.store(tx)))?;
         }
         self.lock.write_all_at(&[0; LOCK_FILE_BYTES], 0).context("cannot write in the home")
     }
