@@ -1,6 +1,6 @@
 # N934: a file that another device dropped does not come again under the same ID
 
-Status: fixed, but for two narrow cases
+Status: partly fixed
 
 **Found by** the tester of the clients (a model).
 
@@ -16,11 +16,13 @@ A probe no longer vouches for a dropped file. A device that lacks the parts take
 **Cost.** A new kind of item in a request, which members must be upgraded to take. The resent file counts against the quota until the next drop.
 
 **The rest (N1150).** The same tester showed that a sender's device with no record of the file was still told "saved", and so was one that packed it another way. Such a device takes its resend for a first try.
-Now a device seals a labelled file's head to the same bytes each time. A swarm stores a dropped file again if the head's bytes differ, or if its ID differs only in the packing. A reader who lost the file gives its row the new ID and parts, also when the resend is under its printed ID.
+Now a device seals a labelled file's head to the same bytes each time. A swarm stores a dropped file again if the head's bytes differ. If the resend is under its printed ID, a reader who lost the file gives its row the new ID and parts.
 Comparing the bytes alone would not have done, as each retry was sealed afresh.
 
 **Its cost.** Whoever has the sender's key can test a guess at such a head, as its ID already allowed. A retry undoes a drop if its head has changed meanwhile, as when a post is sealed for a group's new record. Readers hide that repeat.
 
-**What is left.** A note to oneself that is packed another way stays lost, since its two halves are matched by their ID. So, by the code, does a file that a release up to 0.3.0 sent and another device resends: the swarm cannot match the two IDs' contents. A new ID works.
+**What is left.** The resend is called saved, and the file stays lost, if it is packed another way or the mailbox has no room. A new ID works. See also N1261.
 
-**Tests.** `a_dropped_file_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…`, `only_a_labelled_files_head_…`, and `regressions/device/resend_*after_drop*`. `regressions/device/note_packed_anew_after_drop` is expected to fail.
+Both were tried. A swarm stored a head whose ID differed only in the packing, and the file came. But a dropped long text then reached a newly restored device, which `a_second_device_is_told_whether_…` forbids, so that was undone. Refusing for want of room caused N1251, and then N1260.
+
+**Tests.** `a_dropped_file_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…`, `only_a_labelled_files_head_…`, and `regressions/device/resend_*`. Of those, `resend_packed_anew_after_drop` and `resend_without_room_stays_lost` are expected to fail.

@@ -63,17 +63,11 @@ impl Desk<'_> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
             let stored = match right {
-                Ok(())
-                    if item.item_id().part.is_some() && self.is_too_large_to_renew(mailbox, item.id)? =>
-                {
-                    Err(Refusal::MailboxFull.into())
-                }
                 Ok(()) if self.renews_dropped_file(mailbox, item)? => {
-                    // Text waits behind a head that is refused, but overtakes parts. So it is those that are turned down.
-                    if self.is_too_large_to_renew(mailbox, item.id)? {
-                        Err(Refusal::PartsMissing.into())
-                    } else {
-                        self.store(mailbox, &as_stored(item)).map(drop)
+                    match self.store(mailbox, &as_stored(item)) {
+                        // It has been stored, and probably read, so it must not be called refused.
+                        Ok(_) | Err(Stop::Refused(Refusal::MailboxFull | Refusal::DiskFull)) => Ok(()),
+                        Err(stop) => Err(stop),
                     }
                 }
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
@@ -103,11 +97,6 @@ impl Desk<'_> {
 
     /// A `true` stands in for an acknowledgment, so it waits as one does.
     pub(super) fn judge_probe(&self, mailbox: &MailboxId, items: &[ItemId]) -> Result<Verdict, Fault> {
-        if let Some(&ItemId { id, part: Some(_) }) = items.first()
-            && self.is_too_large_to_renew(mailbox, id)?
-        {
-            return Ok(Verdict::Now(Reply::Declined(Refusal::MailboxFull)));
-        }
         let is_held = |&item: &ItemId| {
             Ok(item.part.is_some() && self.kept_part(mailbox, item)?.is_some()
                 || self.holds(mailbox, item)? && !self.is_dropped_file(mailbox, item.id)?)
@@ -152,9 +141,7 @@ impl Desk<'_> {
             return Ok(false);
         };
         let Some(place) = self.unexpired_head(mailbox, item.id)? else {
-            // It may be the same file, packed another way.
-            let rival = self.rival(mailbox, item)?.filter(|other| other.says_same(item.id));
-            return rival.map_or(Ok(false), |other| self.is_dropped_file(mailbox, other));
+            return Ok(false);
         };
         // A device seals a labelled file's head alike each time, so other bytes are another device's.
         Ok(self.is_dropped_file(mailbox, item.id)?
@@ -210,19 +197,6 @@ impl Desk<'_> {
         Ok(dropped > 0
             && self.unexpired_head(mailbox, id)?.is_some_and(|head| head.number <= dropped)
             && self.find(mailbox, ItemId { id, part: Some(0) })?.is_some())
-    }
-
-    /// Whether this is a dropped file that its mailbox has no room for now.
-    fn is_too_large_to_renew(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool, Fault> {
-        if !self.is_dropped_file(mailbox, id)? {
-            return Ok(false);
-        }
-        let mut bytes = self.unexpired_head(mailbox, id)?.map_or(0, |head| u64::from(head.bytes));
-        for index in 0..=u16::MAX {
-            let Some(part) = self.kept_part(mailbox, ItemId { id, part: Some(index) })? else { break };
-            bytes += u64::from(part.bytes);
-        }
-        Ok(bytes > self.free_bytes(mailbox))
     }
 
     pub(super) fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {

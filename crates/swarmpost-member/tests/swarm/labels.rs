@@ -77,18 +77,16 @@ fn a_late_retry_does_not_undo_a_drop() {
 }
 
 #[test]
-fn a_dropped_file_is_stored_again_from_another_device_however_that_packs_it() {
-    for packing in [1, 2] {
-        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-        let file = |packing, device| {
-            let head = Item { kind: ItemKind::LabelledHead { parts: 1 }, ..head(device, 1) };
-            Vec::from([part(1, 0), head].map(|item| Item { id: version(packing).id, ..item }))
-        };
-        fleet.store(LEADER, &ada, &file(1, 1));
-        assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
-        (0..2).for_each(|_| assert_eq!(fleet.send(LEADER, &ada, file(packing, 2)), saved(2)));
-        let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
-        let heads = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
-        assert_eq!(heads, [Item { id: version(packing).id, ..head(2, 1) }]);
-    }
+fn a_dropped_file_is_stored_again_from_another_device() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let file = |device| {
+        let head = Item { kind: ItemKind::LabelledHead { parts: 1 }, ..head(device, 1) };
+        Vec::from([part(1, 0), head].map(|item| Item { id: version(1).id, ..item }))
+    };
+    fleet.store(LEADER, &ada, &file(1));
+    assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
+    (0..2).for_each(|_| assert_eq!(fleet.send(LEADER, &ada, file(2)), saved(2)));
+    let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
+    let heads = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
+    assert_eq!(heads, [Item { id: version(1).id, ..head(2, 1) }]);
 }
