@@ -95,6 +95,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [How the lab makes its faults and spans machines](lab.md)
 - [A lab that tells the truth](honest-lab.md)
 - [The simulator](simulator.md)
+- [Seed 605706: the checker called a mended file a repeat](seed-605706.md)
 - [The clumsy operator](clumsy-operator.md)
 - [The clumsy worker](clumsy-worker.md)
 - [Checking 0.3.0 from outside](outside-check.md)

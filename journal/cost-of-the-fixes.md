@@ -24,3 +24,17 @@ All 24 runs of the four scenarios below kept every promise. `homecoming-short` h
 Nodes take about a fifth more CPU, except in `peak`, where the ranges overlap, and 3 to 6% more memory. The cause was not profiled.
 
 These runs came before [N540's probe](bug-N540-lying-middle-delivers-refused.md), which adds a round trip to a lone send.
+
+## With the later fixes
+
+94dc89e and 0f6594e then took turns at `smoke` alone, on the same kind of machine, three runs each. All six kept every promise.
+
+| | 94dc89e | 0f6594e |
+|---|---|---|
+| nodes' CPU, s | 8.6 to 9.1 | 11.6 to 12.1 |
+| their peak memory, MB | 597 to 598 | 636 to 639 |
+
+That is a third more CPU and 7% more memory. Waits were not noted, so the probe's cost is not measured.
+
+The other four scenarios were tried at 332a8d7 on a machine that other tests were using, which was a mistake. `peak` and `stalls` broke no promise, but failed since the driver ran late.
+`churn` and `homecoming-short` could not store their backlogs, and neither could `homecoming-short` at 94dc89e. So none of the four gave figures.
