@@ -121,6 +121,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
 - [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
 - [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
+- [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
+- [N1261: a file that is resent under its printed ID stays lost on a device that had not noticed the drop](bug-N1261-resent-before-the-loss-is-seen.md)
 
 ### Partly fixed
 
@@ -156,6 +158,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
 - [N1144: a device that was restored from a list by 0.3.0 swapped two groups' names](bug-N1144-list-without-names-swaps-them.md)
+- [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)
 
 ### Fixed
 
@@ -507,10 +510,13 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1151: `sync` called a photo not sent that was only being prepared](bug-N1151-sync-calls-preparing-not-sent.md)
 - [N1152: the second device that was restored after the loss of a list swapped names](bug-N1152-second-restore-swaps-names.md)
 - [N1160: a removal that was held for an admin's word outlived a later addition](bug-N1160-held-ousting-outlives-its-undoing.md)
+- [N1161: `group vouch` on a copied home made a stepping down that had been given up](bug-N1161-word-frees-a-copied-stepping-down.md)
 - [N1180: `delete` said `erased` with a copy in a subfolder of `downloads`](bug-N1180-erased-with-a-copy-in-a-subfolder.md)
 - [N1190: after an interrupted eviction, `ok-to-stop` let a needed directory node stop](bug-N1190-ok-to-stop-after-a-cut-eviction.md)
 - [N1200: a command that is given before the restored nodes answer is refused for its key](bug-N1200-early-command-misses-the-earlier-key.md)
 - [N1210: a status from the monitor's folder misses a restore, on a network of the default size](bug-N1210-monitor-cannot-compare.md)
 - [N1211: a later disk with an accepted loss wins while the other members are late](bug-N1211-later-disk-wins-while-members-are-late.md)
+- [N1220: an admin to whom the group was a request invited nobody again after a loss](bug-N1220-admin-of-a-request-invites-nobody.md)
 - [N1250: after the repair of a linked store, `delete` named only the link](bug-N1250-linked-store-stays-unnamed.md)
 - [N1251: a resent file that no longer fitted kept its sender's text out](bug-N1251-resent-file-blocks-text.md)
+- [N1260: a file that had been read was called refused](bug-N1260-read-file-called-refused.md)

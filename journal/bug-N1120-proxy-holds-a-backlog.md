@@ -11,6 +11,7 @@ Status: partly fixed
 **Fix.** Over TCP a follower asks for a backlog in steps, by the `limit` that members have always honoured. A step is eight items at first, and then what the last one's pace brings in 1.5 s and a round trip, shared among the mailboxes that have a backlog.
 
 **Cost.** The link rests for a round trip between steps, so such a catch-up took 7 to 18% longer in the simulator than its bytes need.
+On real processes it took 9% longer than before at a round trip of 0.1 s, 40% at 0.7 s and 60% at 2 s, and twice as long on a link that was cut every 6 s, in one run each. It also caused [N1240](bug-N1240-file-passes-backlog.md).
 A step counts items, so new mail can still wait for one in which long texts follow short ones.
 
 **Guessed wrong.** The first script timed `fetch --follow`, which prints in the swarm's order, and so after the backlog on any link. It now looks at `history`.

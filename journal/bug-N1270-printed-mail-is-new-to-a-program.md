@@ -1,6 +1,6 @@
 # N1270: mail that `fetch` had printed was new to a library program
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the clumsy worker, with seed 1207.
 
