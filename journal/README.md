@@ -123,6 +123,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 - [N1261: a file that is resent under its printed ID stays lost on a device that had not noticed the drop](bug-N1261-resent-before-the-loss-is-seen.md)
+- [N1262: a file that was read is called refused, if it is resent in another form to a full mailbox](bug-N1262-repacked-read-file-called-refused.md)
 
 ### Partly fixed
 
