@@ -16,4 +16,4 @@ If the swarm has no room for parts, the urgent text goes alone, since that can l
 **At the reader.** The rows are in the order written. `fetch` still prints a long text only once its parts are in, which can be after the urgent one. Holding that back was ruled out: saved mail must be visible within five seconds,
 and in low-data mode the parts wait for `save`.
 
-**Tests.** Those in `crates/swarmpost-mail/src/tests/urgent.rs`, and `regressions/device/urgent_overtakes_long_text`, which was wrong before the fix.
+**Tests.** Those in `crates/worker/swarmpost-mail/src/tests/urgent.rs`, and `regressions/device/urgent_overtakes_long_text`, which was wrong before the fix.

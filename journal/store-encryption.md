@@ -6,7 +6,7 @@ choice had to be made before search is built.
 
 ## Options
 A million texts of 30 words, from a Zipf-like 50,000; the time to the newest 50 hits. One run, dev profile, warm cache, on a 32-core machine at a load of about 90, so
-trust only the orders of magnitude. The program is `crates/swarmpost-store/examples/search_designs.rs` in commit `08a65e1`.
+trust only the orders of magnitude. The program is `crates/worker/swarmpost-store/examples/search_designs.rs` in commit `08a65e1`.
 
 | | index | common word | rare word | one hit | what a thief without the passphrase learns |
 |---|---:|---:|---:|---:|---|

@@ -39,7 +39,8 @@ fn a_photo_loses_its_location_and_an_original_keeps_it_only_when_told_to() {
 fn a_video_or_an_iphones_picture_goes_without_its_location_unless_told_otherwise() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
-    let sample = |name| format!("{}/../swarmpost-pack/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"));
+    let sample =
+        |name| format!("{}/../worker/swarmpost-pack/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"));
     let (video, picture) = (sample("located.mov"), sample("located.heic"));
     alice.fails(&["send", &bob.address, "--file", &video], 2, "says where it was taken");
     alice.fails(&["send", &bob.address, "--file", &sample("other.mkv")], 2, "cannot be read");

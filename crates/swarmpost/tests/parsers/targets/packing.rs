@@ -45,7 +45,7 @@ impl Target for Pictures {
     fn samples() -> Vec<Vec<u8>> {
         let picture = from_phone(&picture(48, 32), 4);
         macro_rules! samples {
-            ($($name:literal),*) => { [$(include_bytes!(concat!("../../../../swarmpost-pack/tests/samples/", $name)).to_vec()),*] };
+            ($($name:literal),*) => { [$(include_bytes!(concat!("../../../../worker/swarmpost-pack/tests/samples/", $name)).to_vec()),*] };
         }
         let others = samples!(
             "located.heic",
