@@ -6,6 +6,7 @@
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
+mod health;
 pub mod held;
 pub mod link;
 pub mod machine;

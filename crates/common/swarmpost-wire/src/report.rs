@@ -8,6 +8,7 @@ use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, OnionKey, Policy, Renumbering};
 
+pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
 
 /// The highest feature level that this release has.
@@ -257,55 +258,6 @@ pub struct ShardReport {
     pub bytes: u64,
     /// Requests served since the node started.
     pub requests_total: u64,
-}
-
-/// How one copy of a shard stands.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CopyHealth {
-    /// Counts in full.
-    Current,
-    /// Being filled, behind its leader, or back from a reboot and not yet known to be current.
-    CatchingUp,
-    /// Unable to go on, for the reason given.
-    Waiting(String),
-    /// Its writes fail, or have hung for [`crate::machine::DISK_STALL`].
-    Failing(String),
-}
-
-/// Why a copy waits when nothing but [`Order::AcceptLoss`] can help it.
-pub const STRANDED: &str =
-    "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss";
-
-/// The same, for a new history that cannot be copied to its members. The nodes that might still help are named after it.
-pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk can be restored, the operator must accept the loss of those too";
-
-/// The same, for a shard that has a leader, and an entry that its members can neither apply nor hand on.
-pub const DAMAGED_EVERYWHERE: &str = "an entry is damaged in every running copy; start any member that is off, or else accept the loss of what is damaged";
-
-/// The same, for a copy that either alone has the shard's mail, or is from a future that a restore gave up.
-pub const BEYOND_COMPARISON: &str = "this log is too far ahead of most members' to be compared with theirs; if it is a later backup than they were restored from, stop this node and declare it lost, and else do that to them";
-
-impl CopyHealth {
-    /// Whether the operator must say which of the copies are wrong.
-    pub fn is_beyond_comparison(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason == BEYOND_COMPARISON)
-    }
-
-    /// Whether it is held up by an entry that no member has mended.
-    pub fn is_blocked_by_damage(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason.starts_with(DAMAGED_EVERYWHERE))
-    }
-
-    /// Whether the log cannot be opened at all, and never will be.
-    pub fn is_unreadable(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason.starts_with("the log is unreadable"))
-    }
-
-    /// Whether only accepting a loss can help it, although every member is either in touch or declared lost.
-    pub fn is_stranded(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason == STRANDED || reason.starts_with(BEYOND_REPAIR))
-    }
 }
 
 /// Something that the directory tells one node to do.

@@ -16,7 +16,7 @@ use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, LinkAction,
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use swarmpost_wire::peer::{CircuitId, Forward, PeerFrame};
 use swarmpost_wire::report::{
-    Call, Control, CopyHealth, Enrolment, Order, RoleReport, STRANDED, ShardReport, encode_call,
+    Call, Control, CopyHealth, Enrolment, Order, RoleReport, ShardReport, Wait, encode_call,
 };
 
 const STORAGE: NodeId = NodeId(1);
@@ -190,7 +190,7 @@ fn an_order_to_found_is_obeyed_only_from_the_directory_and_never_after_the_found
 #[test]
 fn a_loss_is_accepted_only_for_a_copy_that_is_stranded_when_the_order_arrives() {
     let mut rig = Rig::enrolled(STORAGE);
-    let [full, stranded] = ["the disk is full", STRANDED].map(|reason| CopyHealth::Waiting(reason.into()));
+    let [full, stranded] = [Wait::DiskFull, Wait::Stranded].map(CopyHealth::Waiting);
     rig.agent.role().unwrap().health.replace(vec![
         CopyHealth::Current,
         CopyHealth::CatchingUp,

@@ -5,16 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_map::{Network, NodeState};
-use swarmpost_wire::report::CopyHealth;
+use swarmpost_wire::report::{CopyHealth, Wait};
 
 use crate::fleet::Fleet;
 use crate::outlook::Prospects;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{founding, moves, planner, reach};
-
-const KEY_UNPUBLISHED: &str =
-    "it has a new onion key, and no worker can reach it until the directory publishes that";
 
 pub(crate) fn status(
     me: NodeId,
@@ -80,7 +77,7 @@ fn shard_status(
     let learners = view.config.iter().flat_map(|config| &config.learners);
     let health = |node| match fleet.health(node, shard)? {
         CopyHealth::Current if fleet.lacks_published_key(node, network) => {
-            Some(CopyHealth::Waiting(KEY_UNPUBLISHED.to_owned()))
+            Some(CopyHealth::Waiting(Wait::KeyUnpublished))
         }
         health => Some(health),
     };

@@ -12,7 +12,7 @@ use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
-use swarmpost_wire::report::{CopyHealth, DAMAGED_EVERYWHERE, Order, Reached, RoleReport, ShardReport};
+use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport, Wait};
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
@@ -443,9 +443,11 @@ impl Role for Member {
             };
             match &shard.standing {
                 Standing::Lagging if shard.ledger.as_ref().is_some_and(is_blocked) => {
-                    report.health = CopyHealth::Waiting(DAMAGED_EVERYWHERE.into())
+                    report.health = CopyHealth::Waiting(Wait::DamagedEverywhere { entry: None })
                 }
-                Standing::Broken(reason) => report.health = CopyHealth::Waiting(reason.clone()),
+                Standing::Broken(reason) => {
+                    report.health = CopyHealth::Waiting(Wait::Stopped(reason.clone()))
+                }
                 Standing::InStep => {}
                 _ if report.health == CopyHealth::Current => report.health = CopyHealth::CatchingUp,
                 _ => {}

@@ -273,7 +273,7 @@ impl Findings {
         });
         let stuck: BTreeMap<_, _> = stuck.collect();
         self.add_explained(status, "stuck", "copies that cannot go on", |node| {
-            stuck.get(&node.node).cloned().cloned()
+            stuck.get(&node.node).map(ToString::to_string)
         });
         let lead = "cannot be dialled, or lacks its links; open the ports, or admit the node's new card";
         self.add_explained(status, "undiallable", lead, |node| {

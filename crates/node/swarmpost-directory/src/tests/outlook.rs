@@ -2,7 +2,7 @@
 
 use swarmpost_base::{NodeId, Now, ShardId, WallTime};
 use swarmpost_map::{Founder, NodeState};
-use swarmpost_wire::report::{CopyHealth, NodeReport, STRANDED, ShardReport};
+use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport, Wait};
 
 use super::{Bench, SECOND};
 use crate::{fleet::Fleet, status::Outlook, survey};
@@ -61,9 +61,9 @@ impl Row {
             Some(_) if is_earlier || place == LEARNER => CopyHealth::CatchingUp,
             Some(_) => CopyHealth::Current,
             None if voters.iter().any(|voter| self.standings[*voter] == Away) => {
-                CopyHealth::Waiting("too few voters are current".into())
+                CopyHealth::Waiting(Wait::Voters(Vec::new()))
             }
-            None => CopyHealth::Waiting(STRANDED.into()),
+            None => CopyHealth::Waiting(Wait::Stranded),
         };
         Some(ShardReport {
             shard: SHARD,

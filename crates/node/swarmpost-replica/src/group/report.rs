@@ -1,27 +1,18 @@
 //! How a copy stands, as the directory and the operator are told.
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::report::{
-    BEYOND_COMPARISON, BEYOND_REPAIR, CopyHealth, DAMAGED_EVERYWHERE, STRANDED, ShardReport,
-};
+use swarmpost_wire::report::{CopyHealth, ShardReport, Wait};
 
 use super::Group;
 use crate::node::Node;
 use crate::rule;
 use crate::{GroupId, Lead};
 
-const SECONDHAND: &str = "a map that the directory does not have says that a loss was accepted; if every node was restored, run `swarmpost network new-history`";
-
 impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
         if self.is_on_trial() {
             let away = away(self.unheard_witnesses(node), node, now);
-            let awaited = (!away.is_empty()).then(|| {
-                format!(
-                    "the log must be compared with the others'; waiting for {} to return or be declared lost",
-                    names(&away)
-                )
-            });
+            let awaited = (!away.is_empty()).then_some(Wait::Witnesses(away));
             return Self::report_unopened(self.id, awaited);
         }
         if self.may_have_a_better_log(node, now) {
@@ -34,20 +25,17 @@ impl Group {
         } else if let Some(index) =
             self.blocking_damage(now).filter(|_| self.has_enough_voters(node) && !self.is_superseded())
         {
-            CopyHealth::Waiting(format!(
-                "{DAMAGED_EVERYWHERE}. It is entry {index} of {}, and holds up this new copy until that mail expires",
-                self.id
-            ))
+            CopyHealth::Waiting(Wait::DamagedEverywhere { entry: Some((self.id, index)) })
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {
             CopyHealth::Waiting(self.what_damage_awaits(node, now))
         } else if node.are_plans_secondhand && self.plan.history > 0 && self.lacks_quorum(node, now) {
-            CopyHealth::Waiting(SECONDHAND.into())
+            CopyHealth::Waiting(Wait::Secondhand)
         } else if self.is_beyond_comparison(node, now) && !self.is_superseded() {
-            CopyHealth::Waiting(BEYOND_COMPARISON.into())
+            CopyHealth::Waiting(Wait::BeyondComparison)
         } else if self.is_stranded(node, now) {
-            CopyHealth::Waiting(STRANDED.into())
+            CopyHealth::Waiting(Wait::Stranded)
         } else if self.disk.is_refusing || node.peers.disk_full {
-            CopyHealth::Waiting("the disk is full".into())
+            CopyHealth::Waiting(Wait::DiskFull)
         } else if self.lacks_quorum(node, now) {
             CopyHealth::Waiting(self.why_no_quorum(node, now))
         } else if self.is_current() && self.lag.keeps_up(now) && !self.is_being_mended(now) {
@@ -72,7 +60,7 @@ impl Group {
     }
 
     /// The report of a copy of which nothing is known yet. `trouble` is what keeps it so.
-    pub fn report_unopened(shard: GroupId, trouble: Option<String>) -> ShardReport {
+    pub fn report_unopened(shard: GroupId, trouble: Option<Wait>) -> ShardReport {
         ShardReport {
             shard,
             leads_in_term: None,
@@ -110,54 +98,42 @@ impl Group {
         self.membership.contains(self.me) && self.lead(node, now) == Lead::NoQuorum
     }
 
-    fn what_damage_awaits(&self, node: &Node, now: Moment) -> String {
+    fn what_damage_awaits(&self, node: &Node, now: Moment) -> Wait {
         let away = away(self.possible_holders(), node, now);
         let off: Vec<_> = self.possible_holders().into_iter().filter(|id| !node.is_live(now, *id)).collect();
         if !self.is_stopped_by_damage(node, now) {
-            "entries are damaged; the other members are being asked for them".into()
+            Wait::Mending
         } else if !away.is_empty() {
-            format!("entries are damaged; waiting for {} to return or be declared lost", names(&away))
+            Wait::Menders(away)
         } else if !self.knows_all_damage() {
-            "entries are damaged in every copy; the rest of the log is being checked".into()
-        } else if !off.is_empty() {
-            format!(
-                "{BEYOND_REPAIR}. First start any of {} that you can, since they held this shard",
-                names(&off)
-            )
+            Wait::Scrubbing
         } else {
-            BEYOND_REPAIR.into()
+            Wait::BeyondRepair { off }
         }
     }
 
-    fn why_no_quorum(&self, node: &Node, now: Moment) -> String {
+    fn why_no_quorum(&self, node: &Node, now: Moment) -> Wait {
         let away = away(self.membership.all_voters(), node, now);
         let buried = self.tombstones_in_the_way(node, now);
         if !away.is_empty() {
-            format!("too few voters are current; waiting for {} to return or be declared lost", names(&away))
+            Wait::Voters(away)
         } else if self.lacks_confirmation(node, now)
             && self.has_room(node, now)
             && self.has_enough_voters(node)
         {
-            "too few voters are current; waiting for most of the directory's nodes to say that the shard has not moved: start them, or declare them lost".into()
+            Wait::Confirmation
         } else if !buried.is_empty() {
-            let buried = names(&buried);
-            format!(
-                "a later backup says that {buried} left; stop {buried}, declare that lost, and start it once mail flows"
-            )
+            Wait::Tombstones(buried)
         } else if !self.has_enough_voters(node) {
-            format!("a loss was accepted; waiting until {} members have a copy", node.settings.voters_min)
+            Wait::Members(node.settings.voters_min)
         } else if self.is_leader() {
-            "too few voters are current".into()
+            Wait::Voters(Vec::new())
         } else {
-            "too many voters' disks are full to elect a leader".into()
+            Wait::VotersFull
         }
     }
 }
 
 fn away(members: impl IntoIterator<Item = NodeId>, node: &Node, now: Moment) -> Vec<NodeId> {
     members.into_iter().filter(|member| !node.is_live(now, *member) && !node.lost.contains(member)).collect()
-}
-
-fn names(nodes: &[NodeId]) -> String {
-    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
 }

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use swarmpost_base::{Moment, NodeId, Now};
 use swarmpost_log::{Entry, Log, Snapshot};
 use swarmpost_wire::machine::DISK_STALL;
-use swarmpost_wire::report::{CopyHealth, Reached, ShardReport};
+use swarmpost_wire::report::{CopyHealth, Reached, ShardReport, Wait};
 
 use super::Replicas;
-use super::lifecycle::{Parked, SET_ASIDE};
+use super::lifecycle::{Parked, SET_ASIDE, State};
 use crate::group::Group;
 use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex, Topics};
 
@@ -170,8 +170,11 @@ impl Replicas {
 
     /// Every copy, tombstones aside. `requests_total` is left at zero.
     pub fn reports(&self, now: Now) -> Vec<ShardReport> {
-        let stopped =
-            self.parked.iter().map(|(id, parked)| Group::report_unopened(*id, parked.reason.clone()));
+        let stopped = self.parked.iter().map(|(id, parked)| {
+            let wait =
+                if matches!(parked.state, State::Unreadable) { Wait::Unreadable } else { Wait::Stopped };
+            Group::report_unopened(*id, parked.reason.clone().map(wait))
+        });
         let awaited = self.awaited_from_set_aside(now.moment).into_iter();
         let stopped = stopped.chain(awaited.map(|id| Group::report_unopened(id, None)));
         let mut reports: Vec<_> =

@@ -115,7 +115,7 @@ fn a_copy_that_an_entry_damaged_everywhere_holds_up_says_so() {
     cluster.plan(GROUP, 1..=6, Some(1));
     cluster.run(secs(20));
     let health = cluster.report(6, GROUP).unwrap().health;
-    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains("damaged")), "{health:?}");
+    assert!(matches!(&health, CopyHealth::Waiting(why) if why.to_string().contains("damaged")), "{health:?}");
     cluster.save();
 }
 

@@ -1,7 +1,7 @@
 //! Disks that fail while the node runs, and leaders that are only partly well.
 
 use swarmpost_base::ShardId;
-use swarmpost_wire::report::CopyHealth;
+use swarmpost_wire::report::{CopyHealth, Wait};
 
 use super::cluster::{Cluster, GROUP, ms, note, secs};
 use crate::wire::{Body, Position};
@@ -204,7 +204,7 @@ fn a_copy_that_is_opened_again_on_a_full_disk_is_reported_as_full_and_not_as_fai
     cluster.until("the failure", secs(1), |cluster| is_failing(cluster, 2));
     cluster.machines[&2].data.set_capacity(Some(cluster.machines[&2].data.used_bytes()));
     cluster.run(secs(3));
-    assert_eq!(cluster.report(2, GROUP).unwrap().health, CopyHealth::Waiting("the disk is full".into()));
+    assert_eq!(cluster.report(2, GROUP).unwrap().health, CopyHealth::Waiting(Wait::DiskFull));
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn a_rolled_back_member_cannot_elect_a_leader_that_lacks_saved_entries() {
     let CopyHealth::Waiting(reason) = cluster.report(4, GROUP).unwrap().health else {
         panic!("it does not say why")
     };
-    assert!(reason.contains("n1, n2"), "{reason}");
+    assert!(reason.to_string().contains("n1, n2"), "{reason}");
     cluster.start([2]);
     cluster.assert_heals();
 }
@@ -323,7 +323,7 @@ fn past_two_bad_disks_a_group_waits_for_the_operator_and_then_keeps_the_best_log
         let CopyHealth::Waiting(reason) = cluster.report(2, GROUP).unwrap().health else {
             panic!("it does not say why")
         };
-        assert!(reason.contains("accept the loss"), "{reason}");
+        assert!(reason.to_string().contains("accept the loss"), "{reason}");
         (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
         cluster.assert_heals();
 

@@ -97,7 +97,7 @@ fn entries_that_no_survivor_can_read_are_named_and_a_second_acceptance_gives_up_
     // A member that is away may have them.
     world.kill(other);
     world.run(seconds(30));
-    let says = |world: &World, words: &str| matches!(world.copy(best, SHARD).unwrap().health, CopyHealth::Waiting(why) if why.contains("damaged") && why.contains(words));
+    let says = |world: &World, words: &str| matches!(world.copy(best, SHARD).unwrap().health, CopyHealth::Waiting(why) if why.to_string().contains("damaged") && why.to_string().contains(words));
     assert!(says(&world, &other.to_string()), "{}", world.describe());
     assert!(world.admin(Request::AcceptLoss(vec![SHARD])).is_err());
     world.start(other);
@@ -192,7 +192,7 @@ fn a_founder_that_damage_holds_up_asks_the_survivor_at_every_tick() {
     let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
     world.give_up(&[SHARD], &survivors);
     assert!(world.damage(best, &letters[2].body));
-    let is_damaged = |world: &World| matches!(world.copy(best, SHARD).map(|copy| copy.health), Some(CopyHealth::Waiting(why)) if why.contains("damaged"));
+    let is_damaged = |world: &World| matches!(world.copy(best, SHARD).map(|copy| copy.health), Some(CopyHealth::Waiting(why)) if why.to_string().contains("damaged"));
     let hide_requests =
         |world: &mut World| world.filter_frames(move |from, to, _| (from, to) != (best, other));
     // Until then no answer may come, wherever the first tick falls.
@@ -260,7 +260,7 @@ fn assert_restarted_founder_asks(is_set_aside: bool) {
         world.await_stranded(SHARD);
         let health = world.copy(best, SHARD).unwrap().health;
         assert!(
-            matches!(&health, CopyHealth::Waiting(why) if why.contains(&other.to_string())),
+            matches!(&health, CopyHealth::Waiting(why) if why.to_string().contains(&other.to_string())),
             "{health:?}"
         );
         world.kill(best);

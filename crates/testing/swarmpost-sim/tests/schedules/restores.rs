@@ -218,7 +218,7 @@ fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_no
     let (mut world, leaver) = suspects_with_a_lost_tombstone(false);
     world.run(seconds(20));
     let shard = world.status().shards.remove(0);
-    let names_it = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(&format!("stop {leaver}")));
+    let names_it = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.to_string().contains(&format!("stop {leaver}")));
     assert!(shard.copies.iter().flat_map(|copy| &copy.health).all(names_it), "{shard:?}");
     assert_eq!(shard.outlook, Outlook::Refusing);
     world.kill(leaver);
@@ -320,7 +320,8 @@ fn a_later_disk_with_an_accepted_loss_costs_no_mail_while_the_other_members_are_
 /// The status does not advise accepting a loss, which would go on from the later disk.
 fn assert_waits_for_advice(world: &mut World, advice: &str) {
     let shard = world.status().shards.remove(0);
-    let advises = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(advice));
+    let advises =
+        |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.to_string().contains(advice));
     assert!(shard.copies.iter().flat_map(|copy| &copy.health).any(advises), "{shard:?}");
     assert_eq!(shard.outlook, Outlook::Refusing);
 }

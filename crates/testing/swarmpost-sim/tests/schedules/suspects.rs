@@ -180,7 +180,10 @@ fn after_a_blackout_a_member_that_never_returns_is_waited_for_until_it_is_declar
     each(&mut world, &members, World::start);
     assert_waits(&mut world, &mailbox, &[a]);
     let health = world.copy(a, SHARD).unwrap().health;
-    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains(&e.to_string())), "{health:?}");
+    assert!(
+        matches!(&health, CopyHealth::Waiting(why) if why.to_string().contains(&e.to_string())),
+        "{health:?}"
+    );
 
     world.admin(Request::DeclareLost(vec![e])).unwrap();
     world.save_many(&mailbox, 1);
@@ -226,7 +229,10 @@ fn without_the_directory_a_swarm_restarts_and_reboots_one_by_one_but_waits_after
     world.start(directory[0]);
     assert_waits(&mut world, &mailbox, &members[..1]);
     let health = world.copy(members[0], SHARD).unwrap().health;
-    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains("directory")), "{health:?}");
+    assert!(
+        matches!(&health, CopyHealth::Waiting(why) if why.to_string().contains("directory")),
+        "{health:?}"
+    );
     // Two of three elect no leader after a power cut, and need none for this.
     world.start(directory[1]);
     world.save_many(&mailbox, 1);
