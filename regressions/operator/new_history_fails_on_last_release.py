@@ -1,5 +1,5 @@
-"""After a whole restore from before an upgrade, `new-history` repeats the revocations, and `admit` works, although the nodes
-run release 0.3.0 again. Promises: O15, O18. Control: no node joined after the backup. It needs $SWARMPOST_0_3."""
+"""After a whole restore from before an upgrade, `new-history` repeats the revocations, and `admit` works, on the data
+of release 0.3.0. Promises: O15, O18. Control: no node joined after the backup. It needs $SWARMPOST_0_3."""
 
 import os
 import signal
@@ -23,9 +23,8 @@ op("network", "pass", "revoke", 1).must()
 say("everything is restored")
 each(lambda machine: machine.switch_off(signal.SIGKILL), first)
 each(Machine.restore, first)
-each(Machine.start, first)
-settle(program=OLD).must()
-history = op("network", "new-history", "--yes")
+each(lambda machine: machine.start(PROGRAM), first)
+history = op("network", "new-history", "--yes", "--timeout", "60s")
 admission = op("network", "admit", later.folder)
 passes = [line["pass"] for line in run("network", "pass", "list", "--json").must().lines("pass")]
 verdict(

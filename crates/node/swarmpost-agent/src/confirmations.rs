@@ -9,7 +9,7 @@ use std::{cmp::Reverse, io, time::Duration};
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_service::{Action, CallId, Role};
-use swarmpost_wire::report::{Call, Confirmation, Enrolment, Progress, Reached, decode_call, encode_call};
+use swarmpost_wire::report::{Call, Confirmation, Progress, Reached, decode_call, encode_call};
 
 use crate::{Agent, NEVER};
 
@@ -35,8 +35,6 @@ pub(crate) struct Confirmations {
 struct Question {
     signer: NodeId,
     asked_at: Moment,
-    /// A signer of release 0.3.0 knows no other, and keeps no progress.
-    is_enrolment: bool,
 }
 
 impl Confirmations {
@@ -64,7 +62,7 @@ impl<R: Role> Agent<R> {
             for signer in Vec::from_iter(self.network.signing_nodes()) {
                 let is_recent = |open: &Question| open.signer == signer && now - open.asked_at < GAP_MAX;
                 if !self.confirmations.open.values().any(is_recent) {
-                    self.put_question(Question { signer, asked_at: now, is_enrolment: false }, out);
+                    self.put_question(Question { signer, asked_at: now }, out);
                 }
             }
         }
@@ -73,11 +71,14 @@ impl<R: Role> Agent<R> {
 
     fn put_question(&mut self, question: Question, out: &mut Vec<Action>) {
         let Some(record) = self.network.roster.nodes.get(&question.signer) else { return };
-        let ask = if question.is_enrolment { Call::Enrol } else { Call::Confirm };
         self.confirmations.calls += 1;
         let call = CallId(FIRST_CALL + self.confirmations.calls);
         self.confirmations.open.insert(call, question);
-        out.push(Action::Call(call, self.addresses.contact(record), encode_call(&ask(self.network.version))));
+        out.push(Action::Call(
+            call,
+            self.addresses.contact(record),
+            encode_call(&Call::Confirm(self.network.version)),
+        ));
     }
 
     pub(crate) fn take_confirmation(
@@ -88,18 +89,9 @@ impl<R: Role> Agent<R> {
         out: &mut Vec<Action>,
     ) {
         let Some(question) = self.confirmations.open.remove(&call) else { return };
-        let Some(answer) = answer.ok().filter(|answer| !answer.is_empty()) else { return };
-        let Confirmation { update, progress, lost } = if question.is_enrolment {
-            let update = match decode_call(&answer) {
-                Ok(Enrolment::Update(update)) => Some(update),
-                Ok(Enrolment::NothingNew) => None,
-                _ => return,
-            };
-            Confirmation { update, progress: Progress::default(), lost: Vec::new() }
-        } else if let Ok(confirmation) = decode_call(&answer) {
-            confirmation
-        } else {
-            return self.put_question(Question { is_enrolment: true, ..question }, out);
+        let Ok(Ok(Confirmation { update, progress, lost })) = answer.map(|answer| decode_call(&answer))
+        else {
+            return;
         };
         let answers = &self.confirmations.answers;
         let is_latest = answers.get(&question.signer).is_none_or(|(known, ..)| *known <= question.asked_at);

@@ -36,8 +36,7 @@ impl Comparisons {
         for (node, report) in reports.filter(|(_, report)| !report.shards.is_empty()) {
             let own = report.shards.iter().filter_map(|copy| Some((copy.shard, *entries.get(&copy.shard)?)));
             cx.send(node, Control::Compare(question, own.collect()).frame());
-            // An earlier release never answers.
-            awaited.extend((report.release == env!("CARGO_PKG_VERSION")).then_some(node));
+            awaited.insert(node);
         }
         let deadline = cx.now.moment + ANSWER_WAIT;
         self.0.push(Comparison { call, question, deadline, awaited, answers: BTreeMap::new() });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::json;
 use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
 use swarmpost_directory::check_cards;
-use swarmpost_map::{Departure, Duty, Host, Network, NodeCard, NodeRole, Renumbering, Roster};
+use swarmpost_map::{Departure, Duty, Network, NodeCard, NodeRole, Renumbering, Roster};
 use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
 
@@ -36,17 +36,13 @@ async fn admit_cards(
 ) -> anyhow::Result<()> {
     let mut before = session.network().await?;
     // The network may have been restored, and not yet have been given a new history.
-    let mut untold = Vec::new();
     for lost in session.remembered()? {
         let missing = before.roster.exclusions_missing_from(&lost.roster);
-        if !recovery::exclude(session, &missing).await? {
-            untold.extend(missing);
-        } else if !missing.is_empty() {
+        if !missing.is_empty() {
+            recovery::exclude(session, &missing).await?;
             before = session.network().await?;
         }
     }
-    let told = before.roster.clone();
-    before.roster.exclude(&untold);
     cards.retain(|card| {
         let Some(departure) = before.roster.departure(card.contact.key) else { return true };
         let how = if departure == Departure::Evicted { "evicted" } else { "retired" };
@@ -65,9 +61,6 @@ async fn admit_cards(
     let is_news =
         |card: &&NodeCard| serials.get(&card.contact.key).is_none_or(|serial| *serial < card.serial);
     source.check_addresses(&cards.iter().filter(is_news).cloned().collect::<Vec<_>>(), &before.roster)?;
-    if !untold.is_empty() {
-        check_untold(&before.roster, &told, &cards, duty).map_err(|reason| Exit::Refused.because(reason))?;
-    }
     let mut nodes = Vec::new();
     for batch in cards.chunks(CARDS_MAX) {
         let request = duty
@@ -90,23 +83,6 @@ async fn admit_cards(
         output.note(format!(
             "{NETWORK_FILE} now lists today's directory. Give this copy to nodes that you set up later."
         ));
-    }
-    Ok(())
-}
-
-/// Keeps hosts to the roles and duties in `whole`, for a directory that knows only `told`.
-fn check_untold(whole: &Roster, told: &Roster, cards: &[NodeCard], duty: Option<Duty>) -> Result<(), String> {
-    check_cards(whole, cards)?;
-    let duty_in = |roster: &Roster, card: &NodeCard| {
-        roster.hosts.values().find(|host| Host::same_name(&host.name, &card.host))?.duty
-    };
-    for card in cards.iter().filter(|card| card.role == NodeRole::Relay && duty_in(told, card).is_none()) {
-        if let Some(fixed) = duty_in(whole, card).filter(|fixed| duty != Some(*fixed)) {
-            return Err(format!(
-                "host {} was a {fixed} before the restore; give it that with --duty",
-                card.host
-            ));
-        }
     }
     Ok(())
 }

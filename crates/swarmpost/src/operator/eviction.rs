@@ -47,11 +47,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     }
     output.note(warning);
     take_off_roster(&mut session, &nodes).await?;
-    // First, so that the eviction is noted even if the directory is too old to bar the rest.
-    if !forgotten.is_empty() {
-        session.remember().await?;
-        bar(&mut session, &forgotten, output).await?;
-    }
+    bar(&mut session, &forgotten, output).await?;
     session.remember().await?;
     note_evicted(&mut session, selection).await?;
     let text = format!(
@@ -93,7 +89,6 @@ async fn shun(operator: &mut Operator, signers: &Signers, staying: Vec<Contact>,
         let signing = answered.iter().filter(|contact| signers.keys.contains(&contact.key));
         (signing.count() >= signers.majority()).then_some(answered)
     };
-    // Nodes of 0.3.0 refuse the second request.
     if let Some(running) = ask_all(&staying, Request::HasLog).await
         && ask_all(&running, Request::Shun(nodes.to_vec())).await.is_some()
     {
@@ -142,12 +137,7 @@ async fn forgotten_keys(session: &mut Session, selection: &Selection) -> anyhow:
 
 async fn bar(session: &mut Session, keys: &[Exclusion], output: Output) -> anyhow::Result<()> {
     if !keys.is_empty() {
-        if !recovery::exclude(session, keys).await? {
-            return Err(Exit::Refused.because(
-                "a node there joined after the backup, and this directory is too old to bar its key. \
-                 It is not on the roster. Upgrade the directory's nodes, and run this again",
-            ));
-        }
+        recovery::exclude(session, keys).await?;
         output.note("Barred the keys of the nodes that joined there after the backup.");
     }
     Ok(())

@@ -64,12 +64,12 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
         version < highest || commits.iter().any(|(shard, commit)| Some(commit) < noted.get(shard))
     };
 
-    let Some(mut commits) = ask_commits(session, status).await else { return false };
+    let Some(mut commits) = ask_commits(session).await else { return false };
     let mut version = status.version;
     if is_behind(version, &commits) {
         // Another command may have noted more since this status was made.
         let Some(fresh) = session.status().await.ok().filter(is_informed) else { return false };
-        let Some(fresh_commits) = ask_commits(session, &fresh).await else { return false };
+        let Some(fresh_commits) = ask_commits(session).await else { return false };
         (version, commits) = (fresh.version, fresh_commits);
     }
     // A restored network goes on counting, and soon passes the numbers that were seen.
@@ -95,15 +95,15 @@ fn is_informed(status: &Status) -> bool {
     !status.leaderless && !status.listening && status.awaited.is_empty() && status.founded
 }
 
-/// `None` until the directory is sure that it has the newest map. An earlier release's tells of no commits, and shows that only by being settled.
-async fn ask_commits(session: &mut Session, status: &Status) -> Option<Commits> {
+/// `None` until the directory is sure that it has the newest map.
+async fn ask_commits(session: &mut Session) -> Option<Commits> {
     match session.operator.ask(&Request::Committed).await {
         Ok(Response::Committed(commits)) => Some(commits),
-        _ => status.settled.then(Commits::new),
+        _ => None,
     }
 }
 
-/// The shards that lack their noted entries, and how far others have got. Members of an earlier release say neither.
+/// The shards that lack their noted entries, and how far others have got.
 async fn compare(session: &mut Session, start: u64) -> (Vec<ShardId>, Entries) {
     let noted: Entries = read_marks(session, ENTRIES_FILE, start);
     let is_monitor = session.folder.join(MONITOR_KEY_FILE).exists();

@@ -50,7 +50,7 @@ fn name_hosts(mut hosts: Vec<(PublicKey, &mut String)>, first: &[NodeCard]) {
     }
 }
 
-/// The nodes that keep turning requests away. Only a leader knows, and one of release 0.3.0 refuses the question.
+/// The nodes that keep turning requests away. Only a leader knows.
 pub async fn overloaded(session: &mut Session, status: &Status) -> anyhow::Result<Vec<NodeId>> {
     if status.leaderless {
         return Ok(Vec::new());
@@ -58,7 +58,7 @@ pub async fn overloaded(session: &mut Session, status: &Status) -> anyhow::Resul
     let look =
         session.persist(Exit::Unreachable, async |operator| match operator.ask(&Request::Overloaded).await {
             Ok(Response::Overloaded(nodes)) => Ok(nodes),
-            Ok(_) | Err(AdminError::Refused(_)) => Ok(Vec::new()),
+            Ok(_) => Err(AdminError::Unavailable("its answer makes no sense".to_owned())),
             Err(error) => Err(error),
         });
     look.await

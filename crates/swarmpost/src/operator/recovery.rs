@@ -16,9 +16,6 @@ use super::session::{self, Folder, Session};
 use super::{eviction, going_back, loss, monitor, words};
 use crate::{exit::Exit, output::Output};
 
-/// How a directory refuses a kind of request that is later than its release.
-const UNREADABLE: &str = "the request is unreadable";
-
 /// Writes the network file again, from what one node knows.
 pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result<()> {
     let keys = session::keys_in(&folder.dir).map_err(|error| Exit::BadInput.because(error))?;
@@ -110,12 +107,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     let now = History::time_above(last_version, WallTime(0) + now);
     let history = History::new(&session.network().await?, now, keys.iter().take(History::KEYS_MAX));
     let start = history.start;
-    match session.ask(Request::NewHistoryAbove(last_version, history.clone())).await {
-        Err(error) if error.to_string().starts_with(UNREADABLE) => {
-            session.ask(Request::NewHistory(history)).await?
-        }
-        answer => answer?,
-    };
+    session.ask(Request::NewHistoryAbove(last_version, history)).await?;
     if answered > 0 {
         take_back(session, present, &lost).await?;
         output.note("The restored network answered an earlier key. It now answers only operator.key again.");
@@ -145,15 +137,12 @@ async fn find_answered_key(session: &mut Session, keys: &[SigningKey]) -> anyhow
     session.persist(Exit::Unreachable, find).await
 }
 
-/// Has the directory rule these out. Returns `false` if it cannot, as after a restore from before an upgrade.
-pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow::Result<bool> {
+/// Has the directory rule these out.
+pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow::Result<()> {
     for batch in exclusions.chunks(CARDS_MAX) {
-        match session.ask(Request::Exclude(batch.to_vec())).await {
-            Err(error) if error.to_string().starts_with(UNREADABLE) => return Ok(false),
-            answer => _ = answer?,
-        }
+        session.ask(Request::Exclude(batch.to_vec())).await?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Puts back what a lost map allowed mail and workers. Nothing is taken away, since it may have been set after the restore.
@@ -186,12 +175,7 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
     // The folder sees the end of a retirement only if it was followed.
     let retiring = restored.forgotten_from(&lost.roster).filter(|record| record.state == NodeState::Retiring);
     missing.extend(retiring.map(|record| Exclusion::departed(record.contact.key, Departure::Retired)));
-    if !exclude(session, &missing).await? {
-        output.note(
-            "This directory is too old to take back later hosts and barred keys. \
-             Admit nodes only from this folder, until an admission after its upgrade has handed them on.",
-        );
-    }
+    exclude(session, &missing).await?;
     let noted = session.noted(eviction::EVICTED_FILE)?;
     let is_evicted = |node: NodeId, record: &NodeRecord| match lost.roster.departure(record.contact.key) {
         Some(Departure::Evicted) => true,
