@@ -6,9 +6,11 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 
-use crate::{Contact, NodeRole, TextError, released, text};
+use crate::{
+    Contact, Extras, FORMAT, NodeRole, TextError, check_site_name, encode_with_tail, released, text,
+};
 
-const KIND: &str = "card";
+pub(crate) const KIND: &str = "card";
 const HOST_NAME_BYTES_MAX: usize = 253;
 
 /// A node's public facts. As text it is one checksummed line.
@@ -26,6 +28,10 @@ pub struct NodeCard {
     pub more_addresses: Vec<SocketAddr>,
     /// Rises whenever the rest changes, so that an older card never replaces a newer one. It is 0 in format 1.
     pub serial: u64,
+    /// The operator's name for its host's site.
+    pub site: Option<String>,
+    /// See [`Extras`].
+    pub extras: Extras,
 }
 
 impl NodeCard {
@@ -34,7 +40,16 @@ impl NodeCard {
 
     /// A node's first card, with one address.
     pub fn new(role: NodeRole, host: impl Into<String>, contact: Contact) -> Self {
-        Self { role, host: host.into(), contact, public_address: None, more_addresses: Vec::new(), serial: 0 }
+        Self {
+            role,
+            host: host.into(),
+            contact,
+            public_address: None,
+            more_addresses: Vec::new(),
+            serial: 0,
+            site: None,
+            extras: Extras::new(),
+        }
     }
 
     /// This card with the serial that it should have, given the node's `last` card. The clock covers a lost or restored one.
@@ -63,9 +78,8 @@ impl NodeCard {
 
     /// Says what, if anything, makes the card unusable.
     pub fn check(&self) -> Result<(), &'static str> {
-        let plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.:".contains(letter);
         let dialable = |address: SocketAddr| !address.ip().is_unspecified() && address.port() != 0;
-        if !(1..=HOST_NAME_BYTES_MAX).contains(&self.host.len()) || !self.host.chars().all(plain) {
+        if !is_plain_name(&self.host, HOST_NAME_BYTES_MAX) {
             Err("a host name has 1 to 253 letters, digits and the marks - _ . :")
         } else if !self.addresses().all(dialable) {
             Err("a node's address must be one that others can dial, with a port")
@@ -74,14 +88,21 @@ impl NodeCard {
         } else if self.contact.key.point().is_none() {
             Err("the node's key is not a usable Ed25519 key")
         } else {
-            Ok(())
+            self.site.as_deref().map_or(Ok(()), check_site_name)
         }
     }
 }
 
+pub(crate) fn is_plain_name(name: &str, bytes_max: usize) -> bool {
+    let plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.:".contains(letter);
+    (1..=bytes_max).contains(&name.len()) && name.chars().all(plain)
+}
+
 impl fmt::Display for NodeCard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&text::write(KIND, self))
+        let Self { role, host, contact, public_address, more_addresses, serial, site, extras } = self;
+        let body = (role, host, contact, public_address, more_addresses, serial);
+        f.write_str(&text::write(KIND, encode_with_tail(FORMAT, &body, &(site.as_ref(), extras.clone()))))
     }
 }
 
@@ -91,6 +112,11 @@ impl FromStr for NodeCard {
     fn from_str(card: &str) -> Result<Self, TextError> {
         match text::read(KIND, card)? {
             (released::FORMAT, value) => text::decode(KIND, &value).map(released::Card::upgraded),
+            (FORMAT, value) => {
+                let (role, host, contact, public_address, more_addresses, serial) =
+                    text::decode(KIND, &value)?;
+                Ok(Self { host, public_address, more_addresses, serial, ..Self::new(role, "", contact) })
+            }
             (_, value) => text::decode(KIND, &value),
         }
     }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId, PublicKey, SwarmId};
 
-use crate::{About, Departure, Host, Map, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan};
+use crate::annex::Cell;
+use crate::{About, Annex, Departure, Host, Map, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan};
 
 /// Removals remembered for each table. Whoever is further behind gets the whole table.
 const REMOVALS_MAX: usize = 4096;
@@ -64,7 +66,7 @@ impl<V: Clone + PartialEq> Table for Vec<V> {
 }
 
 /// The entries of one table that changed after some version.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Patch<K, V> {
     /// Whether the table is emptied first.
     whole: bool,
@@ -235,6 +237,65 @@ impl Changes {
             passes: roster.passes.clone(),
             founded: roster.founded,
         }
+    }
+}
+
+/// The stamps of the map's annex and of the roster's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AnnexChanges {
+    map: Stamps<Cell>,
+    roster: Stamps<Cell>,
+}
+
+impl AnnexChanges {
+    pub fn record(&mut self, old: (&Map, &Roster), new: (&Map, &Roster), version: u64) {
+        self.map.record(&old.0.annex.0, &new.0.annex.0, version);
+        self.roster.record(&old.1.annex.0, &new.1.annex.0, version);
+    }
+
+    pub fn for_worker(&self, map: &Map, from: u64) -> AnnexPatch {
+        AnnexPatch::new(&self.map, &map.annex, from)
+    }
+
+    pub fn for_node(&self, map: &Map, roster: &Roster, from: u64) -> AnnexUpdate {
+        AnnexUpdate {
+            map: self.for_worker(map, from),
+            roster: AnnexPatch::new(&self.roster, &roster.annex, from),
+            changes: Self { map: self.map.since(from), roster: self.roster.since(from) },
+        }
+    }
+
+    pub fn apply(&mut self, update: AnnexUpdate, map: &mut Map, roster: &mut Roster, from: u64) {
+        update.map.apply(&mut map.annex, from);
+        update.roster.apply(&mut roster.annex, from);
+        self.map.merge(update.changes.map, &map.annex.0);
+        self.roster.merge(update.changes.roster, &roster.annex.0);
+    }
+}
+
+/// The tail of a node's update.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AnnexUpdate {
+    map: AnnexPatch,
+    roster: AnnexPatch,
+    changes: AnnexChanges,
+}
+
+/// The tail of a worker's update. `None` is no change, or from version 0 an empty annex.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AnnexPatch(Option<Patch<Cell, Bytes>>);
+
+impl AnnexPatch {
+    fn new(stamps: &Stamps<Cell>, annex: &Annex, from: u64) -> Self {
+        Self(Some(stamps.patch(&annex.0, from)).filter(|patch| *patch != Self::implied(from)))
+    }
+
+    pub fn apply(self, annex: &mut Annex, from: u64) {
+        self.0.unwrap_or(Self::implied(from)).apply(&mut annex.0);
+    }
+
+    fn implied(from: u64) -> Patch<Cell, Bytes> {
+        Patch { whole: from == 0, entries: Vec::new() }
     }
 }
 

@@ -137,8 +137,7 @@ impl Genesis {
     /// An invite with the first pass and some of the first relays.
     pub fn invite(&self, operator: &SigningKey) -> Invite {
         let (mut map, roster) = self.first_version();
-        let relay = |(node, record): (_, &NodeRecord)| Some((node, record.relay(roster.duty(node)?)));
-        map.relays = roster.with_role(NodeRole::Relay).filter_map(relay).collect();
+        map.relays = roster.nodes.keys().filter_map(|&node| Some((node, roster.relay(node)?))).collect();
         Invite::new(self.signers(), &map, Pass::derive(operator, self.pass.epoch))
     }
 

@@ -4,9 +4,9 @@ use std::{fmt, net::SocketAddr, str::FromStr};
 
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use swarmpost_base::{NetworkId, PublicKey, SigningKey};
+use swarmpost_base::{NetworkId, PublicKey, SigningKey, codec};
 
-use crate::{Contact, Duty, Extras, Map, Relay, Signers, TextError, text};
+use crate::{Contact, Duty, Extras, FORMAT, Map, Relay, Signers, TextError, text};
 
 const KIND: &str = "invite";
 /// Begins an encoded invite. Format 1 began with the signers' epoch, and workers' homes hold it with no version byte.
@@ -117,7 +117,7 @@ impl<'de> Visitor<'de> for EitherFormat {
 
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&text::write(KIND, self))
+        f.write_str(&text::write(KIND, codec::encode_versioned(FORMAT, self)))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Workers hold the [`Map`], in a [`WorkerMap`]. Nodes hold the [`Roster`] as well, in a [`Network`]. A [`Genesis`]
 //! starts a network and an [`Invite`] lets a worker in. This crate makes, reads and checks them, and never fetches one.
 
+mod annex;
 mod card;
 mod changes;
 mod exclusions;
@@ -14,11 +15,13 @@ mod network;
 pub mod released;
 mod renumbering;
 mod roster;
+mod sites;
 pub mod testing;
 mod text;
 mod trust;
 mod worker;
 
+pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
 pub use card::NodeCard;
 pub use exclusions::Exclusion;
 pub use genesis::{Genesis, GenesisError};
@@ -28,11 +31,12 @@ pub use map::{About, Contact, Duty, Extras, Map, OnionKey, Placement, Relay};
 pub use network::Network;
 pub use renumbering::Renumbering;
 pub use roster::{Departure, Founder, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
+pub use sites::{SiteId, check_site_name};
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use worker::WorkerMap;
 
-/// The version of updates, stored maps, invites, cards and the network file.
+/// The version of updates, stored maps, invites, cards and the network file. See [`encode_with_tail`] for the next.
 pub const FORMAT: u8 = 2;
 /// The most shards in a network.
 pub const SHARDS_MAX: u32 = 65_536;

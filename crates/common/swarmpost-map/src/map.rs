@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, iter, net::SocketAddr};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey};
 
-use crate::History;
+use crate::{Annex, History};
 
 /// Enough to build an onion to any mailbox. It holds no storage node's address.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Map {
     /// For each relay and storage node, its published onion keys, oldest first. Workers seal to the last, so the
     /// directory publishes no other.
     pub onion_keys: BTreeMap<NodeId, Vec<OnionKey>>,
+    /// What format 3 adds. It is encoded and hashed apart, so that older signatures hold.
+    #[serde(skip)]
+    pub annex: Annex,
 }
 
 impl Map {
@@ -86,7 +89,7 @@ impl About {
     }
 }
 
-/// Numbered fields of later releases. This one keeps them, so that signatures hold, and reads none.
+/// Numbered fields. A reader keeps those that it does not know, so that signatures hold.
 pub type Extras = BTreeMap<u8, Vec<u8>>;
 
 /// The one thing that a host's relays do, so that none sees both ends of a message.

@@ -2,19 +2,18 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::codec;
 use swarmpost_base::{NodeId, PublicKey, SigningKey, WallTime};
 
-use crate::changes::{Changes, MapPatch, RosterPatch};
-use crate::trust::{MAP_PURPOSE, Trust, digest, statement};
+use crate::changes::{AnnexChanges, Changes, MapPatch, RosterPatch};
+use crate::trust::{MAP_PURPOSE, Trust, digest, statement, with_tail};
 use crate::worker::WorkerUpdate;
 use crate::{
     Endorsement, FORMAT, Handover, History, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError,
-    released,
+    decode_with_tail, encode_with_tail, released,
 };
 
 /// One version of the network, as nodes hold it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Network {
     /// Rises with every change. The map's own version follows only when workers have something to learn.
     pub version: u64,
@@ -23,12 +22,13 @@ pub struct Network {
     /// The rest.
     pub roster: Roster,
     changes: Changes,
+    annex_changes: AnnexChanges,
     first_signers: Signers,
     /// Each change of the directory's keys, with the version that brought it.
     chain: Vec<(u64, Handover)>,
     /// The update of format 1 that this was read from. Its signatures hold for no other encoding.
     released: Option<Bytes>,
-    /// Hashes of the map and of all the rest.
+    /// Hashes of the map and of all the rest. Neither covers the map's annex.
     digests: ([u8; 32], [u8; 32]),
     endorsements: Vec<Endorsement>,
 }
@@ -52,6 +52,7 @@ impl Network {
             map: Map::default(),
             roster: Roster::default(),
             changes: Changes::default(),
+            annex_changes: AnnexChanges::default(),
             first_signers,
             chain: Vec::new(),
             released: None,
@@ -136,7 +137,7 @@ impl Network {
             rest_digest: self.digests.1,
             endorsements: self.endorsements.clone(),
         };
-        codec::encode_versioned(FORMAT, &update).into()
+        encode_with_tail(FORMAT, &update, &self.annex_changes.for_worker(&self.map, from_version)).into()
     }
 
     /// One signed update for [`Network::updated`]. The one from 0 is also how a network is stored.
@@ -154,7 +155,8 @@ impl Network {
             chain: self.chain_since(from_version).cloned().collect(),
             endorsements: self.endorsements.clone(),
         };
-        codec::encode_versioned(FORMAT, &update).into()
+        let tail = self.annex_changes.for_node(&self.map, &self.roster, from_version);
+        encode_with_tail(FORMAT, &update, &tail).into()
     }
 
     /// The verified network that `update` leads to, or `None` if that is no newer than this one.
@@ -185,7 +187,7 @@ impl Network {
 
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
-        let update: NodeUpdate = codec::decode_versioned(FORMAT, update)?;
+        let (update, tail): (NodeUpdate, _) = decode_with_tail(FORMAT, update)?;
         if update.version <= self.version {
             return Ok(None);
         }
@@ -198,6 +200,7 @@ impl Network {
         update.map.apply(&mut next.map);
         update.roster.apply(&mut next.roster);
         next.changes.merge(update.changes, &next.map, &next.roster);
+        next.annex_changes.apply(tail, &mut next.map, &mut next.roster, update.from);
         next.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > known));
         (next.released, next.endorsements) = (None, update.endorsements);
         Ok(Some(next.hashed()))
@@ -217,7 +220,7 @@ impl Network {
             && earlier.roster.founded
             && !earlier.is_released();
         let follows = || match earlier.patched(&self.update_for_node(earlier.version)) {
-            Ok(patched) => patched.as_ref().unwrap_or(earlier).digests == self.digests,
+            Ok(patched) => patched.as_ref().unwrap_or(earlier).statement() == self.statement(),
             Err(_) => false,
         };
         is_comparable
@@ -246,8 +249,10 @@ impl Network {
             map.version = version;
         }
         changes.record((&base.map, &base.roster), (&map, &roster), version);
+        let mut annex_changes = base.annex_changes.clone();
+        annex_changes.record((&base.map, &base.roster), (&map, &roster), version);
         let chain = self.chain.iter().cloned().chain(handover.map(|handover| (version, handover))).collect();
-        Self { version, map, roster, changes, chain, ..blank }.hashed()
+        Self { version, map, roster, changes, annex_changes, chain, ..blank }.hashed()
     }
 
     /// `key`'s signature on this version, if it is one of the signers.
@@ -267,11 +272,13 @@ impl Network {
     }
 
     fn statement(&self) -> [u8; 64] {
-        statement(self.digests.0, self.digests.1)
+        statement(self.digests.0, with_tail(self.digests.1, &self.map.annex))
     }
 
     fn hashed(mut self) -> Self {
-        self.digests = (digest(&self.map), digest(&(self.version, &self.roster, &self.changes, &self.chain)));
+        let rest = digest(&(self.version, &self.roster, &self.changes, &self.chain));
+        let tail = (self.roster.annex.clone(), self.annex_changes.clone());
+        self.digests = (digest(&self.map), with_tail(rest, &tail));
         self
     }
 }

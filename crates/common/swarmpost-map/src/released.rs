@@ -161,7 +161,7 @@ impl Map {
             |(node, (host, contact))| Some((node, crate::Relay::new(host, *duties.get(&host)?, contact)));
         let (about, relays) =
             (About { operator, ..About::default() }, relays.into_iter().filter_map(relay).collect());
-        crate::Map { version, salt, about, shards, swarms, relays, onion_keys }
+        crate::Map { version, salt, about, shards, swarms, relays, onion_keys, annex: Default::default() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId, PublicKey};
 
-use crate::{Contact, Duty, NodeCard, PassRecord};
+use crate::{Annex, Contact, Duty, NodeCard, PassRecord};
 
 /// Who is admitted, and where each shard should be.
 ///
@@ -32,6 +32,9 @@ pub struct Roster {
     pub passes: Vec<PassRecord>,
     /// Whether every shard has been created. Workers get in only afterwards, and no shard is ever created again.
     pub founded: bool,
+    /// What format 3 adds, such as sites. It is encoded and hashed apart, so that older signatures hold.
+    #[serde(skip)]
+    pub annex: Annex,
 }
 
 impl Roster {
@@ -151,13 +154,13 @@ impl NodeRecord {
         Self { contact, host, role, state: NodeState::Active, public_address, more_addresses, serial }
     }
 
-    /// The card that it was admitted with, given its host's name.
+    /// The card that it was admitted with, given its host's name. The site is the host's, and is left out.
     pub fn card(&self, host: &str) -> NodeCard {
         let Self { role, contact, public_address, more_addresses, serial, .. } = self.clone();
-        NodeCard { role, host: host.to_owned(), contact, public_address, more_addresses, serial }
+        NodeCard { public_address, more_addresses, serial, ..NodeCard::new(role, host, contact) }
     }
 
-    /// A relay's entry in the workers' map.
+    /// A relay's entry in the workers' map, less its site. See [`Roster::relay`].
     pub fn relay(&self, duty: Duty) -> crate::Relay {
         let contact =
             Contact { address: self.public_address.unwrap_or(self.contact.address), ..self.contact };

@@ -1,7 +1,7 @@
 //! Checksummed text that survives being pasted: spaces, line breaks, dashes and letter case do not matter.
 
 use data_encoding::BASE32_NOPAD;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 
 use crate::FORMAT;
@@ -25,8 +25,8 @@ pub enum TextError {
     Version(&'static str, u8),
 }
 
-pub(crate) fn write(kind: &'static str, value: &impl Serialize) -> String {
-    let mut bytes = codec::encode_versioned(FORMAT, value);
+/// `bytes` are a format and a value.
+pub(crate) fn write(kind: &'static str, mut bytes: Vec<u8>) -> String {
     bytes.extend(checksum(kind, &bytes));
     format!("swarmpost-{kind}-{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
 }
@@ -80,8 +80,10 @@ fn open<'a>(kind: &str, bytes: &'a [u8]) -> Option<&'a [u8]> {
 }
 
 fn split_format(kind: &'static str, bytes: &[u8]) -> Result<(u8, Vec<u8>), TextError> {
+    // Only a card has a tail.
+    let newest = FORMAT + u8::from(kind == crate::card::KIND);
     match bytes.split_first() {
-        Some((&format @ 1..=FORMAT, value)) => Ok((format, value.to_vec())),
+        Some((&format, value)) if (1..=newest).contains(&format) => Ok((format, value.to_vec())),
         Some((&format, _)) => Err(TextError::Version(kind, format)),
         None => Err(TextError::Damaged(kind)),
     }

@@ -143,6 +143,14 @@ pub(crate) fn statement(map_digest: [u8; 32], rest_digest: [u8; 32]) -> [u8; 64]
     *[map_digest, rest_digest].as_flattened().first_chunk().expect("two hashes have 64 bytes")
 }
 
+/// The digest `body` with `tail` hashed in, if that holds anything.
+pub(crate) fn with_tail<T: Serialize + Default + PartialEq>(body: [u8; 32], tail: &T) -> [u8; 32] {
+    match *tail == T::default() {
+        true => body,
+        false => blake3::keyed_hash(&body, &codec::encode(tail)).into(),
+    }
+}
+
 pub(crate) fn digest(value: &impl Serialize) -> [u8; 32] {
     blake3::hash(&codec::encode(value)).into()
 }

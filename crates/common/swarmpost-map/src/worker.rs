@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NetworkId;
-use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::codec::DecodeError;
 
-use crate::changes::MapPatch;
-use crate::trust::{Trust, digest, statement};
-use crate::{Endorsement, FORMAT, Handover, Invite, Map, Signers, UpdateError, released};
+use crate::changes::{AnnexPatch, MapPatch};
+use crate::trust::{Trust, digest, statement, with_tail};
+use crate::{
+    Endorsement, FORMAT, Handover, Invite, Map, Signers, UpdateError, decode_with_tail, encode_with_tail,
+    released,
+};
 
 /// The newest map that a worker has verified, and the keys that it trusts for the next. Clones share the map.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WorkerMap {
     trust: Trust,
     map: Option<Arc<Map>>,
@@ -61,7 +64,7 @@ impl WorkerMap {
 
     /// Verifies and applies what [`crate::Network::update_for_worker`] made. Returns whether the map is now newer.
     pub fn apply(&mut self, update: &[u8]) -> Result<bool, UpdateError> {
-        let update: WorkerUpdate = codec::decode_versioned(FORMAT, update)?;
+        let (update, tail): (WorkerUpdate, AnnexPatch) = decode_with_tail(FORMAT, update)?;
         if update.map.version <= self.version() {
             return Ok(false);
         }
@@ -70,7 +73,8 @@ impl WorkerMap {
         }
         let mut map = self.map.as_deref().cloned().unwrap_or_default();
         update.map.apply(&mut map);
-        let statement = statement(digest(&map), update.rest_digest);
+        tail.apply(&mut map.annex, update.from);
+        let statement = statement(digest(&map), with_tail(update.rest_digest, &map.annex));
         let signers = self.trust.verify(&map, &update.handovers, &statement, &update.endorsements)?;
         if map.shards.is_empty() {
             return Ok(false);
@@ -81,7 +85,8 @@ impl WorkerMap {
 
     /// The bytes to store.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = codec::encode_versioned(FORMAT, self);
+        let annex = self.map.as_ref().map(|map| map.annex.clone()).unwrap_or_default();
+        let mut bytes = encode_with_tail(FORMAT, &(&self.trust, &self.map), &annex);
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
     }
@@ -91,7 +96,8 @@ impl WorkerMap {
         match bytes.split_last_chunk() {
             Some((stored, hash)) if blake3::hash(stored).as_bytes() == hash => {
                 if stored.first() != Some(&released::FORMAT) {
-                    return codec::decode_versioned(FORMAT, stored);
+                    let ((trust, map), annex): ((_, Option<Map>), _) = decode_with_tail(FORMAT, stored)?;
+                    return Ok(Self { trust, map: map.map(|map| Arc::new(Map { annex, ..map })) });
                 }
                 let (signers, map) = released::worker_map(stored)?;
                 let trust = Trust::of(&signers, map.as_ref().unwrap_or(&Map::default()));

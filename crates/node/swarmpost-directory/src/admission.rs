@@ -62,7 +62,7 @@ fn admit(
 }
 
 pub(crate) fn check_size(roster: &Roster) -> Result<(), String> {
-    if codec::encoded_len(roster) > ROSTER_BYTES_MAX {
+    if codec::encoded_len(&(roster, &roster.annex)) > ROSTER_BYTES_MAX {
         return Err(format!(
             "the roster would pass {} MiB, with the {} hosts that it remembers; use hosts' names again",
             ROSTER_BYTES_MAX >> 20,

@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, WallTime, codec};
-use swarmpost_map::{Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError};
+use swarmpost_base::{NodeId, WallTime};
+use swarmpost_map::{
+    Extras, Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError,
+    decode_with_tail, encode_with_tail,
+};
 
 use crate::changes::{Change, ChangeLog};
 use crate::planner::Layout;
@@ -62,6 +65,14 @@ struct Record {
     log: Logged,
 }
 
+/// What follows a [`Record`] in version 3.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Tail {
+    /// The operator's signed facts that an entry adds. A snapshot has them all.
+    facts: Vec<Bytes>,
+    extras: Extras,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Logged {
     More(Vec<Change>),
@@ -116,7 +127,7 @@ impl State {
                 self.network.next_at(version, map, roster, handover).update_for_node(self.network.version);
             let log =
                 Logged::More(changes.into_iter().map(|what| Change { at: now, version, what }).collect());
-            codec::encode_versioned(VERSION, &Record { network, ledger, log }).into()
+            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::default()).into()
         })
     }
 
@@ -140,7 +151,7 @@ impl State {
         let log = Logged::More(vec![Change { at: now, version: signed.version, what }]);
         // Whole, since a log that was founded again may not lead to it.
         let record = Record { network: signed.update_for_node(0), ledger: Some(ledger), log };
-        Some(codec::encode_versioned(VERSION, &record).into())
+        Some(encode_with_tail(VERSION, &record, &Tail::default()).into())
     }
 
     /// There is none of a network that is still in format 1.
@@ -151,7 +162,7 @@ impl State {
                 ledger: Some(self.ledger.clone()),
                 log: Logged::Whole(self.log.clone()),
             };
-            codec::encode_versioned(VERSION, &record).into()
+            encode_with_tail(VERSION, &record, &Tail::default()).into()
         })
     }
 
@@ -162,7 +173,7 @@ impl State {
             self.network = self.released.upgraded(&self.network);
             return Ok(());
         }
-        let Record { network, ledger, log } = codec::decode_versioned(VERSION, record)?;
+        let (Record { network, ledger, log }, Tail { .. }) = decode_with_tail(VERSION, record)?;
         let next = match network.first() == Some(&released::VERSION) {
             true => self.released.catch_up(&network)?.then(|| self.released.upgraded(&self.network)),
             false => self.network.patched(&network)?,

@@ -1,0 +1,83 @@
+//! Sites: the data centres that hosts stand in, each of which may be lost whole.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{HostId, NodeId, codec};
+
+use crate::{Column, Relay, Roster};
+
+/// In the roster, by site.
+const SITE_NAMES: Column<String> = Column::new(0);
+/// In the roster, by host.
+const HOST_SITES: Column<SiteId> = Column::new(1);
+/// Among a relay's extras.
+const RELAY_SITE: u8 = 0;
+
+const SITE_NAME_BYTES_MAX: usize = 63;
+
+/// A site, numbered from 1 as it is first named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub u32);
+
+/// Says what, if anything, is wrong with a site's name.
+pub fn check_site_name(name: &str) -> Result<(), &'static str> {
+    match crate::card::is_plain_name(name, SITE_NAME_BYTES_MAX) {
+        true => Ok(()),
+        false => Err("a site's name has 1 to 63 letters, digits and the marks - _ . :"),
+    }
+}
+
+impl Roster {
+    /// Where `host` stands, if the operator has said.
+    pub fn site_of_host(&self, host: HostId) -> Option<SiteId> {
+        self.annex.get(HOST_SITES, host.0.into())
+    }
+
+    /// Where `node` stands, if the operator has said.
+    pub fn site(&self, node: NodeId) -> Option<SiteId> {
+        self.site_of_host(self.nodes.get(&node)?.host)
+    }
+
+    /// Every site that has been named, as first spelt. Letter case does not matter.
+    pub fn sites(&self) -> impl Iterator<Item = (SiteId, String)> {
+        self.annex.rows(SITE_NAMES).map(|(row, name)| (SiteId(row as u32), name))
+    }
+
+    /// The operator's name for `site`.
+    pub fn site_name(&self, site: SiteId) -> String {
+        self.annex.get(SITE_NAMES, site.0.into()).unwrap_or_default()
+    }
+
+    /// The site called `name`.
+    pub fn site_named(&self, name: &str) -> Option<SiteId> {
+        self.sites().find(|(_, known)| known.eq_ignore_ascii_case(name)).map(|(site, _)| site)
+    }
+
+    /// Puts `host` in the site called `name`, which may be new.
+    pub fn set_site(&mut self, host: HostId, name: &str) {
+        let site = self.site_named(name).unwrap_or_else(|| {
+            let site = SiteId(self.sites().count() as u32 + 1);
+            self.annex.set(SITE_NAMES, site.0.into(), &name.to_owned());
+            site
+        });
+        self.annex.set(HOST_SITES, host.0.into(), &site);
+    }
+
+    /// A relay's entry in the workers' map.
+    pub fn relay(&self, node: NodeId) -> Option<Relay> {
+        let relay = self.nodes.get(&node)?.relay(self.duty(node)?);
+        Some(relay.in_site(self.site(node)))
+    }
+}
+
+impl Relay {
+    /// Where it stands, if the operator has said. Workers learn no site's name.
+    pub fn site(&self) -> Option<SiteId> {
+        codec::decode(self.extras.get(&RELAY_SITE)?).ok()
+    }
+
+    /// This relay, in `site`.
+    pub fn in_site(mut self, site: Option<SiteId>) -> Self {
+        self.extras.extend(site.map(|site| (RELAY_SITE, codec::encode(&site))));
+        self
+    }
+}
