@@ -101,7 +101,8 @@ impl Link {
 }
 
 fn seal(path: Path, owner: &Identity, op: Op, signer: Option<&Identity>) -> (Onion, ReplyReader) {
-    let (request, signer) = (Request { mailbox: owner.mailbox(), op }, signer.map(Identity::signing_key));
+    let (request, signer) =
+        (Request { mailbox: owner.mailbox(), op }, signer.map(|identity| identity.signing_key()));
     swarmpost_onion::seal(&request, signer, &[path], false, &mut system_random()).unwrap()
 }
 

@@ -52,7 +52,7 @@ fn chat_at(nodes: &mut Nodes, member: NodeId, bob: &Identity) -> Vec<Message> {
     let mail = nodes.fetch(member, bob);
     let parts = nodes.parts(member, bob, &Vec::from_iter(mail.iter().map(|head| head.id)));
     let open = |head: &Item| {
-        let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
+        let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.keys().clone()), head).unwrap();
         let Content::Chat { mut message, manifest, .. } = opened.content else { return None };
         if let Some(manifest) = manifest {
             let plain =

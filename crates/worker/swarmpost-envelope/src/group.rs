@@ -18,7 +18,7 @@ impl GroupId {
         Self(blake3::derive_key("swarmpost 1 group id", &[&admin.as_bytes()[..], nonce].concat()))
     }
 
-    /// Its stand-in for a recipient's key in [`crate::Identity::message_id`].
+    /// Its stand-in for a recipient's key in [`crate::DeviceKeys::message_id`].
     pub fn conversation(&self) -> PublicKey {
         PublicKey(self.0)
     }

@@ -5,7 +5,7 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey, Signature, SigningKey, cod
 use swarmpost_wire::mail::{Item, ItemKind};
 
 use crate::letter::{self, decode_prefix};
-use crate::{Address, Content, GroupKeys, Identity, Message, OpenError, Packed, SealError, Stamp};
+use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed, SealError, Stamp};
 
 /// The high half is the version, and the low half the suite: HPKE to a person, and AES-256-GCM-SIV to a group.
 const FIRST_BYTE: u8 = 0x21;
@@ -31,7 +31,7 @@ pub enum Destination {
 #[derive(Clone, Debug)]
 pub enum MailboxKeys {
     /// One's own.
-    Person(Identity),
+    Person(DeviceKeys),
     /// A group's.
     Group(GroupKeys),
 }
@@ -53,7 +53,7 @@ pub struct Opened {
 
 /// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.
 pub fn seal(
-    sender: &Identity,
+    sender: &crate::Identity,
     to: &Destination,
     id: MessageId,
     stamp: Stamp,
@@ -70,7 +70,7 @@ pub fn seal(
 
 /// Signs and seals a head.
 pub fn seal_head(
-    sender: &Identity,
+    sender: &DeviceKeys,
     to: &Destination,
     id: MessageId,
     stamp: Stamp,
@@ -81,7 +81,7 @@ pub fn seal_head(
 
 /// The same, with an [`Opened::record`] and an [`Opened::lag_seconds`].
 pub fn seal_post(
-    sender: &Identity,
+    sender: &DeviceKeys,
     to: &Destination,
     end: (u32, u32),
     id: MessageId,
@@ -94,7 +94,7 @@ pub fn seal_post(
 /// The same, such that a retry has the same bytes. Whoever has the sender's key can then test a guess at the whole head,
 /// so it is only for a message whose ID allows that already.
 pub fn seal_repeatably(
-    sender: &Identity,
+    sender: &DeviceKeys,
     to: &Destination,
     end: (u32, u32),
     id: MessageId,
@@ -105,7 +105,7 @@ pub fn seal_repeatably(
 }
 
 fn seal_letter(
-    sender: &Identity,
+    sender: &DeviceKeys,
     to: &Destination,
     (record, lag_seconds): (u32, u32),
     id: MessageId,

@@ -3,8 +3,10 @@
 //! A [`Message`] is [`Packed`] into [`Content`] and sealed parts. [`seal_head`] seals content, and [`open`] gives it back.
 //! Nothing here touches a socket, a disk or a clock, or knows how items travel.
 
+mod account;
 mod address;
 mod content;
+mod device_keys;
 mod group;
 mod head;
 mod identity;
@@ -14,13 +16,15 @@ mod message;
 mod packed;
 mod parts;
 
+pub use account::{Account, PhraseError};
 pub use address::{Address, AddressError, WrittenAddress};
 pub use content::{Content, HEAD_CONTENT_BYTES_MAX};
+pub use device_keys::DeviceKeys;
 pub use group::{GroupId, GroupKeys};
 pub use head::{
     Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head, seal_post, seal_repeatably,
 };
-pub use identity::{Identity, PhraseError};
+pub use identity::{Identity, StoreKey};
 pub use key_file::KeyFileError;
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;

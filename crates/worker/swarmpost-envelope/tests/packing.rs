@@ -12,7 +12,7 @@ fn travel(message: &Message, compress: bool) -> (usize, Content, Vec<Bytes>) {
     let (content, parts) =
         Packed::with_compression(message, compress).unwrap().seal_parts(&me, &me.address().0, id);
     let head = seal_head(&me, &Destination::Person(me.address()), id, stamp, &content).unwrap();
-    let opened = open(&MailboxKeys::Person(me), &head).unwrap().content;
+    let opened = open(&MailboxKeys::Person(me.keys().clone()), &head).unwrap().content;
     let Content::Chat { message: mut received, manifest, .. } = opened.clone() else {
         panic!("it is no chat")
     };

@@ -22,7 +22,7 @@ fn alice() -> Identity {
 
 fn bob() -> (Destination, MailboxKeys) {
     let bob = Identity::from_seed([2; 32]);
-    (Destination::Person(bob.address()), MailboxKeys::Person(bob))
+    (Destination::Person(bob.address()), MailboxKeys::Person(bob.keys().clone()))
 }
 
 fn group(seed: u64) -> (Destination, MailboxKeys) {
@@ -101,7 +101,7 @@ fn the_largest_message_survives_and_one_byte_more_is_refused() {
 
 #[test]
 fn a_head_opens_only_for_its_mailbox_and_id() {
-    let stranger = MailboxKeys::Person(Identity::from_seed([9; 32]));
+    let stranger = MailboxKeys::Person(Identity::from_seed([9; 32]).keys().clone());
     for ((to, keys), other) in [(bob(), stranger), (group(1), group(2).1)] {
         let head = items(&to, &Message::text("hello")).remove(0);
         assert_eq!(open(&other, &head), Err(OpenError::Unreadable));

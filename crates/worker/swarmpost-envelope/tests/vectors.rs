@@ -28,7 +28,7 @@ fn the_published_vectors_hold() {
     let message = Message::text("hello");
     let content = Content::Chat { message: message.clone(), manifest: None, preview: None, compress: false };
     let keys: GroupKeys = codec::decode(&codec::encode(&(2u32, [3u8; 32], [4u8; 32]))).unwrap();
-    let (person, group) = (MailboxKeys::Person(recipient.clone()), MailboxKeys::Group(keys.clone()));
+    let (person, group) = (MailboxKeys::Person(recipient.keys().clone()), MailboxKeys::Group(keys.clone()));
     for (name, reader) in [("head", &person), ("post", &group), ("head 1", &person), ("post 1", &group)] {
         let head = Item { id, kind: ItemKind::Head { parts: 0 }, body: bytes(name).into() };
         assert_eq!(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
 use swarmpost_base::{SigningKey, codec};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_RIDERS};
 
@@ -42,7 +42,7 @@ pub struct Changed {
 
 impl Group {
     /// A group before its first record, in which its founder has yet to be seated.
-    pub fn founding(founder: &Identity, nonce: [u8; 16], name: &str, announce: bool) -> Self {
+    pub fn founding(founder: &DeviceKeys, nonce: [u8; 16], name: &str, announce: bool) -> Self {
         let admins = vec![Admin { address: founder.address(), since: 1 }];
         let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned();
         Self {
@@ -77,7 +77,7 @@ impl Group {
         me: Address,
         intents: &[Intent],
         mark: Option<Mark>,
-        signer: Option<&Identity>,
+        signer: Option<&DeviceKeys>,
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
@@ -198,7 +198,7 @@ struct Work<'a> {
     new_key: bool,
     new_admin_secret: bool,
     mark: Option<Mark>,
-    signer: Option<&'a Identity>,
+    signer: Option<&'a DeviceKeys>,
 }
 
 impl Work<'_> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Signature, SigningKey, codec};
-use swarmpost_envelope::{Address, GroupId, Identity};
+use swarmpost_envelope::{Address, DeviceKeys, GroupId};
 
 use crate::Secret;
 
@@ -22,7 +22,7 @@ pub struct Charter {
 
 impl Charter {
     /// The charter of the group that `founder` makes with `nonce`.
-    pub fn new(founder: &Identity, nonce: [u8; 16]) -> Self {
+    pub fn new(founder: &DeviceKeys, nonce: [u8; 16]) -> Self {
         let mailbox = MailboxId(admin_key(&first_admin_secret(founder, &nonce)).public());
         let signature = founder.signing_key().sign(PURPOSE, &codec::encode(&(nonce, mailbox)));
         Self { founder: founder.address(), nonce, mailbox, signature }
@@ -53,7 +53,7 @@ impl Seat {
     pub const FIRST: Self = Self { joined: 1, leaf: 0 };
 }
 
-pub(crate) fn first_admin_secret(founder: &Identity, nonce: &[u8; 16]) -> Secret {
+pub(crate) fn first_admin_secret(founder: &DeviceKeys, nonce: &[u8; 16]) -> Secret {
     Secret(founder.derive_secret("swarmpost 2 group admin secret", nonce))
 }
 

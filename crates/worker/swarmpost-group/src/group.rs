@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, codec};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Shelves, SignedRecord};
 
@@ -77,7 +77,7 @@ pub struct Group {
 
 impl Group {
     /// Reads `held` as `me`, who was given `leaf`.
-    pub fn open(mailbox: MailboxId, held: Held, me: &Identity, leaf: u16) -> Result<Self, Shut> {
+    pub fn open(mailbox: MailboxId, held: Held, me: &DeviceKeys, leaf: u16) -> Result<Self, Shut> {
         let record = held.record().filter(|_| !held.lacking().meets(Shelves::OWN)).ok_or(Shut::Incomplete)?;
         let (shape, sealed) =
             split_body(record).filter(|_| held.is_authentic(&mailbox)).ok_or(Shut::Unreadable)?;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
-use swarmpost_envelope::Identity;
+use swarmpost_envelope::DeviceKeys;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::Slot;
 
@@ -78,12 +78,12 @@ pub struct List {
 
 impl List {
     /// The list of `me`.
-    pub fn of(me: &Identity) -> Self {
+    pub fn of(me: &DeviceKeys) -> Self {
         Self::from_secret(Secret(me.derive_secret("swarmpost 2 list of groups", &[])))
     }
 
     /// The second copy of its entries.
-    pub fn spare_of(me: &Identity) -> Self {
+    pub fn spare_of(me: &DeviceKeys) -> Self {
         Self::from_secret(Secret(me.derive_secret("swarmpost 4 spare list of groups", &[])))
     }
 

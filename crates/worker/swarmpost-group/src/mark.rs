@@ -27,7 +27,7 @@ impl Draft<'_> {
 mod tests {
     use rand::SeedableRng;
     use swarmpost_base::Random;
-    use swarmpost_envelope::Identity;
+    use swarmpost_envelope::DeviceKeys;
     use swarmpost_wire::held::MARK_EXTRA;
     use swarmpost_wire::mail::Era;
     use swarmpost_wire::record::SignedRecord;
@@ -37,14 +37,14 @@ mod tests {
 
     const VOUCHED: Option<Mark> = Some(Mark::Vouched(Era { maps: 7, loss: None }));
 
-    fn marked(group: &Group, me: &Identity, mark: Option<Mark>) -> Group {
+    fn marked(group: &Group, me: &DeviceKeys, mark: Option<Mark>) -> Group {
         let changed = group.change_with_mark(me.address(), &[], mark, None, 0, &mut Random::seed_from_u64(1));
         Group::open(group.mailbox, changed.unwrap().next.unwrap().0, me, 0).unwrap()
     }
 
     #[test]
     fn a_mark_outlasts_a_record_by_a_release_that_knows_of_none() {
-        let me = Identity::from_seed([1; 32]);
+        let me = DeviceKeys::from_seed([1; 32]);
         let group = marked(&Group::founding(&me, [0; 16], "team", false), &me, VOUCHED);
         // Release 0.3.0 starts from the slots of the record before, and from nothing else of it.
         let mut draft = Draft::after(&group.held);
@@ -58,7 +58,7 @@ mod tests {
 
     #[test]
     fn a_mark_among_the_extras_is_read() {
-        let me = Identity::from_seed([1; 32]);
+        let me = DeviceKeys::from_seed([1; 32]);
         let group = marked(&Group::founding(&me, [0; 16], "team", false), &me, None);
         let mut record = group.held.record().unwrap().record.clone();
         record.extras.push((MARK_EXTRA, codec::encode(&VOUCHED.unwrap()).into()));

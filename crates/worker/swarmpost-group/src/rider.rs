@@ -6,7 +6,7 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Signature, codec};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::RecordId;
 
@@ -34,7 +34,7 @@ pub(crate) struct Ridden {
 
 impl Group {
     /// The record by which `me` leaves, unless they are an admin, or this one takes no rider of that size.
-    pub fn left_by(&self, me: &Identity, random: &mut impl CryptoRng) -> Option<Held> {
+    pub fn left_by(&self, me: &DeviceKeys, random: &mut impl CryptoRng) -> Option<Held> {
         let (leaver, parent, key) = (me.address(), self.held.id(), Secret::generate(random));
         let keys = self
             .staying(&leaver)?
@@ -54,7 +54,7 @@ impl Group {
     }
 
     /// Moves on from record `parent` by the rider after it.
-    pub(crate) fn ride(&mut self, me: &Identity, parent: RecordId, rider: &[u8]) -> Result<(), Shut> {
+    pub(crate) fn ride(&mut self, me: &DeviceKeys, parent: RecordId, rider: &[u8]) -> Result<(), Shut> {
         let by = self.state.admins.first().ok_or(Shut::Unreadable)?.address;
         let mut step =
             Step { number: parent.number + 1, by, events: Vec::new(), intents: Vec::new(), old_key: None };
@@ -79,7 +79,7 @@ impl Group {
         Ok(())
     }
 
-    fn with_leave(&self, me: &Identity, keys: Vec<Vec<u8>>) -> Option<Held> {
+    fn with_leave(&self, me: &DeviceKeys, keys: Vec<Vec<u8>>) -> Option<Held> {
         let parent = self.held.id();
         let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, &keys)));
         let rider = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
@@ -121,8 +121,8 @@ mod tests {
     use super::*;
     use crate::{Intent, Wish};
 
-    fn person(leaf: u16) -> Identity {
-        Identity::from_seed([leaf as u8; 32])
+    fn person(leaf: u16) -> DeviceKeys {
+        DeviceKeys::from_seed([leaf as u8; 32])
     }
 
     fn random() -> Random {

@@ -233,7 +233,7 @@ fn roll_key(group_key: &Secret) -> Secret {
 mod tests {
     use rand::SeedableRng;
     use swarmpost_base::Random;
-    use swarmpost_envelope::Identity;
+    use swarmpost_envelope::DeviceKeys;
     use swarmpost_wire::record::Slot;
 
     use super::*;
@@ -242,8 +242,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "an outsider passes")]
     fn open_k36_a_large_group_without_a_roll_takes_no_outsider_for_an_author() {
-        let [me, outsider] = [0, 255].map(|seed| Identity::from_seed([seed; 32]));
-        let people = (1..=250).map(|seed| Identity::from_seed([seed; 32]).address());
+        let [me, outsider] = [0, 255].map(|seed| DeviceKeys::from_seed([seed; 32]));
+        let people = (1..=250).map(|seed| DeviceKeys::from_seed([seed; 32]).address());
         let add = Intent { id: [0; 8], made_at: 0, wish: Wish::Add(people.collect()) };
         let founding = Group::founding(&me, [0; 16], "team", false);
         let changed = founding.change(me.address(), &[add], 0, &mut Random::seed_from_u64(1)).unwrap();

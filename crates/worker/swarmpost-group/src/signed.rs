@@ -1,7 +1,7 @@
 //! Proof of who made a step. After a loss a former admin may hold the admin key, so admins then sign as themselves too.
 
 use swarmpost_base::{Signature, codec};
-use swarmpost_envelope::Identity;
+use swarmpost_envelope::DeviceKeys;
 use swarmpost_wire::held::MARK_SLOT;
 use swarmpost_wire::record::SUMS;
 
@@ -14,7 +14,7 @@ const KEPT: u32 = 64;
 
 impl Group {
     /// `key` is the one in force after `step`.
-    pub(crate) fn sign_step(&self, draft: &mut Draft, step: &Step, key: &Secret, author: &Identity) {
+    pub(crate) fn sign_step(&self, draft: &mut Draft, step: &Step, key: &Secret, author: &DeviceKeys) {
         let signature = author.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, step)));
         draft.put(SUMS, slot(step), key.seal(&(PURPOSE, step.number), &signature));
     }

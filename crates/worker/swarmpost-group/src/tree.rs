@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, codec};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Slots;
 use swarmpost_wire::record::Shelves;
 
@@ -146,7 +146,7 @@ pub(crate) fn shelves_above(leaf: u16) -> Shelves {
 pub(crate) fn open_leaf(
     slots: &Slots,
     mailbox: &MailboxId,
-    me: &Identity,
+    me: &DeviceKeys,
     leaf: u16,
 ) -> Option<(Seat, Secret)> {
     let (_, sealed) = Place::leaf(leaf.into()).read::<Leaf>(slots)?.taken?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, SigningKey, WallTime};
-use swarmpost_envelope::{Content, Identity, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
+use swarmpost_envelope::{Content, DeviceKeys, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
 use swarmpost_store::{Keys, Left, Mailbox, Place, Unopened};
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Page, Tag};
 use swarmpost_wire::record::Known;
@@ -336,7 +336,7 @@ impl Incoming<'_> {
 
     pub(crate) fn opening_keys(&self, keys: &Keys) -> Result<Vec<MailboxKeys>> {
         Ok(match keys {
-            Keys::Person(seed) => vec![MailboxKeys::Person(Identity::from_seed(*seed))],
+            Keys::Person(seed) => vec![MailboxKeys::Person(DeviceKeys::from_seed(*seed))],
             Keys::Shared(keys) => vec![MailboxKeys::Group(stored::group_keys(keys))],
             Keys::Group(key) => self.0.groups().opening_keys(key)?,
         })
@@ -360,7 +360,7 @@ impl Tx<'_> {
     }
 
     /// Reads a person's mailbox from now on, from its start or from where the device left off.
-    pub fn start_reading(&self, owner: &Identity) -> Result<()> {
+    pub fn start_reading(&self, owner: &DeviceKeys) -> Result<()> {
         self.read_with(&MailboxKeys::Person(owner.clone()))
     }
 

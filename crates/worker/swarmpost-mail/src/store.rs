@@ -103,7 +103,7 @@ impl Store {
 
     /// The key to what an identity's store has sealed. A passphrase on the identity therefore covers the store too.
     pub fn vault(identity: &Identity) -> Vault {
-        Vault::new(&identity.derive_secret("swarmpost 1 local store", &[]))
+        Vault::new(identity.store_key().bytes())
     }
 
     /// Whose store it is.

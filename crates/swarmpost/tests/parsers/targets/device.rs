@@ -82,7 +82,7 @@ impl Target for Envelopes {
                 [vec![first_byte], key.seal(&context, &plaintext.concat()).unwrap()].concat().into();
             let open = |parts| {
                 let head = Item { id, kind: ItemKind::Head { parts }, body: body.clone() };
-                swarmpost_envelope::open(&MailboxKeys::Person(READER.clone()), &head).ok()
+                swarmpost_envelope::open(&MailboxKeys::Person(READER.keys().clone()), &head).ok()
             };
             (0..3).find_map(open)
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{CryptoRng, RngExt};
-use swarmpost_envelope::Identity;
+use swarmpost_envelope::DeviceKeys;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
@@ -112,7 +112,7 @@ impl Tracker {
             .filter(move |&leaf| tried.insert(leaf))
     }
 
-    pub(super) fn open(&self, me: &Identity, held: &Held) -> Result<Group, Shut> {
+    pub(super) fn open(&self, me: &DeviceKeys, held: &Held) -> Result<Group, Shut> {
         let mut worst = Shut::NotMember;
         for leaf in self.leaves() {
             match Group::open(self.entry.charter.mailbox, held.clone(), me, leaf) {
@@ -245,7 +245,7 @@ impl Tracker {
     }
 
     /// Whether the record shows that the last seat which the worker gave up has been freed.
-    fn has_been_out(&self, me: &Identity, group: &Group) -> bool {
+    fn has_been_out(&self, me: &DeviceKeys, group: &Group) -> bool {
         let since = self.entry.left.last().map_or(0, |seat| seat.joined);
         let mut events =
             group.steps().into_iter().filter(|step| step.number > since).flat_map(|step| step.events);

@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{SigningKey, WallTime};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
@@ -184,7 +184,7 @@ impl Archive {
 /// What a tracker needs for one step.
 pub struct Context<'a, R> {
     /// The worker.
-    pub me: &'a Identity,
+    pub me: &'a DeviceKeys,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// What it has asked the worker, and been told.
@@ -424,7 +424,7 @@ impl Tracker {
     }
 
     /// The group at the last record that was opened.
-    pub fn group(&self, archive: &Archive, me: &Identity) -> Option<Group> {
+    pub fn group(&self, archive: &Archive, me: &DeviceKeys) -> Option<Group> {
         Group::open(self.entry.charter.mailbox, archive.held.clone(), me, self.view.as_ref()?.seat.leaf).ok()
     }
 }

@@ -118,8 +118,10 @@ fn a_repeat_that_is_urgent_makes_a_queued_message_so() {
     let row = post(false);
     assert_eq!([post(true), post(false)], [row; 2]);
     assert_eq!(device.with(|tx| tx.outgoing().urgent()).len(), 1);
-    let opened =
-        swarmpost_envelope::open(&swarmpost_envelope::MailboxKeys::Person(peer()), &device.ready()[0].item);
+    let opened = swarmpost_envelope::open(
+        &swarmpost_envelope::MailboxKeys::Person(peer().keys().clone()),
+        &device.ready()[0].item,
+    );
     assert!(
         matches!(opened.unwrap().content, swarmpost_envelope::Content::Chat { message, .. } if message.urgent)
     );
