@@ -239,13 +239,13 @@ impl Held {
     /// Whether `id` is no record, this record, or an ancestor that it still lists.
     pub fn descends_from(&self, id: RecordId) -> bool {
         let listed = || self.slots.get(HISTORY, id.number).is_some_and(|data| data.starts_with(&id.tag));
-        let is_ridden = || self.riders().iter().any(|(parent, _)| *parent == id);
-        id.number == 0 || id == self.id || (id.number < self.id.number && (listed() || is_ridden()))
+        let is_noted = || self.leave_notes().iter().any(|(parent, _)| *parent == id);
+        id.number == 0 || id == self.id || (id.number < self.id.number && (listed() || is_noted()))
     }
 
-    /// See [`SignedRecord::riders`].
-    pub fn riders(&self) -> Vec<(RecordId, Bytes)> {
-        self.record.as_ref().map(SignedRecord::riders).unwrap_or_default()
+    /// See [`SignedRecord::leave_notes`].
+    pub fn leave_notes(&self) -> Vec<(RecordId, Bytes)> {
+        self.record.as_ref().map(SignedRecord::leave_notes).unwrap_or_default()
     }
 
     /// Whether a reader has nothing to learn, and nothing to give back.
@@ -282,10 +282,10 @@ impl Held {
     }
 
     /// The same, where `record` may be an ancestor. A post that the posting key in force has signed is sealed for the
-    /// members in force, whatever else has changed, unless a rider has.
+    /// members in force, whatever else has changed, unless a leave note has.
     pub fn check_post_since(&self, record: RecordId, signer: Option<PublicKey>) -> Result<(), RecordError> {
-        let unridden = self.record.as_ref().filter(|one| !one.has_riders());
-        let is_same_key = signer.is_some() && signer == unridden.and_then(|one| one.record.poster);
+        let unnoted = self.record.as_ref().filter(|one| !one.has_leave_notes());
+        let is_same_key = signer.is_some() && signer == unnoted.and_then(|one| one.record.poster);
         if is_same_key && self.descends_from(record) { Ok(()) } else { self.check_post(Some(record), signer) }
     }
 

@@ -36,13 +36,13 @@ pub const PAGE_BYTES_MAX: usize = 8 * 1024;
 pub const SUCCESSIONS_MAX: usize = 1000;
 /// How long a record outlives the last [`Put`] that was taken, by the shard's clock.
 pub const LEASE: Duration = Duration::from_hours(400 * 24);
-/// The type of the extra by which an admin lets a record's readers add riders. See [`SignedRecord::with_rider`].
-pub const TAKES_RIDERS: u8 = 2;
-/// The most riders on one admin's record.
-pub const RIDERS_MAX: usize = 16;
+/// The type of the extra by which an admin lets a record's readers add leave notes. See [`SignedRecord::with_leave_note`].
+pub const TAKES_LEAVE_NOTES: u8 = 2;
+/// The most leave notes on one admin's record.
+pub const LEAVE_NOTES_MAX: usize = 16;
 
-const RIDER: u8 = 3;
-const RIDERS_BYTES_MAX: usize = 48 * 1024;
+const LEAVE_NOTE: u8 = 3;
+const LEAVE_NOTES_BYTES_MAX: usize = 48 * 1024;
 const RECORD_PURPOSE: &str = "swarmpost 2 record";
 const SUCCESSION_PURPOSE: &str = "swarmpost 2 record succession";
 
@@ -97,18 +97,18 @@ impl SignedRecord {
         self.record.extras.iter().any(|(one, _)| *one == kind)
     }
 
-    /// The next record, which differs only by a **rider**: data that any reader may add, and that no admin has signed.
-    /// Posts must name it, as if the keys had changed. `None` if this record takes no such rider.
-    pub fn with_rider(&self, data: Bytes) -> Option<Self> {
+    /// The next record, which differs only by a **leave note**: data that any reader may add, and that no admin has signed.
+    /// Posts must name it, as if the keys had changed. `None` if this record takes no such leave note.
+    pub fn with_leave_note(&self, data: Bytes) -> Option<Self> {
         let mut next = self.clone();
         next.record.number = next.record.number.checked_add(1)?;
-        next.record.extras.push((RIDER, data));
+        next.record.extras.push((LEAVE_NOTE, data));
         next.fits().then_some(next)
     }
 
-    /// Its riders in order, each with the record that it was added to.
-    pub fn riders(&self) -> Vec<(RecordId, Bytes)> {
-        let count = self.rider_extras().len().min(RIDERS_MAX);
+    /// Its leave notes in order, each with the record that it was added to.
+    pub fn leave_notes(&self) -> Vec<(RecordId, Bytes)> {
+        let count = self.note_extras().len().min(LEAVE_NOTES_MAX);
         let extras = &self.record.extras;
         (1..=count)
             .rev()
@@ -116,35 +116,35 @@ impl SignedRecord {
             .collect()
     }
 
-    pub(crate) fn has_riders(&self) -> bool {
-        !self.rider_extras().is_empty()
+    pub(crate) fn has_leave_notes(&self) -> bool {
+        !self.note_extras().is_empty()
     }
 
     pub(crate) fn is_signed_by(&self, mailbox: &MailboxId, admin: &PublicKey) -> bool {
-        let signed = codec::encode(&(mailbox, self.before(self.rider_extras().len()).record));
+        let signed = codec::encode(&(mailbox, self.before(self.note_extras().len()).record));
         self.fits() && admin.verify(RECORD_PURPOSE, &signed, &self.signature).is_ok()
     }
 
-    fn rider_extras(&self) -> &[(u8, Bytes)] {
+    fn note_extras(&self) -> &[(u8, Bytes)] {
         let extras = &self.record.extras;
-        &extras[extras.iter().rposition(|(kind, _)| *kind != RIDER).map_or(0, |last| last + 1)..]
+        &extras[extras.iter().rposition(|(kind, _)| *kind != LEAVE_NOTE).map_or(0, |last| last + 1)..]
     }
 
-    /// The record as it was without its last `riders`.
-    fn before(&self, riders: usize) -> Self {
+    /// The record as it was without its last `notes`.
+    fn before(&self, notes: usize) -> Self {
         let mut earlier = self.clone();
-        earlier.record.extras.truncate(self.record.extras.len() - riders);
-        earlier.record.number = self.record.number.saturating_sub(riders as u32);
+        earlier.record.extras.truncate(self.record.extras.len() - notes);
+        earlier.record.number = self.record.number.saturating_sub(notes as u32);
         earlier
     }
 
     fn fits(&self) -> bool {
-        let (Record { number, body, extras, .. }, riders) = (&self.record, self.rider_extras());
-        *number as usize > riders.len()
-            && body.len() + codec::encoded_len(&extras[..extras.len() - riders.len()]) <= SLOT_BYTES_MAX
-            && (riders.is_empty() || self.has_extra(TAKES_RIDERS))
-            && riders.len() <= RIDERS_MAX
-            && codec::encoded_len(riders) <= RIDERS_BYTES_MAX
+        let (Record { number, body, extras, .. }, notes) = (&self.record, self.note_extras());
+        *number as usize > notes.len()
+            && body.len() + codec::encoded_len(&extras[..extras.len() - notes.len()]) <= SLOT_BYTES_MAX
+            && (notes.is_empty() || self.has_extra(TAKES_LEAVE_NOTES))
+            && notes.len() <= LEAVE_NOTES_MAX
+            && codec::encoded_len(notes) <= LEAVE_NOTES_BYTES_MAX
     }
 }
 

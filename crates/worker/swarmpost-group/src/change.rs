@@ -6,7 +6,7 @@ use rand::CryptoRng;
 use swarmpost_base::{SigningKey, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_RIDERS};
+use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_LEAVE_NOTES};
 
 use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
@@ -397,7 +397,7 @@ impl Work<'_> {
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
         if !self.state.listed.is_empty() && !self.state.closed {
-            draft.flags.push(TAKES_RIDERS);
+            draft.flags.push(TAKES_LEAVE_NOTES);
         }
         let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);
         let poster = match self.state.closed {

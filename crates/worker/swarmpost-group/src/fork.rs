@@ -269,7 +269,7 @@ fn listed(held: &Held) -> impl Iterator<Item = RecordId> {
     held.slots()
         .on(HISTORY)
         .filter_map(|slot| Some(RecordId { number: slot.index, tag: *slot.data.first_chunk()? }))
-        .chain(held.riders().into_iter().map(|(parent, _)| parent))
+        .chain(held.leave_notes().into_iter().map(|(parent, _)| parent))
 }
 
 /// Whether the admin key of `old` has handed on to that of `new`, so that nobody whom it shut out can have signed `new`.

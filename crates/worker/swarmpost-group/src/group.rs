@@ -94,7 +94,7 @@ impl Group {
             None => Some(secret),
         };
         let root = leaf_key.and_then(|key| tree::climb(held.slots(), shape, leaf, key));
-        let riders = held.riders();
+        let riders = held.leave_notes();
         let number = riders.first().map_or(held.id(), |(parent, _)| *parent).number;
         let body = root.and_then(|root| root.open::<((u32, Secret), State)>(&("body", number), sealed));
         let (key, state) = body.ok_or(Shut::Unreadable)?;

@@ -83,7 +83,7 @@ impl Group {
         let parent = self.held.id();
         let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, &keys)));
         let rider = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
-        Some(self.held.clone().followed_by(self.held.record()?.with_rider(rider.into())?, []))
+        Some(self.held.clone().followed_by(self.held.record()?.with_leave_note(rider.into())?, []))
     }
 
     fn open_leave(&self, parent: RecordId, rider: &[u8]) -> Option<(Leave, Vec<Address>)> {
@@ -116,7 +116,7 @@ mod tests {
     use rand::SeedableRng;
     use swarmpost_base::Random;
     use swarmpost_wire::held::RecordError;
-    use swarmpost_wire::record::{RIDERS_MAX, Shelves};
+    use swarmpost_wire::record::{LEAVE_NOTES_MAX, Shelves};
 
     use super::*;
     use crate::{Intent, Wish};
@@ -185,14 +185,14 @@ mod tests {
     fn a_rider_that_is_no_leave_changes_nothing_and_only_a_member_can_add_one() {
         let mut group = team(3);
         let (keys, state) = (group.seal_keys(), group.state.clone());
-        while let Some(record) = group.held.record().unwrap().with_rider("junk".into()) {
+        while let Some(record) = group.held.record().unwrap().with_leave_note("junk".into()) {
             let next = group.held.clone().followed_by(record, []);
             let put = next.upload(group.held.id().number, Shelves::default()).remove(0);
             assert_eq!(group.held.check(&group.mailbox, &put, None), Err(RecordError::Forged));
             group = after(&group, next);
         }
         let member = seen_by(&group, 1).unwrap();
-        assert_eq!((member.riders.len(), member.seal_keys(), member.state), (RIDERS_MAX, keys, state));
+        assert_eq!((member.riders.len(), member.seal_keys(), member.state), (LEAVE_NOTES_MAX, keys, state));
         assert!(renewed(&group).is_none());
     }
 
