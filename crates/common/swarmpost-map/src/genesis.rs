@@ -97,7 +97,7 @@ impl Genesis {
         }
     }
 
-    /// The first map and roster. Hosts with relays take each duty in turn, and no relay is in the map until it starts.
+    /// The first map and roster. Hosts with relays take each duty in turn, site by site, and no relay is in the map until it starts.
     pub fn first_version(&self) -> (Map, Roster) {
         let about = About { operator: Some(self.operator), ..About::default() };
         let mut roster = Roster { policy: self.policy.clone(), passes: vec![self.pass], ..Roster::default() };
@@ -106,10 +106,16 @@ impl Genesis {
         for (node, card) in self.numbered_nodes() {
             let next = HostId(ids.len() as u32 + 1);
             let id = *ids.entry(self.host_key(card)).or_insert(next);
-            let host = roster.hosts.entry(id).or_insert_with(|| Host::named(&card.host));
-            host.take(card, || duties.next().expect("a cycle never ends"));
+            roster.hosts.entry(id).or_insert_with(|| Host::named(&card.host));
+            card.site.iter().for_each(|site| roster.set_site(id, site));
             roster.nodes.insert(node, NodeRecord::new(card, id));
             roster.nodes_admitted = node.0;
+        }
+        let mut by_site: Vec<_> = self.nodes.iter().map(|card| (ids[&self.host_key(card)], card)).collect();
+        by_site.sort_by_key(|(id, _)| roster.site_of_host(*id));
+        for (id, card) in by_site {
+            let host = roster.hosts.get_mut(&id).expect("each host is listed");
+            host.take(card, || duties.next().expect("a cycle never ends"));
         }
         (Map { salt: self.salt, about, ..Map::default() }, roster)
     }
@@ -227,10 +233,16 @@ impl Genesis {
             return refuse(format!("a network has at most {NODES_MAX} nodes"));
         }
         self.policy.check().map_err(|reason| GenesisError(reason.into()))?;
-        let (mut keys, mut host_roles) = (BTreeSet::new(), BTreeMap::new());
+        let (mut keys, mut host_roles, mut sites) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         for (node, card) in self.numbered_nodes() {
             if !keys.insert(card.contact.key) {
                 return refuse(format!("node {node} has the same key as an earlier one"));
+            }
+            if let Some(site) = &card.site
+                && let first = sites.entry(self.host_key(card)).or_insert(site)
+                && !first.eq_ignore_ascii_case(site)
+            {
+                return refuse(format!("host {:?} is in two sites, {first} and {site}", card.host));
             }
             if card.role != NodeRole::Directory
                 && *host_roles.entry(self.host_key(card)).or_insert(card.role) != card.role

@@ -4,7 +4,7 @@ use std::{fmt, net::SocketAddr, str::FromStr};
 
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use swarmpost_base::{NetworkId, PublicKey, SigningKey, codec};
+use swarmpost_base::{NetworkId, NodeId, PublicKey, SigningKey, codec};
 
 use crate::{Contact, Duty, Extras, FORMAT, Map, Relay, Signers, TextError, text};
 
@@ -48,18 +48,23 @@ impl Invite {
     /// The most relays that an invite lists.
     pub const RELAYS_MAX: usize = 6;
 
-    /// An invite that lists one guard from each of the first few hosts of each duty. A middle must meet no worker.
+    /// An invite that lists a few guards of each duty, on hosts and in sites of their own. A middle must meet no worker.
     pub fn new(signers: Signers, map: &Map, pass: Pass) -> Self {
-        let mut listed = Vec::<&Relay>::new();
-        for relay in map.relays.values().filter(|relay| relay.duty != Duty::Middle) {
-            let alike = listed.iter().filter(|other| other.duty == relay.duty).count();
-            if alike < Self::RELAYS_MAX / Duty::GUARDS.len()
-                && listed.iter().all(|other| other.host != relay.host)
-            {
-                listed.push(relay);
+        let mut listed = Vec::<(NodeId, &Relay)>::new();
+        for needs_new_site in [true, false] {
+            for (&node, relay) in map.relays.iter().filter(|(_, relay)| relay.duty != Duty::Middle) {
+                let mut alike = listed.iter().filter(|(_, other)| other.duty == relay.duty);
+                if alike.clone().count() < Self::RELAYS_MAX / Duty::GUARDS.len()
+                    && !alike.any(|(_, other)| {
+                        other.host == relay.host || needs_new_site && other.shares_site(relay)
+                    })
+                {
+                    listed.push((node, relay));
+                }
             }
         }
-        let invited = |relay: &Relay| InvitedRelay {
+        listed.sort_by_key(|(node, _)| *node);
+        let invited = |(_, relay): (_, &Relay)| InvitedRelay {
             contact: relay.contact,
             more_addresses: relay.more_addresses.clone(),
             duty: Some(relay.duty),

@@ -31,7 +31,7 @@ pub use map::{About, Contact, Duty, Extras, Map, OnionKey, Placement, Relay};
 pub use network::Network;
 pub use renumbering::Renumbering;
 pub use roster::{Departure, Founder, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
-pub use sites::{SiteId, check_site_name};
+pub use sites::{SiteId, check_site_name, members_per_site_max};
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use worker::WorkerMap;

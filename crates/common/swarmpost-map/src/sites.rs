@@ -1,9 +1,10 @@
 //! Sites: the data centres that hosts stand in, each of which may be lost whole.
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MAX};
 use swarmpost_base::{HostId, NodeId, codec};
 
-use crate::{Column, Relay, Roster};
+use crate::{Column, NodeCard, Relay, Roster};
 
 /// In the roster, by site.
 const SITE_NAMES: Column<String> = Column::new(0);
@@ -17,6 +18,15 @@ const SITE_NAME_BYTES_MAX: usize = 63;
 /// A site, numbered from 1 as it is first named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u32);
+
+/// The most members that a swarm should have in one site, if storage nodes stand in this many.
+pub fn members_per_site_max(sites: usize) -> usize {
+    match sites {
+        0 | 1 => SWARM_MEMBERS_MAX,
+        2 => CRASHES_TOLERATED + 1,
+        _ => CRASHES_TOLERATED,
+    }
+}
 
 /// Says what, if anything, is wrong with a site's name.
 pub fn check_site_name(name: &str) -> Result<(), &'static str> {
@@ -62,6 +72,21 @@ impl Roster {
         self.annex.set(HOST_SITES, host.0.into(), &site);
     }
 
+    /// Gives `host` the site that `card` names. A card never moves a host, since it may be from stale settings.
+    pub fn take_site(&mut self, host: HostId, card: &NodeCard) -> Result<(), String> {
+        let Some(name) = &card.site else { return Ok(()) };
+        match self.site_of_host(host).map(|site| self.site_name(site)) {
+            Some(known) if !known.eq_ignore_ascii_case(name) => {
+                return Err(format!(
+                    "host {} is in site {known}, not {name}; correct the node's `site`, or use `swarmpost node set-site`",
+                    card.host
+                ));
+            }
+            _ => self.set_site(host, name),
+        }
+        Ok(())
+    }
+
     /// A relay's entry in the workers' map.
     pub fn relay(&self, node: NodeId) -> Option<Relay> {
         let relay = self.nodes.get(&node)?.relay(self.duty(node)?);
@@ -73,6 +98,11 @@ impl Relay {
     /// Where it stands, if the operator has said. Workers learn no site's name.
     pub fn site(&self) -> Option<SiteId> {
         codec::decode(self.extras.get(&RELAY_SITE)?).ok()
+    }
+
+    /// Whether both are known to stand in one site.
+    pub fn shares_site(&self, other: &Self) -> bool {
+        self.site().is_some() && self.site() == other.site()
     }
 
     /// This relay, in `site`.

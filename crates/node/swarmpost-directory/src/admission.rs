@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_base::{HostId, NodeId, codec};
 use swarmpost_map::{
-    DIRECTORY_NODES_MAX, Duty, Host, NODES_MAX, NodeCard, NodeRecord, NodeRole, NodeState, Roster,
+    DIRECTORY_NODES_MAX, Duty, Host, NODES_MAX, NodeCard, NodeRecord, NodeRole, NodeState, Roster, SiteId,
 };
 
-use crate::{fleet::Fleet, state::Draft};
+use crate::{fleet::Fleet, founding::DUTY_HOSTS_MIN, state::Draft};
 
 /// The whole network must fit in one frame, with the map and the stamps beside the roster.
 const ROSTER_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX * 3 / 8;
@@ -21,36 +21,43 @@ impl Draft {
         duty: Option<Duty>,
         fleet: &Fleet,
     ) -> Result<Vec<NodeId>, String> {
-        admit(&mut self.roster, cards, |roster| duty.unwrap_or_else(|| most_needed_duty(roster, fleet)))
+        admit(&mut self.roster, cards, |roster, site| {
+            duty.unwrap_or_else(|| most_needed_duty(roster, site, fleet))
+        })
     }
 }
 
 /// Says why a directory with `roster` would refuse `cards`, if it would.
 pub fn check_cards(roster: &Roster, cards: &[NodeCard]) -> Result<(), String> {
-    admit(&mut roster.clone(), cards, |_| Duty::Middle).map(drop)
+    admit(&mut roster.clone(), cards, |_, _| Duty::Middle).map(drop)
 }
 
 fn admit(
     roster: &mut Roster,
     cards: &[NodeCard],
-    free_duty: impl Fn(&Roster) -> Duty,
+    free_duty: impl Fn(&Roster, Option<SiteId>) -> Duty,
 ) -> Result<Vec<NodeId>, String> {
     let mut known: BTreeMap<_, _> =
         roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
     let mut named = roster.hosts_by_name();
     let mut admitted = Vec::new();
+    let refusal = |card: &NodeCard, reason: &str| format!("the node at {}: {reason}", card.contact.address);
     for card in cards {
-        let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
-        card.check().map_err(refusal)?;
+        card.check().map_err(|reason| refusal(card, reason))?;
         if roster.departure(card.contact.key).is_some() {
-            return Err(refusal("it has been retired; give it a new key and an empty data folder"));
+            return Err(refusal(card, "it has been retired; give it a new key and an empty data folder"));
         }
         let node = *known.entry(card.contact.key).or_insert_with(|| {
             roster.nodes_admitted += 1;
             NodeId(roster.nodes_admitted)
         });
-        record(roster, &mut named, node, card, &free_duty).map_err(|reason| refusal(&reason))?;
         admitted.push(node);
+    }
+    // Site by site, so that duties dealt in turn are spread over them.
+    let mut by_site: Vec<_> = admitted.iter().zip(cards).collect();
+    by_site.sort_by_cached_key(|(_, card)| card.site.as_deref().map(str::to_ascii_lowercase));
+    for (&node, card) in by_site {
+        record(roster, &mut named, node, card, &free_duty).map_err(|reason| refusal(card, &reason))?;
     }
     if roster.nodes.len() > NODES_MAX {
         return Err(format!("a network has at most {NODES_MAX} nodes"));
@@ -77,7 +84,7 @@ fn record(
     named: &mut BTreeMap<String, HostId>,
     node: NodeId,
     card: &NodeCard,
-    free_duty: impl FnOnce(&Roster) -> Duty,
+    free_duty: impl FnOnce(&Roster, Option<SiteId>) -> Duty,
 ) -> Result<(), String> {
     let old = roster.nodes.get(&node).cloned();
     match &old {
@@ -94,7 +101,8 @@ fn record(
     let id = id.unwrap_or(roster.next_host_id());
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
-    host.take(card, || bound.unwrap_or_else(|| free_duty(roster)));
+    roster.take_site(id, card)?;
+    host.take(card, || bound.unwrap_or_else(|| free_duty(roster, roster.site_of_host(id))));
     // A host that ever saw a worker's address must never hold mail, nor the other way round.
     if let Some(fixed) = host.role.filter(|fixed| ![*fixed, NodeRole::Directory].contains(&card.role)) {
         return Err(format!(
@@ -125,14 +133,23 @@ fn former_duty(roster: &Roster, card: &NodeCard) -> Option<Duty> {
     relayed?.duty
 }
 
-/// The duty with the fewest hosts, and then with the most that have fallen silent. Both kinds of guard need middles, so they win a tie.
-fn most_needed_duty(roster: &Roster, fleet: &Fleet) -> Duty {
+/// The duty that is short of hosts, or else has the fewest in `site`, in all, or running. Both kinds of guard need middles, so they win a tie.
+fn most_needed_duty(roster: &Roster, site: Option<SiteId>, fleet: &Fleet) -> Duty {
     let hosts = |duty: Duty, counts: &dyn Fn(NodeId) -> bool| {
         let relays = roster.with_role(NodeRole::Relay).filter(|(node, _)| roster.duty(*node) == Some(duty));
         let serving = relays.filter(|(node, record)| record.state == NodeState::Active && counts(*node));
         serving.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
     };
     let may_be_up = |node| fleet.is_up(node) || fleet.last_sighting(node).is_none();
-    let strength = |&duty: &Duty| (hosts(duty, &|_| true), hosts(duty, &may_be_up));
+    let hosts_in =
+        |duty, site: Option<SiteId>| site.map_or(0, |_| hosts(duty, &|node| roster.site(node) == site));
+    let strength = |&duty: &Duty| {
+        let all = hosts(duty, &|_| true);
+        // The next host is likeliest to be in a site with few, and must not be left only the duty that is there already.
+        let first = roster.nodes.keys().find(|node| roster.duty(**node) == Some(duty));
+        let home = first.and_then(|&node| roster.site(node));
+        let at_home: usize = Duty::ALL.into_iter().map(|duty| hosts_in(duty, home)).sum();
+        (all.min(DUTY_HOSTS_MIN), hosts_in(duty, site), all, at_home, hosts(duty, &may_be_up))
+    };
     [Duty::Middle, Duty::Read, Duty::Send].into_iter().min_by_key(strength).expect("there are duties")
 }

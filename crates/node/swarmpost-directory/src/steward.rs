@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, NodeRecord, NodeRole, NodeState, Roster, Signers};
+use swarmpost_map::{
+    DIRECTORY_NODES_MIN, Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId,
+};
+use swarmpost_wire::report::report_interval;
 
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
@@ -31,7 +34,7 @@ const DIALLED_BY: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Steward {
     /// The nodes that a plan could use, and how many more are awaited.
-    stock: (Vec<NodeId>, usize),
+    stock: (Vec<(NodeId, Option<SiteId>)>, usize),
     stock_changed: Moment,
     unplanned_since: Option<Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
@@ -76,8 +79,8 @@ impl Steward {
                     || candidates.contains_key(node)
                     || draft.map.onion_keys.contains_key(node))
         };
-        let stock =
-            (candidates.keys().copied().collect(), draft.roster.nodes.iter().filter(is_awaited).count());
+        let usable = candidates.iter().map(|(&node, candidate)| (node, candidate.site));
+        let stock = (usable.collect(), draft.roster.nodes.iter().filter(is_awaited).count());
         if stock != self.stock {
             (self.stock, self.stock_changed) = (stock, fleet.now());
             self.unplanned_since.get_or_insert(fleet.now());
@@ -102,7 +105,8 @@ impl Steward {
         let candidates = self.take_stock(draft, fleet);
         let quiet = if self.stock.1 > 0 { QUIET_AWAITING_NODES } else { QUIET };
         let settling = self.unplanned_since.is_some_and(|since| {
-            fleet.now() - self.stock_changed < quiet && fleet.now() - since < UNPLANNED_MAX
+            (fleet.now() - self.stock_changed < quiet || is_losing_a_site(&draft.roster, fleet, &candidates))
+                && fleet.now() - since < UNPLANNED_MAX
         });
         if settling || fleet.suspects_itself() {
             return;
@@ -164,20 +168,38 @@ impl Draft {
         let placed: BTreeSet<_> = self.ledger.layout.swarms.values().flatten().collect();
         let staying =
             self.roster.with_role(NodeRole::Storage).filter(|(_, record)| record.state == NodeState::Active);
-        let all =
-            staying.map(|(node, record)| (node, Candidate { host: record.host, up: fleet.is_up(node) }));
+        let all = staying.map(|(node, &NodeRecord { host, .. })| {
+            let disk_bytes = fleet.report(node).map_or(0, |report| {
+                report.shards.iter().fold(report.free_bytes, |sum, copy| sum.saturating_add(copy.bytes))
+            });
+            (
+                node,
+                Candidate { host, site: self.roster.site_of_host(host), disk_bytes, up: fleet.is_up(node) },
+            )
+        });
         all.filter(|(node, candidate)| candidate.up || placed.contains(node)).collect()
     }
 
     pub fn weights(&self, fleet: &Fleet) -> Vec<Weight> {
-        let weigh = |(shard, plan): (ShardId, _)| Weight {
+        let weigh = |(shard, plan): (ShardId, &ShardPlan)| Weight {
             bytes: fleet.view(shard, plan).bytes,
             requests_per_second: fleet.load(shard),
             surge_per_second: fleet.surge(shard),
             in_transit: self.map.placement(shard).swarm != self.ledger.layout.shards[shard.0 as usize],
+            is_moving: plan.holders
+                != self.ledger.layout.swarms[&self.ledger.layout.shards[shard.0 as usize]],
         };
         (0..).map(ShardId).zip(&self.roster.shards).map(weigh).collect()
     }
+}
+
+/// Whether more of a site's nodes are about to be declared lost. They last reported at different times.
+fn is_losing_a_site(roster: &Roster, fleet: &Fleet, candidates: &BTreeMap<NodeId, Candidate>) -> bool {
+    let is_due = |node| {
+        let left = roster.policy.replace_after.checked_sub(fleet.absence(node));
+        left.is_some_and(|left| left <= 2 * report_interval(&roster.policy))
+    };
+    candidates.iter().any(|(&node, candidate)| candidate.site.is_some() && !candidate.up && is_due(node))
 }
 
 /// A lost voter counts as one of the two bad disks that an election survives. Past two, only the operator may say so.
@@ -200,8 +222,8 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
             map.onion_keys.insert(node, vec![key]);
         }
         let active = record.state == NodeState::Active;
-        if let Some(duty) = roster.duty(node).filter(|_| active && map.onion_keys.contains_key(&node)) {
-            map.relays.insert(node, record.relay(duty));
+        if let Some(relay) = roster.relay(node).filter(|_| active && map.onion_keys.contains_key(&node)) {
+            map.relays.insert(node, relay);
         }
         if let Some(duty) = map.relays.get(&node).filter(|_| !active).map(|relay| relay.duty) {
             let others = map.relays.iter().filter(|(other, _)| **other != node);

@@ -25,7 +25,10 @@ impl Fleet {
 
     fn join(&mut self, host: u32) {
         self.admitted += 1;
-        self.nodes.insert(NodeId(self.admitted), Candidate { host: HostId(host), up: true });
+        self.nodes.insert(
+            NodeId(self.admitted),
+            Candidate { host: HostId(host), site: None, disk_bytes: 1 << 40, up: true },
+        );
     }
 
     /// Plans, checks what must always hold, and returns the number of shard copies that the change takes.
@@ -104,10 +107,10 @@ fn a_departure_costs_nothing_then_one_share_then_a_swarm() {
 }
 
 #[test]
-fn a_new_swarm_takes_its_share_and_nothing_else_moves() {
+fn a_new_swarm_takes_its_share_and_trades_four_members_for_older_ones() {
     let mut fleet = Fleet::new(60, 60, 120);
     (100..106).for_each(|host| fleet.join(host));
-    assert_eq!((fleet.replan(), fleet.sizes()), (10 * 6, vec![6; 11]));
+    assert_eq!((fleet.replan(), fleet.sizes()), (10 * 6 + 4 * 10, vec![6; 11]));
 }
 
 #[test]
@@ -168,8 +171,10 @@ fn twenty_thousand_nodes_are_planned_with_few_copies() {
     };
     assert_eq!(timed("no change", &|_| {}), 0);
     // A member holds 12 or 13 shards, so no change here need cost more than that for each node.
+    // Four of six newcomers also displace a member each.
     assert!(
-        timed("1,000 join", &|fleet| (0..1000).for_each(|node| fleet.join(5000 + node % 100))) <= 13 * 1000
+        timed("1,000 join", &|fleet| (0..1000).for_each(|node| fleet.join(5000 + node % 100)))
+            <= 13 * 1000 * 10 / 6
     );
     assert!(timed("3,000 leave", &|fleet| fleet.nodes.retain(|_, node| node.host.0 >= 300)) <= 13 * 3000);
 }

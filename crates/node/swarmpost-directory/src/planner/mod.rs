@@ -1,16 +1,19 @@
 //! Placement as a pure function: which nodes form each swarm, and which swarm holds each shard.
 //!
-//! It plans the end state at once, so nothing is copied twice, and leaves pacing to its caller. A layout that is good
-//! enough comes back unchanged.
+//! It plans the end state at once, so nothing is copied twice, and leaves pacing to its caller. Only swarms that are
+//! crowded into a site mend a few at a time. A layout that is good enough comes back unchanged.
 
+mod capacity;
 mod shards;
+mod spares;
+mod spreading;
 mod swarms;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId, SwarmId};
-use swarmpost_map::Network;
+use swarmpost_map::{Network, SiteId};
 
 pub(crate) use shards::hot_load;
 
@@ -45,6 +48,10 @@ impl Layout {
 pub struct Candidate {
     /// Its failure domain.
     pub host: HostId,
+    /// The host's, if the operator has said.
+    pub site: Option<SiteId>,
+    /// What it holds, and has room for.
+    pub disk_bytes: u64,
     /// One that is away keeps its place, but is given no new one.
     pub up: bool,
 }
@@ -60,13 +67,15 @@ pub struct Weight {
     pub surge_per_second: f64,
     /// Whether it has yet to reach its planned swarm, so that sending it elsewhere wastes little.
     pub in_transit: bool,
+    /// Whether its members are not yet the planned ones.
+    pub is_moving: bool,
 }
 
 /// The layout that should follow `old`. `weights` has an entry for every shard.
 ///
 /// If `nodes` cannot make even one swarm, nothing changes.
 pub fn plan(old: &Layout, nodes: &BTreeMap<NodeId, Candidate>, weights: &[Weight]) -> Layout {
-    let Some((swarms, swarms_formed)) = swarms::regroup(old, nodes) else { return old.clone() };
+    let Some((swarms, swarms_formed)) = swarms::regroup(old, nodes, weights) else { return old.clone() };
     let shards = shards::deal(&old.shards, swarms.keys().copied(), weights);
     Layout { swarms, shards, swarms_formed }
 }

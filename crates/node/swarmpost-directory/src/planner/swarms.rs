@@ -5,70 +5,51 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::limits::{SWARM_MEMBERS_MAX, SWARM_MEMBERS_MIN};
 use swarmpost_base::{HostId, NodeId, SwarmId};
+use swarmpost_map::members_per_site_max;
 
-use super::{Candidate, Layout};
-
-/// One to spare, and room for one more.
-const SWARM_MEMBERS_IDEAL: usize = 6;
+use super::{Candidate, Layout, Weight, capacity::Capacity, spares::Spares};
 
 /// The new swarms and the count of all ever formed, or `None` if there can be none.
 pub(super) fn regroup(
     old: &Layout,
     nodes: &BTreeMap<NodeId, Candidate>,
+    weights: &[Weight],
 ) -> Option<(BTreeMap<SwarmId, Vec<NodeId>>, u32)> {
     let mut groups = Groups::new(old, nodes);
-    let capacity = groups.capacity();
-    while groups.swarms.len() > capacity.most_swarms() {
+    groups.choose_repair_cap(weights);
+    let most = groups.capacity(SWARM_MEMBERS_MAX).most_swarms();
+    while groups.swarms.len() > most {
         groups.dissolve_smallest();
     }
     groups.refill();
+    let capacity = groups.capacity(groups.site_cap);
     let (needed, ideal) = (capacity.fewest_swarms_using_all(), capacity.ideal_swarms());
-    // Spares alone may form a swarm. Working members are uprooted only when nodes would otherwise sit idle.
-    while groups.swarms.len() < ideal && groups.form(groups.swarms.len() < needed) {
-        groups.top_up_newest(ideal - groups.swarms.len());
+    if groups.swarms.len() < ideal {
+        // A swarm that cannot be completed has uprooted members by then, so a copy finds out how many can.
+        let reachable = groups.clone().grow(ideal, needed, ideal);
+        groups.grow(reachable, needed, ideal);
     }
     groups.deal_spares();
+    groups.mix_newcomers(old.swarms_formed);
+    let changed = groups.swarms.iter().filter(|(swarm, members)| old.swarms.get(swarm) != Some(members));
+    let moving = old.shards.iter().zip(weights).filter(|(_, weight)| weight.is_moving);
+    groups.mend(changed.map(|(swarm, _)| *swarm).chain(moving.map(|(swarm, _)| *swarm)).collect());
     groups.swarms.values_mut().for_each(|members| members.sort_unstable());
     (!groups.swarms.is_empty()).then_some((groups.swarms, groups.formed))
 }
 
-/// How many usable nodes each host has. A host can give each swarm only one.
-struct Capacity(Vec<usize>);
-
-impl Capacity {
-    fn nodes_used(&self, swarms: usize) -> usize {
-        self.0.iter().map(|&count| count.min(swarms)).sum::<usize>().min(swarms * SWARM_MEMBERS_MAX)
-    }
-
-    fn count_while(&self, holds: impl Fn(usize) -> bool) -> usize {
-        let counts: Vec<_> = (1..=self.0.iter().sum::<usize>() / SWARM_MEMBERS_MIN).collect();
-        counts.partition_point(|&swarms| holds(swarms))
-    }
-
-    fn most_swarms(&self) -> usize {
-        self.count_while(|swarms| self.nodes_used(swarms) >= swarms * SWARM_MEMBERS_MIN)
-    }
-
-    fn fewest_swarms_using_all(&self) -> usize {
-        let all = self.nodes_used(self.most_swarms());
-        (self.count_while(|swarms| self.nodes_used(swarms) < all) + 1).min(self.most_swarms())
-    }
-
-    fn ideal_swarms(&self) -> usize {
-        let rounded = (self.nodes_used(self.most_swarms()) + SWARM_MEMBERS_IDEAL / 2) / SWARM_MEMBERS_IDEAL;
-        rounded.clamp(self.fewest_swarms_using_all(), self.most_swarms())
-    }
-}
-
 #[derive(Clone)]
-struct Groups<'a> {
-    nodes: &'a BTreeMap<NodeId, Candidate>,
-    swarms: BTreeMap<SwarmId, Vec<NodeId>>,
+pub(super) struct Groups<'a> {
+    pub nodes: &'a BTreeMap<NodeId, Candidate>,
+    pub swarms: BTreeMap<SwarmId, Vec<NodeId>>,
+    pub spares: Spares,
+    /// The most members that a swarm should have in one site. Growth never passes it.
+    pub site_cap: usize,
+    /// The same, or more if the swarms that there are cannot be kept to it.
+    pub repair_cap: usize,
     formed: u32,
-    spares: BTreeMap<HostId, Vec<NodeId>>,
-    /// Hosts with the most spares go first, or their last nodes would find no swarm to join.
-    spare_hosts: BTreeSet<(Reverse<usize>, HostId)>,
-    spare_count: usize,
+    /// Where the next search for a member to displace begins.
+    last_displaced: SwarmId,
     /// Swarms with a member to give, by members that are up and then by size.
     donors: BTreeSet<(usize, usize, SwarmId)>,
 }
@@ -84,53 +65,79 @@ impl<'a> Groups<'a> {
                 nodes.get(member).is_some_and(|node| hosts.insert(node.host)) && placed.insert(*member)
             });
         }
-        let (spares, spare_hosts, spare_count, donors) = Default::default();
-        let mut groups =
-            Self { nodes, swarms, formed: old.swarms_formed, spares, spare_hosts, spare_count, donors };
+        let sites: BTreeSet<_> = nodes.values().filter_map(|node| node.site).collect();
+        let site_cap = members_per_site_max(sites.len());
+        let mut groups = Self {
+            nodes,
+            swarms,
+            spares: Spares::new(nodes),
+            site_cap,
+            repair_cap: site_cap,
+            formed: old.swarms_formed,
+            last_displaced: SwarmId(0),
+            donors: BTreeSet::new(),
+        };
         groups.list_donors();
         nodes.keys().rev().filter(|node| !placed.contains(node)).for_each(|&node| groups.add_spare(node));
+        groups.site_cap = groups.least_cap_for(1);
         groups
     }
 
-    fn capacity(&self) -> Capacity {
-        let mut counts = BTreeMap::<HostId, usize>::new();
-        for node in self.swarms.values().chain(self.spares.values()).flatten() {
-            *counts.entry(self.nodes[node].host).or_default() += 1;
-        }
-        Capacity(counts.into_values().collect())
+    pub fn capacity(&self, site_cap: usize) -> Capacity {
+        let usable = self.swarms.values().flatten().chain(self.spares.all());
+        Capacity::new(usable.map(|node| self.nodes[node]), site_cap)
+    }
+
+    fn least_cap_for(&self, swarms: usize) -> usize {
+        let mut caps = [self.site_cap, self.site_cap.max(members_per_site_max(2))].into_iter();
+        caps.find(|&cap| cap == SWARM_MEMBERS_MAX || self.capacity(cap).most_swarms() >= swarms)
+            .unwrap_or(SWARM_MEMBERS_MAX)
+    }
+
+    /// A site's first or last few nodes must not shrink the whole fleet to the swarms that they can join. So the cap may cost
+    /// at most half of the swarms, and must leave their disks half empty.
+    fn choose_repair_cap(&mut self, weights: &[Weight]) {
+        let mut disks: Vec<_> =
+            self.nodes.values().filter(|node| node.up).map(|node| node.disk_bytes).collect();
+        disks.sort_unstable();
+        let half_disk = disks.get(disks.len() / 2).map_or(0, |bytes| bytes / 2).max(1);
+        let for_room = weights.iter().map(|weight| weight.bytes).sum::<u64>().div_ceil(half_disk) as usize;
+        let uncapped = self.swarms.len().min(self.capacity(SWARM_MEMBERS_MAX).ideal_swarms());
+        self.repair_cap = self.least_cap_for(for_room.clamp(uncapped / 2, uncapped));
     }
 
     fn add_spare(&mut self, node: NodeId) {
-        let Candidate { host, up: true } = self.nodes[&node] else { return };
-        let spares = self.spares.entry(host).or_default();
-        self.spare_hosts.remove(&(Reverse(spares.len()), host));
-        spares.push(node);
-        self.spare_count += 1;
-        self.spare_hosts.insert((Reverse(spares.len()), host));
-    }
-
-    fn take_spare(&mut self, host: HostId) -> Option<NodeId> {
-        let spares = self.spares.get_mut(&host)?;
-        self.spare_hosts.remove(&(Reverse(spares.len()), host));
-        let node = spares.pop()?;
-        self.spare_count -= 1;
-        if !spares.is_empty() {
-            self.spare_hosts.insert((Reverse(spares.len()), host));
+        if let Candidate { host, up: true, .. } = self.nodes[&node] {
+            self.spares.add(host, node);
         }
-        Some(node)
     }
 
-    fn has_room_for(&self, swarm: SwarmId, host: HostId) -> bool {
-        self.swarms[&swarm].iter().all(|member| self.nodes[member].host != host)
+    fn hosts(&self, swarm: SwarmId) -> Vec<HostId> {
+        self.swarms[&swarm].iter().map(|member| self.nodes[member].host).collect()
     }
 
-    fn join(&mut self, swarm: SwarmId, node: NodeId) {
+    pub fn hosts_without(&self, swarm: SwarmId, member: NodeId) -> Vec<HostId> {
+        self.hosts(swarm).into_iter().filter(|host| *host != self.nodes[&member].host).collect()
+    }
+
+    /// How many members stand in `member`'s site, or 0 if it has none.
+    pub fn in_site_of(&self, swarm: SwarmId, member: NodeId) -> usize {
+        let Some(site) = self.nodes[&member].site else { return 0 };
+        self.swarms[&swarm].iter().filter(|other| self.nodes[other].site == Some(site)).count()
+    }
+
+    pub fn join(&mut self, swarm: SwarmId, node: NodeId) {
         self.swarms.entry(swarm).or_default().push(node);
     }
 
-    fn spare_for(&mut self, swarm: SwarmId) -> Option<NodeId> {
-        let &(_, host) = self.spare_hosts.iter().find(|(_, host)| self.has_room_for(swarm, *host))?;
-        self.take_spare(host)
+    pub fn leave(&mut self, swarm: SwarmId, node: NodeId) {
+        self.swarms.entry(swarm).or_default().retain(|member| *member != node);
+    }
+
+    /// Makes a spare of a member.
+    pub fn release(&mut self, swarm: SwarmId, node: NodeId) {
+        self.leave(swarm, node);
+        self.add_spare(node);
     }
 
     /// Lists `swarm` among the donors if it has more members than it needs.
@@ -142,35 +149,60 @@ impl<'a> Groups<'a> {
         }
     }
 
-    fn list_donors(&mut self) {
+    pub fn list_donors(&mut self) {
         self.donors.clear();
         self.swarms.keys().copied().collect::<Vec<_>>().into_iter().for_each(|swarm| self.offer(swarm));
     }
 
-    /// Takes the newest member that fits from the swarm that can best do without one.
-    fn donor_for(&mut self, swarm: SwarmId) -> Option<NodeId> {
-        let fits =
-            |member: &&NodeId| self.nodes[member].up && self.has_room_for(swarm, self.nodes[member].host);
+    /// The members of `donor` that a swarm on `hosts` could take.
+    fn movable(&self, donor: SwarmId, hosts: &[HostId], site_cap: usize) -> Vec<NodeId> {
+        let fits = |node: &Candidate| node.up && self.spares.fits(hosts, node.host, site_cap);
+        self.swarms
+            .get(&donor)
+            .into_iter()
+            .flatten()
+            .copied()
+            .filter(|member| fits(&self.nodes[member]))
+            .collect()
+    }
+
+    /// Takes a member from the swarm that can best do without one: the newest that fits, of its fullest site.
+    fn donor_for(&mut self, swarm: SwarmId, site_cap: usize) -> Option<NodeId> {
+        let hosts = self.hosts(swarm);
         let (rank, node) = self.donors.iter().rev().find_map(|&rank @ (.., donor)| {
-            Some((rank, *self.swarms.get(&donor)?.iter().filter(fits).max()?))
+            let movable = self.movable(donor, &hosts, site_cap).into_iter();
+            Some((rank, movable.max_by_key(|&member| (self.in_site_of(donor, member), member))?))
         })?;
         self.donors.remove(&rank);
-        self.swarms.get_mut(&rank.2)?.retain(|member| *member != node);
+        self.leave(rank.2, node);
         self.offer(rank.2);
         Some(node)
     }
 
+    /// Takes a member from a swarm that can have a spare in its place.
+    fn displaced_for(&mut self, swarm: SwarmId, site_cap: usize) -> Option<NodeId> {
+        let hosts = (self.spares.count() > 0).then(|| self.hosts(swarm))?;
+        let in_turn =
+            self.swarms.range(self.last_displaced..).chain(self.swarms.range(..self.last_displaced));
+        for donor in Vec::from_iter(in_turn.map(|(&donor, _)| donor)) {
+            for member in self.movable(donor, &hosts, site_cap) {
+                if let Some(spare) = self.spares.take_for(&self.hosts_without(donor, member), site_cap) {
+                    self.leave(donor, member);
+                    self.join(donor, spare);
+                    self.last_displaced = donor;
+                    return Some(member);
+                }
+            }
+        }
+        None
+    }
+
     /// Brings `swarm` up to the least size, and says whether it could.
-    fn fill(&mut self, swarm: SwarmId, may_uproot: bool) -> bool {
+    pub fn fill(&mut self, swarm: SwarmId, may_uproot: bool, site_cap: usize) -> bool {
         while self.swarms[&swarm].len() < SWARM_MEMBERS_MIN {
-            let mut node = self.spare_for(swarm);
+            let mut node = self.spares.take_for(&self.hosts(swarm), site_cap);
             if node.is_none() && may_uproot {
-                // A spare on the wrong host may still free a member of some other swarm.
-                node = self.donor_for(swarm).or_else(|| {
-                    self.deal_spares();
-                    self.list_donors();
-                    self.donor_for(swarm)
-                });
+                node = self.donor_for(swarm, site_cap).or_else(|| self.displaced_for(swarm, site_cap));
             }
             let Some(node) = node else { return false };
             self.join(swarm, node);
@@ -183,7 +215,7 @@ impl<'a> Groups<'a> {
         loop {
             let short = self.swarms.iter().filter(|(_, members)| members.len() < SWARM_MEMBERS_MIN);
             let Some((&swarm, _)) = short.max_by_key(|(_, members)| members.len()) else { return };
-            if !self.fill(swarm, true) {
+            if !(self.site_cap..=self.repair_cap).any(|cap| self.fill(swarm, true, cap)) {
                 self.dissolve_smallest();
             }
         }
@@ -191,32 +223,36 @@ impl<'a> Groups<'a> {
 
     fn dissolve_smallest(&mut self) {
         let smallest = self.swarms.iter().min_by_key(|(swarm, members)| (members.len(), Reverse(**swarm)));
-        let members = smallest.map(|(&swarm, _)| swarm).and_then(|swarm| self.swarms.remove(&swarm));
-        members.into_iter().flatten().for_each(|member| self.add_spare(member));
+        if let Some((&swarm, _)) = smallest {
+            self.dissolve(swarm);
+        }
     }
 
-    /// Forms one more swarm, or changes nothing.
-    fn form(&mut self, may_uproot: bool) -> bool {
-        let before = match self.spare_hosts.len() >= SWARM_MEMBERS_MIN {
-            true => None,
-            false if may_uproot => Some(self.clone()),
-            false => return false,
-        };
-        self.formed += 1;
-        self.swarms.insert(SwarmId(self.formed), Vec::new());
-        let filled = self.fill(SwarmId(self.formed), may_uproot);
-        if let Some(before) = before.filter(|_| !filled) {
-            *self = before;
+    pub fn dissolve(&mut self, swarm: SwarmId) {
+        self.swarms.remove(&swarm).into_iter().flatten().for_each(|member| self.add_spare(member));
+    }
+
+    /// Forms swarms until there are `count`, and returns how many whole ones there are.
+    ///
+    /// Spares alone may form one. Working members are uprooted only for those `needed` to keep nodes from sitting idle.
+    fn grow(&mut self, count: usize, needed: usize, ideal: usize) -> usize {
+        for whole in self.swarms.len()..count {
+            self.formed += 1;
+            self.swarms.insert(SwarmId(self.formed), Vec::new());
+            if !self.fill(SwarmId(self.formed), whole < needed, self.site_cap) {
+                return whole;
+            }
+            self.top_up_newest(ideal - self.swarms.len());
         }
-        filled
+        count
     }
 
     /// Gives the newest swarm a sixth member now, if the swarms still to be formed can do without. Left until last, the
     /// spares may all be on hosts that it already has.
     fn top_up_newest(&mut self, swarms_to_form: usize) {
         let swarm = SwarmId(self.formed);
-        if self.spare_count > swarms_to_form * SWARM_MEMBERS_MIN
-            && let Some(node) = self.spare_for(swarm)
+        if self.spares.count() > swarms_to_form * SWARM_MEMBERS_MIN
+            && let Some(node) = self.spares.take_for(&self.hosts(swarm), self.site_cap)
         {
             self.join(swarm, node);
             self.offer(swarm);
@@ -225,17 +261,27 @@ impl<'a> Groups<'a> {
 
     /// Puts each spare in the smallest swarm that can take it.
     fn deal_spares(&mut self) {
-        let sizes = self.swarms.iter().map(|(&swarm, members)| (members.len(), swarm));
-        let mut open: BTreeSet<_> = sizes.filter(|(size, _)| *size < SWARM_MEMBERS_MAX).collect();
-        for (_, host) in self.spare_hosts.clone() {
-            while let Some(&(size, swarm)) = open.iter().find(|(_, swarm)| self.has_room_for(*swarm, host))
-                && let Some(node) = self.take_spare(host)
+        let roomy = self.swarms.iter().filter(|(_, members)| members.len() < SWARM_MEMBERS_MAX);
+        let mut open: BTreeMap<_, _> =
+            roomy.map(|(&swarm, members)| ((members.len(), swarm), self.hosts(swarm))).collect();
+        let mut full_zones = BTreeSet::new();
+        for host in self.spares.hosts() {
+            let zone = self.spares.zone(host);
+            while !full_zones.contains(&zone)
+                && let Some((&(size, swarm), _)) =
+                    open.iter().find(|(_, hosts)| self.spares.fits(hosts, host, self.site_cap))
+                && let Some(node) = self.spares.take(host)
             {
                 self.join(swarm, node);
                 open.remove(&(size, swarm));
                 if size + 1 < SWARM_MEMBERS_MAX {
-                    open.insert((size + 1, swarm));
+                    open.insert((size + 1, swarm), self.hosts(swarm));
                 }
+            }
+            if !full_zones.contains(&zone)
+                && !open.values().any(|hosts| self.spares.is_open(hosts, zone, self.site_cap))
+            {
+                full_zones.insert(zone);
             }
         }
     }
