@@ -7,10 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, codec};
 
+use crate::keeping::Keeping;
 use crate::mail::Era;
 use crate::record::{
-    HISTORY, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
-    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, Turn,
+    HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
+    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, TURNS, Turn,
 };
 
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
@@ -128,6 +129,7 @@ pub struct RecordPages {
     /// The shelf and index at which the next page starts.
     next: Option<(u8, u32)>,
     turns: Vec<Turn>,
+    keeping: Option<Keeping>,
 }
 
 impl RecordPages {
@@ -139,6 +141,11 @@ impl RecordPages {
     /// Adds these to the last page.
     pub fn with_turns(self, turns: Vec<Turn>) -> Self {
         Self { turns, ..self }
+    }
+
+    /// And this.
+    pub fn with_keeping(self, keeping: Option<Keeping>) -> Self {
+        Self { keeping, ..self }
     }
 }
 
@@ -168,8 +175,11 @@ impl Iterator for RecordPages {
         self.next = rest.peek().map(|slot| (slot.shelf, slot.index));
         let (record, end) = (self.record.take(), self.next.is_none());
         let mut page = RecordPage { record, lacking: self.lacking, oldest: self.oldest, slots, end };
+        if let Some(keeping) = self.keeping.filter(|_| end) {
+            page.add(KEEPING, &keeping);
+        }
         if end && !self.turns.is_empty() {
-            page.add_turns(&self.turns);
+            page.add(TURNS, &self.turns);
         }
         Some(page)
     }
@@ -266,6 +276,7 @@ impl Held {
             oldest,
             next: Some((0, 0)),
             turns: Vec::new(),
+            keeping: None,
         }
     }
 
@@ -338,6 +349,26 @@ impl Held {
         {
             *self = std::mem::take(self).followed_by(put.record.clone(), slots);
         }
+    }
+
+    /// Applies a piece of a record that need not descend from this one. If it `is_whole`, no slot of this one is kept.
+    pub fn apply_copy(&mut self, put: &Put, is_whole: bool) -> Result<(), RecordError> {
+        let slots = self.stage(put)?;
+        if put.last {
+            let base = if is_whole { Self::default() } else { std::mem::take(self) };
+            *self = base.followed_by(put.record.clone(), slots);
+        }
+        Ok(())
+    }
+
+    /// What a swarm has noted beside the record. No signature covers it, and no reader is sent it.
+    pub fn note(&self) -> Option<&Bytes> {
+        self.slots.get(KEEPING, 0)
+    }
+
+    /// Replaces that.
+    pub fn set_note(&mut self, data: Bytes) {
+        self.slots.put(Slot { shelf: KEEPING, index: 0, written: 0, data });
     }
 
     /// This state with another record and its changed slots. [`Held::lacking`] then says which shelves do not match.

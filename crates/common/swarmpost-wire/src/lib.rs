@@ -1,13 +1,14 @@
 //! Every message that crosses a link. All are postcard; new variants go at the end of their enum.
 //!
 //! - [`mail`]: worker and swarm member, inside the onion.
-//! - [`record`]: a mailbox's signed record, and [`held`]: how it changes.
+//! - [`record`]: a mailbox's signed record, [`held`]: how it changes, and [`keeping`]: what its swarm says of it.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
 mod health;
 pub mod held;
+pub mod keeping;
 pub mod link;
 pub mod machine;
 pub mod mail;

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Signature, SigningKey, codec};
 
+use crate::keeping::Keeping;
+
 /// Slots stand on this many shelves. A reader asks for whole shelves, and so does not show which slot it needs.
 pub const SHELVES: u8 = 68;
 /// The shelf whose slot `n` is the [`ShelfSum`] of shelf `n`. [`Record::sums`] is its own hash.
@@ -20,6 +22,8 @@ pub const SUCCESSIONS: u8 = 2;
 /// No record has this shelf. The last page of an answer ends with a slot on it, in which the swarm lists [`Turn`]s.
 /// A request that starts at index `n` of it is answered with the turns from record `n` back.
 pub const TURNS: u8 = SHELVES;
+/// Nor has any record this one. A member keeps its own note there, and a last page has its [`Keeping`] there.
+pub const KEEPING: u8 = SHELVES + 1;
 /// The most turns in one answer.
 pub const TURNS_MAX: usize = 64;
 /// The longest slot, and the longest body with its extras.
@@ -260,13 +264,18 @@ impl RecordPage {
         slot.and_then(|slot| codec::decode(&slot.data).ok()).unwrap_or_default()
     }
 
+    /// What the swarm says of the record, if this is the last page and the swarm has had time to look at it.
+    pub fn keeping(&self) -> Option<Keeping> {
+        codec::decode(&self.slots.iter().rfind(|slot| slot.shelf == KEEPING)?.data).ok()
+    }
+
     /// The record of its earliest turn, if there may be earlier ones that it had no room for.
     pub fn turns_cut_at(&self) -> Option<u32> {
         self.turns().get(TURNS_MAX - 1).map(|turn| turn.record)
     }
 
-    pub(crate) fn add_turns(&mut self, turns: &[Turn]) {
-        self.slots.push(Slot { shelf: TURNS, index: 0, written: 0, data: codec::encode(turns).into() });
+    pub(crate) fn add(&mut self, shelf: u8, value: &impl Serialize) {
+        self.slots.push(Slot { shelf, index: 0, written: 0, data: codec::encode(value).into() });
     }
 }
 
