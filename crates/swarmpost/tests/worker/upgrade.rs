@@ -1,5 +1,7 @@
 //! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
 
+mod seasoned;
+
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
@@ -57,13 +59,18 @@ async fn upgraded(folder: &Path, memory: &Path, lacks_middles: bool) -> LocalNet
     network
 }
 
-/// The release's network, running, and the homes of Ann, her backup, Bob, Carol, Dan and Erin.
-fn released(release: &str) -> ([TempDir; 2], LocalNetwork, [Worker; 6]) {
-    let (folder, memory) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap());
-    let archive = format!("{}/tests/releases/{release}-groups.tar.gz", env!("CARGO_MANIFEST_DIR"));
+fn unpack(name: &str) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("{}/tests/releases/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(
         Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()).status().unwrap().success()
     );
+    folder
+}
+
+/// The release's network, running, and the homes of Ann, her backup, Bob, Carol, Dan and Erin.
+fn released(release: &str) -> ([TempDir; 2], LocalNetwork, [Worker; 6]) {
+    let (folder, memory) = (unpack(&format!("{release}-groups")), TempDir::new_in("/dev/shm").unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let network =
         runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), release == "0.1.0"));
@@ -89,7 +96,11 @@ fn state(worker: &Worker, name: &str) -> (String, u64) {
 
 #[test]
 fn groups_with_records_keep_their_posts_and_queued_changes() {
-    ["0.2.0", "0.3.0"].into_iter().for_each(assert_that_posts_and_changes_are_kept);
+    std::thread::scope(|scope| {
+        for release in ["0.2.0", "0.3.0", "0.4.0"] {
+            scope.spawn(|| assert_that_posts_and_changes_are_kept(release));
+        }
+    });
 }
 
 fn assert_that_posts_and_changes_are_kept(release: &str) {
@@ -102,6 +113,11 @@ fn assert_that_posts_and_changes_are_kept(release: &str) {
     assert_eq!(fetched, ["for the orphans", "queued by ann", "queued by dan", "three", "two"]);
     assert_eq!(erin.fetch(), ["one", "two", "three", "queued by ann", "queued by dan"]);
     assert!(!carol.fetch().iter().any(|text| text == "three" || text.starts_with("queued")));
+    // Since 0.4.0 a home knows when it has been copied, as by unpacking, and asks before it removes anybody.
+    if release == "0.4.0" {
+        bob.fails(&["sync"], 3, "1 change held");
+        bob.ok(&["group", "confirm", "Trimmed", "--wait"]);
+    }
     bob.ok(&["sync"]);
     assert_eq!(state(&backup, "Team"), ("active".to_owned(), 4));
     assert_eq!(state(&ann, "Trimmed"), ("active".to_owned(), 2));
