@@ -66,7 +66,7 @@ impl From<Contact> for Target {
 }
 
 /// Why a dial failed or a link ended. A later one says more than an earlier.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub enum Obstacle {
     /// No packet could leave.
     #[error(

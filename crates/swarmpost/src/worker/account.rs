@@ -6,8 +6,9 @@ use anyhow::Context;
 use clap::Args;
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
-use swarmpost_base::{NetworkId, WallTime};
-use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode, Tx};
+use swarmpost_base::NetworkId;
+use swarmpost_client::requests as ask;
+use swarmpost_client::{Error, Home, Identity, Invite, Options};
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
@@ -53,7 +54,9 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (home, note) = match reclaimed {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.
-            if read(&home, |tx| tx.is_own_network(&invite)).is_ok_and(|is_own| is_own != Some(true)) {
+            if call(&home, ask::IsOwnNetwork { invite: invite.to_string() })
+                .is_ok_and(|is_own| is_own != Some(true))
+            {
                 return Err(Exit::BadInput.because(
                     "that invite is not for this home's network; give the one that it joined with, or use another --home",
                 ));
@@ -71,11 +74,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 .to_owned(),
         ),
     };
-    put_off(|| {
-        home.store(StoreMode::Shared)?.write(WallTime(0), |tx| {
-            if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
-        })
-    })?;
+    call(&home, ask::NoteRestored { is_new })?;
     if join.passphrase {
         files::lock_away(session, &home)?;
     }
@@ -99,8 +98,7 @@ pub fn address(session: &Session, qr: bool) -> anyhow::Result<()> {
 
 fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
     // With a damaged store, the form without a check of the network reaches the same mailbox.
-    let address =
-        read(home, |tx| tx.own_address_text()).unwrap_or_else(|_| home.identity().address().to_string());
+    let address = call(home, ask::OwnAddress {}).unwrap_or_else(|_| home.identity().address().to_string());
     let mut text = address.clone();
     if qr {
         // Capitals make a smaller code. Blocks are drawn in the text's colour, which is light in most terminals.
@@ -111,8 +109,8 @@ fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()>
     session.output.result("address", &json!({ "address": address }), text)
 }
 
-fn read<T>(home: &Home, work: impl FnOnce(&Tx) -> Result<T, Error>) -> Result<T, Error> {
-    put_off(|| home.store(StoreMode::Shared)?.read(WallTime(0), work))
+fn call<R: swarmpost_client::Request>(home: &Home, request: R) -> anyhow::Result<R::Answer> {
+    Ok(Session::connect(home, Options { online: false, ..Options::default() })?.call(request)?)
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {
@@ -135,36 +133,40 @@ pub fn passphrase(session: &Session, remove: bool) -> anyhow::Result<()> {
 
 /// The invite is tried first on a store that is thrown away, so that a wrong one cannot cut the worker off.
 pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
-    let (invite, client) = (read_invite(invite)?, session.offline()?);
+    let (invite, home) = (read_invite(invite)?, session.unlock()?);
+    let client = Session::connect(&home, Options { online: false, ..Options::default() })?;
     let foreign =
         || Exit::BadInput.because("that invite is for another network; use `init` with another --home");
-    let is_own = |invite: &Invite| client.read(|tx| tx.is_own_network(invite));
+    let is_own = |invite: &Invite| client.call(ask::IsOwnNetwork { invite: invite.to_string() });
     if is_own(&invite)? == Some(false) {
         return Err(foreign());
     }
     let started = Instant::now();
-    let network = network_of(&client, &invite, REJOIN_WAIT).await?;
+    let network = network_of(&home, &invite, REJOIN_WAIT).await?;
     let network = network
         .ok_or_else(|| Exit::Unreachable.because("no relay in that invite answered; the old one is kept"))?;
     let is_own = match is_own(&Invite { network: Some(network), ..invite.clone() })? {
         Some(is_own) => is_own,
         // This home has only the directory's old keys. On its own network, the new relays' map traces back to them.
         None => {
-            let by_old_keys =
-                Invite { relays: invite.relays.clone(), pass: invite.pass, ..client.read(|tx| tx.invite())? };
-            network_of(&client, &by_old_keys, 3 * started.elapsed() + SECOND_TRIAL_GRACE).await?.is_some()
+            let by_old_keys = Invite {
+                relays: invite.relays.clone(),
+                pass: invite.pass,
+                ..client.call(ask::GetInvite {})?.parse()?
+            };
+            network_of(&home, &by_old_keys, 3 * started.elapsed() + SECOND_TRIAL_GRACE).await?.is_some()
         }
     };
     if !is_own {
         return Err(foreign());
     }
-    client.write(|tx| tx.set_invite(&invite))?;
+    client.call(ask::SetInvite { invite: invite.to_string() })?;
     session.output.result("rejoined", &json!({}), "The new invite works, and replaces the old one.")
 }
 
 /// The network whose map `invite` leads to, if one arrives within `wait`.
-async fn network_of(client: &Client, invite: &Invite, wait: Duration) -> Result<Option<NetworkId>, Error> {
-    let trial = Client::in_memory(client.identity().clone(), invite, Options::default())?;
+async fn network_of(home: &Home, invite: &Invite, wait: Duration) -> Result<Option<NetworkId>, Error> {
+    let trial = swarmpost_client::Client::in_memory(home.identity().clone(), invite, Options::default())?;
     tokio::time::timeout(wait, trial.connected()).await.ok().transpose()?;
     let network = trial.map().map().map(|map| map.network_id());
     trial.close().await;

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use indicatif::DecimalBytes;
 use serde_json::json;
-use swarmpost_base::PublicKey;
+
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::InputError;
-use swarmpost_client::{Client, DiskBudget, Downloads, Entry, Error, Home, Row};
+use swarmpost_client::{Downloads, Error, Handle, Home, Row};
 
 use super::{session::Session, words::count};
 
@@ -39,29 +40,22 @@ pub struct Budget {
 
 pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let conversation = delete.conversation.map(|who| client.read(|tx| tx.look_up(&who))).transpose()?;
-    let rows = match (&conversation, delete.row) {
-        (Some(key), _) => client.read(|tx| tx.rows_of(key))?,
-        (None, row) => row.into_iter().map(Row).collect(),
-    };
-    // Mail that has yet to go is only ever given up by name.
-    let unsent = client.read(|tx| tx.outbox_rows())?;
-    if let Some(row) = unsent.into_iter().find(|row| rows.binary_search(row).is_ok()) {
-        return Err(Error::from(InputError::StillInOutbox(row)).into());
-    }
-    if client.read(|tx| tx.unqueued())?.iter().any(|one| Some(one.conversation) == conversation) {
+    let conversation = delete.conversation.map(|who| client.call(ask::LookUp { name: who })).transpose()?;
+    let ask::Deletion { files, texts, is_in_own_mailbox } =
+        client.call(ask::PlanDeletion { conversation, row: delete.row.map(Row) })?;
+    let rows = [&files[..], &texts].concat();
+    if client.call(ask::ListUnqueued {})?.iter().any(|one| Some(one.conversation) == conversation) {
         let why =
             "that conversation has a message that was not sent; send or discard it in `swarmpost ui` first";
         return Err(crate::exit::Exit::BadInput.because(why));
     }
-    // `drop` reaches neither a group's mailbox nor a recipient's.
-    let is_received = |entry: Entry| !entry.outgoing && entry.mailbox == client.identity().mailbox();
-    let is_in_own_mailbox = rows.iter().any(|row| client.read(|tx| tx.entry(*row)).is_ok_and(is_received));
-    let mut staying = Downloads::of(&session.folder).remove_copies(&client, &rows)?;
+    let mut staying = Downloads::of(&session.folder).remove_copies(&client, Some(&rows))?;
+    // Nothing goes that has been queued, or has come, since the plan was made.
+    let delete_rows = |rows: &[Row]| client.call(ask::Delete { rows: rows.to_vec(), conversation });
     let messages = match conversation {
-        Some(key) => delete_listed(&client, &key, &rows)?,
-        None if delete.file => client.write(|tx| tx.delete_file(rows[0])).map(|()| 0)?,
-        None if client.write(|tx| tx.delete_unless_unsent(rows[0]))? => 1,
+        Some(_) => files.chunks(1).chain([&texts[..]]).map(delete_rows).sum::<Result<_, _>>()?,
+        None if delete.file => client.call(ask::DeleteFile { row: rows[0] }).map(|()| 0)?,
+        None if delete_rows(&rows)? == 1 => 1,
         None => return Err(Error::from(InputError::StillInOutbox(rows[0])).into()),
     };
     let is_overwritten = is_erased(&client)?;
@@ -83,7 +77,7 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     }
     let what = match delete.file {
         true => format!("the file of #{}", rows[0]),
-        false => count(messages as u64, "message"),
+        false => count(messages, "message"),
     };
     let expiry = match is_in_own_mailbox {
         true => " The swarm keeps received mail until it expires, or you `swarmpost drop` it.",
@@ -99,25 +93,10 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     )
 }
 
-/// Deletes these messages of a conversation, and none that has been queued or has come since. Returns how many.
-fn delete_listed(client: &Client, conversation: &PublicKey, rows: &[Row]) -> Result<usize, Error> {
-    // Closing the gap that a file leaves takes up to its size in the store's log, so files go one at a time.
-    let has_parts = |row: &Row| client.read(|tx| tx.entry(*row)).is_ok_and(|entry| entry.parts > 0);
-    let (files, texts): (Vec<Row>, Vec<Row>) = rows.iter().copied().partition(has_parts);
-    let delete = |rows: &[Row]| {
-        client.write(|tx| {
-            let deleted = rows.iter().map(|row| tx.delete_unless_unsent(*row).map(usize::from));
-            let deleted = deleted.sum::<Result<usize, Error>>()?;
-            tx.forget_if_empty(conversation).map(|()| deleted)
-        })
-    };
-    files.chunks(1).chain([&texts[..]]).map(delete).sum()
-}
-
 /// Whether what was deleted has left the store's files, after a wait that others' usual transactions fit into.
-fn is_erased(client: &Client) -> Result<bool, Error> {
+fn is_erased(client: &Handle) -> Result<bool, Error> {
     let started = Instant::now();
-    while !client.read(|tx| tx.is_erased())? {
+    while !client.call(ask::IsErased {})? {
         if started.elapsed() > ERASE_WAIT {
             return Ok(false);
         }
@@ -127,20 +106,9 @@ fn is_erased(client: &Client) -> Result<bool, Error> {
 }
 
 pub fn budget(session: &Session, wanted: Budget) -> anyhow::Result<()> {
-    let bytes =
-        |megabytes: Option<u32>, old| megabytes.map_or(old, |megabytes| u64::from(megabytes) * MEGABYTE);
-    let (budget, used) = session.offline()?.write(|tx| {
-        let old = tx.disk_budget()?;
-        let new = DiskBudget {
-            bytes: bytes(wanted.megabytes, old.bytes),
-            stranger_bytes: bytes(wanted.strangers, old.stranger_bytes),
-        };
-        // Setting the same again fetches what fits now that room has been made.
-        if wanted.megabytes.or(wanted.strangers).is_some() {
-            tx.set_disk_budget(new)?;
-        }
-        Ok::<_, Error>((new, tx.disk_budget_used()?))
-    })?;
+    let [bytes, stranger_bytes] =
+        [wanted.megabytes, wanted.strangers].map(|megabytes| Some(u64::from(megabytes?) * MEGABYTE));
+    let (budget, used) = session.offline()?.call(ask::SetDiskBudget { bytes, stranger_bytes })?;
     let fields =
         json!({ "bytes": budget.bytes, "stranger_bytes": budget.stranger_bytes, "used_bytes": used });
     let [used, all, strangers] =
@@ -162,14 +130,15 @@ mod tests {
     async fn mail_that_is_queued_after_a_conversation_was_listed_is_not_deleted_with_it() {
         let (invite, to) = (TestNetwork::new(4, 1, 5, 1).invite, Identity::from_seed([2; 32]).address());
         let offline = Options { online: false, ..Options::default() };
-        let client = Client::in_memory(Identity::from_seed([1; 32]), &invite, offline).unwrap();
+        let client =
+            swarmpost_client::Client::in_memory(Identity::from_seed([1; 32]), &invite, offline).unwrap();
         let queue = || client.send(&Draft::to(to, Message::text("text"))).unwrap();
         let listed = [queue(), queue()];
         client.write(|tx| listed.iter().try_for_each(|row| tx.cancel(*row).map(drop))).unwrap();
 
         client.write(|tx| tx.resend(listed[1])).unwrap();
         let later = queue();
-        assert_eq!(delete_listed(&client, &to.0, &listed).unwrap(), 1);
+        assert_eq!(client.call(ask::Delete { rows: listed.to_vec(), conversation: Some(to.0) }).unwrap(), 1);
         assert_eq!(client.read(|tx| tx.outbox_rows()).unwrap(), [listed[1], later]);
     }
 }

@@ -4,7 +4,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
 
 use serde_json::json;
 use swarmpost_base::WallTime;
-use swarmpost_client::{Client, Error, Options};
+use swarmpost_client::requests as ask;
+use swarmpost_client::{Handle, Options};
 use swarmpost_wire::link::Obstacle;
 use tokio::time::timeout;
 
@@ -56,7 +57,7 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         Err(error) => Finding::Problem(error.to_string()),
     };
     if report.add("store", store)? {
-        let client = super::suspending::watch(|| Client::open(&home, Options::default()))?;
+        let client = Session::connect(&home, Options::default())?;
         report.add("clock", clock(&client)?)?;
         if report.add("link", link(&client, patience).await)? {
             report.add("mailbox", mailbox(&client, patience).await)?;
@@ -94,9 +95,9 @@ fn free_space(folder: &Path) -> anyhow::Result<Finding> {
     })
 }
 
-fn clock(client: &Client) -> anyhow::Result<Finding> {
-    let (now, last_sync) = client.read(|tx| Ok::<_, Error>((tx.wall(), tx.summary()?.last_sync)))?;
-    Ok(match now < last_sync.unwrap_or_default().max(EARLIEST) {
+fn clock(client: &Handle) -> anyhow::Result<Finding> {
+    let ask::Status { now, progress, .. } = client.call(ask::GetStatus {})?;
+    Ok(match now < progress.last_sync.unwrap_or_default().max(EARLIEST) {
         true => {
             Finding::Note(format!("it has gone back to {}; mail works, but shows wrong times", time(now)))
         }
@@ -104,7 +105,7 @@ fn clock(client: &Client) -> anyhow::Result<Finding> {
     })
 }
 
-async fn link(client: &Client, patience: Patience) -> Finding {
+async fn link(client: &Handle, patience: Patience) -> Finding {
     match timeout(patience.timeout, client.connected()).await {
         Err(_) => Finding::Problem(match client.obstacle().unwrap_or(Obstacle::Silence) {
             obstacle @ (Obstacle::Silence | Obstacle::HungUp) => {
@@ -131,16 +132,16 @@ async fn link(client: &Client, patience: Patience) -> Finding {
 }
 
 /// Ends at the first page, so that a check does not cost a whole backlog.
-async fn mailbox(client: &Client, patience: Patience) -> Finding {
-    let (started, mut events, own) = (Instant::now(), client.events(), client.identity().mailbox());
+async fn mailbox(client: &Handle, patience: Patience) -> Finding {
+    let (started, pages) = (Instant::now(), || client.call(ask::CountOwnPages {}));
     let first_page = async {
-        while !matches!(events.recv().await, Ok(swarmpost_client::Event::Page(page)) if page.mailbox == own) {
-        }
+        let before = pages()?;
+        client.until(|| Ok((pages()? > before).then_some(()))).await
     };
     let answer = async {
         tokio::select! {
             fetched = client.fetch() => fetched,
-            () = first_page => Ok(()),
+            paged = first_page => paged,
         }
     };
     match timeout(patience.timeout, answer).await {
@@ -155,8 +156,8 @@ async fn mailbox(client: &Client, patience: Patience) -> Finding {
     }
 }
 
-fn outbox(client: &Client) -> anyhow::Result<Finding> {
-    let (summary, unqueued) = client.read(|tx| Ok::<_, Error>((tx.summary()?, tx.unqueued()?)))?;
+fn outbox(client: &Handle) -> anyhow::Result<Finding> {
+    let (summary, unqueued) = (client.call(ask::GetSummary {})?, client.call(ask::ListUnqueued {})?);
     let not_sent = unqueued.iter().filter(|one| one.problem.is_some()).count() as u64;
     Ok(match summary.refused + not_sent {
         0 => Finding::Ok(format!("{} waiting, and none refused", summary.outbox + unqueued.len() as u64)),

@@ -3,7 +3,8 @@
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use swarmpost_client::{Client, Error, Receive};
+use swarmpost_client::requests as ask;
+use swarmpost_client::{Error, Handle, Receive};
 
 use super::link::{self, Patience};
 use super::printer::{self, Printer};
@@ -68,7 +69,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
 
 /// Ends only with an error that waiting will not mend.
 async fn follow(
-    client: &Client,
+    client: &Handle,
     output: Output,
     printer: &mut Printer,
     warnings: &mut Warnings,
@@ -91,7 +92,7 @@ async fn follow(
         if !is_passing {
             return Err(error);
         }
-        if let Err(replaced @ Error::Replaced) = client.write(|_| Ok(())) {
+        if let Err(replaced @ Error::Replaced) = client.call(ask::OwnAddress {}) {
             return Err(replaced.into());
         }
         let text = format!("Warning: {error:#}. Nothing is lost, and this keeps trying.");
@@ -103,7 +104,7 @@ async fn follow(
 }
 
 /// Fetches again after each lost link, which is how a follower learns that it is being turned away.
-async fn stay_fetched(client: &Client, output: Output) -> Result<(), Error> {
+async fn stay_fetched(client: &Handle, output: Output) -> Result<(), Error> {
     loop {
         client.fetch().await?;
         warn_of_lost_groups(client, output)?;
@@ -113,16 +114,14 @@ async fn stay_fetched(client: &Client, output: Output) -> Result<(), Error> {
     }
 }
 
-fn warn_of_lost_groups(client: &Client, output: Output) -> Result<(), Error> {
-    if client.read(|tx| tx.groups().awaits_first_fetch())?
-        && client.write(|tx| tx.groups().take_lost_list_in_fetch())?
-    {
+fn warn_of_lost_groups(client: &Handle, output: Output) -> Result<(), Error> {
+    if client.call(ask::TakeLostList { in_fetch: true })? {
         output.note(format!("warning: {}", link::NO_GROUPS));
     }
     Ok(())
 }
 
-async fn keep_warning(client: &Client, warnings: &mut Warnings) -> Result<(), Error> {
+async fn keep_warning(client: &Handle, warnings: &mut Warnings) -> Result<(), Error> {
     let mut changes = client.changes();
     loop {
         warnings.tell(client)?;

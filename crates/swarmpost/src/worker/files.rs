@@ -9,8 +9,9 @@ use anyhow::{Context, bail};
 use clap::Args;
 use rustix::io::Errno;
 use serde_json::json;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::FileState;
-use swarmpost_client::{Client, Downloads, Error, FREE_BYTES_MIN, Home, Options, Row, State};
+use swarmpost_client::{Downloads, Error, FREE_BYTES_MIN, Handle, Home, Options, Row, State};
 
 use super::link::{self, Patience};
 use super::unfinished::{STAND_IN_NAME, Unfinished};
@@ -38,14 +39,16 @@ pub fn default_folder(session: &Session) -> PathBuf {
 
 pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     let (client, row) = (session.offline()?, Row(save.row));
-    let entry = client.read(|tx| tx.entry(row))?;
+    let entry = client.call(ask::GetEntry { row })?;
     if entry.parts == 0 && entry.message.file_name.is_none() {
         return Err(Exit::BadInput.because(format!("#{row} has no file")));
     }
     if matches!(entry.state, State::Held { .. } | State::Downloading) {
-        client.write(|tx| tx.request_attachment(row))?;
+        client.call(ask::RequestFile { row })?;
         client.set_online(true);
-        let arrival = link::until(&client, |tx| Ok(tx.entry(row)?.state != State::Downloading));
+        let has_ended =
+            || Ok((client.call(ask::GetEntry { row })?.state != State::Downloading).then_some(()));
+        let arrival = async { Ok(client.until(has_ended).await?) };
         save.patience.run(&client, link::progress_bar(session.output), arrival).await?;
     }
     // Its parts may be here, and unpack now.
@@ -54,15 +57,15 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     {
         return Err(error.into());
     }
-    let line = client.read(|tx| tx.line(tx.entry(row)?))?;
+    let line = client.call(ask::GetLine { row })?;
     match &line.file {
         None => session.output.result("message", &line, words::message(&line, None))?,
         Some(file) if file.state == FileState::Waiting => {
-            client.read(|tx| tx.check_room_for(row))?;
+            client.call(ask::CheckRoomFor { row })?;
             bail!("the file was held back again, and is still in the swarm; try once more")
         }
         Some(file) if file.state != FileState::Here => {
-            let why = file.reason.map(|why| format!(": {why}")).unwrap_or_default();
+            let why = file.reason.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
             bail!("the file is no longer available{why}; ask for it again")
         }
         Some(file) => {
@@ -79,16 +82,12 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
             )?;
         }
     }
-    // Otherwise nothing has printed its text, and `fetch` is still to.
-    if line.file.is_none() || client.read(|tx| tx.is_text_noted(row))? {
-        client.write(|tx| tx.mark_shown(row))?;
-    }
-    Ok(())
+    Ok(client.call(ask::MarkSaved { row, with_text: line.file.is_none() })?)
 }
 
 /// Writes a message's file out, and notes that the copy is the program's own, for `delete`.
 pub fn write_copy(
-    client: &Client,
+    client: &Handle,
     home: &Path,
     row: Row,
     folder: &Path,
@@ -164,10 +163,8 @@ pub fn lock_away(session: &Session, home: &Home) -> anyhow::Result<()> {
     if !downloads.files().is_empty() {
         fs::remove_file(downloads.path().join(STAND_IN_NAME)).ok();
         let before = downloads.files().len();
-        let client =
-            super::suspending::watch(|| Client::open(home, Options { online: false, ..Options::default() }))?;
-        let rows = client.read(|tx| Ok::<_, Error>(tx.tables().messages().rows()?))?;
-        client.remove_copies(&rows)?;
+        downloads
+            .remove_copies(&Session::connect(home, Options { online: false, ..Options::default() })?, None)?;
         if let removed @ 1.. = before.saturating_sub(downloads.files().len()) {
             session.output.note(format!(
                 "Removed {} from {}. `swarmpost save` writes any of them out again.",

@@ -1,12 +1,11 @@
 //! The `group` commands.
 
-use std::collections::BTreeSet;
-
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership, Word};
-use swarmpost_client::{Address, Client, Error, Tx};
+use swarmpost_client::requests::{self as ask, Goal, GroupChange, GroupWork, QueuedChange, Who};
+use swarmpost_client::social::{GroupEvent, GroupEventKind, InputError, Word};
+use swarmpost_client::{Error, Handle};
 
 use super::people::{list, marks, title};
 use super::words::{self, count};
@@ -106,209 +105,66 @@ pub struct Own {
     delivery: Delivery,
 }
 
-/// A change that this device has taken on.
-struct Queued {
-    key: PublicKey,
-    name: String,
-    /// What to say once it is in force.
-    done: &'static str,
-    /// The group's last event before it.
-    last_event: Option<i64>,
-    goal: Option<Goal>,
-    /// Whether no earlier changes were waiting, whose failure would say nothing of this one.
-    is_alone: bool,
-    delivery: Delivery,
-}
-
-/// Queues a change to a group.
-type Work<'a> = dyn Fn(&Tx, &PublicKey) -> Result<Option<Goal>, Error> + 'a;
-
-/// How a group stands once a change is in force.
-enum Goal {
-    /// These are all members, or none is.
-    Members(Vec<Address>, bool),
-    Admins(Vec<Address>, bool),
-    Named(String),
-    /// Unless they were leaving already, and joined to let their last posts go.
-    In {
-        was_leaving: bool,
-    },
-    Out,
-}
-
-impl Goal {
-    /// `None` if this device cannot tell.
-    fn is_met(&self, tx: &Tx, key: &PublicKey) -> Result<Option<bool>, Error> {
-        let is_active = tx.membership(key)? == Some(Membership::Active);
-        let agrees = |list: Vec<Address>, people: &[Address], wanted: bool| {
-            let list = BTreeSet::from_iter(list);
-            (is_active && !list.is_empty())
-                .then(|| people.iter().all(|person| list.contains(person) == wanted))
-        };
-        Ok(match self {
-            Self::Members(people, wanted) => agrees(tx.members(key, GROUP_MEMBERS_MAX)?, people, *wanted),
-            Self::Admins(people, wanted) => agrees(tx.admins(key)?, people, *wanted),
-            Self::Named(name) => {
-                Some(tx.look_up(name).is_ok_and(|named| named == *key)).filter(|_| is_active)
-            }
-            Self::In { was_leaving } => {
-                Some(is_active || *was_leaving && tx.membership(key)? == Some(Membership::Left))
-            }
-            Self::Out => Some(!is_active),
-        })
-    }
-}
-
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    // Whoever joins or leaves a group need not have confirmed it.
-    let find = match command {
-        GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
-        _ => |tx: &Tx, name: &str| tx.resolve(name),
-    };
-    let queue = async |name: String, done, delivery: Delivery, work: &Work| {
-        let try_once = || {
-            client.write(|tx| {
-                let key = find(tx, &name)?;
-                let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
-                let is_alone = tx.unfinished_changes(&key)?[0] == 0;
-                Ok((key, last_event, is_alone, work(tx, &key)?))
-            })
-        };
-        let mut taken = try_once();
-        if let Err(Error::Input(error)) = &taken
-            && let Ok(key) = client.read(|tx| find(tx, &name))
-            && catch_up(&client, &key, error, &delivery).await
-        {
-            taken = try_once();
-        }
-        taken.map(|(key, last_event, is_alone, goal)| Queued {
-            key,
-            name,
-            done,
-            last_event,
-            goal,
-            is_alone,
-            delivery,
-        })
-    };
-    let change = async |change: Change,
-                        done,
-                        goal: fn(Vec<Address>) -> Goal,
-                        work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
-        queue(change.group, done, change.delivery, &|tx, key| {
-            let people = tx.resolve_people(&change.people)?;
-            work(tx, key, &people).map(|()| Some(goal(people)))
-        })
-        .await
-    };
-    let queued = match command {
+    let (name, change, done, delivery) = match command {
         GroupCommand::List => return list_groups(&client, output),
-        GroupCommand::Members { group } => return list_members(&client, output, &group),
-        GroupCommand::Log { group, limit } => return log(&client, output, &group, limit),
+        GroupCommand::Members { group } => return list_members(&client, output, group),
+        GroupCommand::Log { group, limit } => return log(&client, output, group, limit),
         GroupCommand::MovePosts { from, to, delivery } => {
-            return move_posts(&client, output, &from, &to, delivery).await;
-        }
-        GroupCommand::Create { name, people, announce, delivery } => client.write(|tx| {
-            let key = if announce { tx.create_announcement_group(&name) } else { tx.create_group(&name) }?;
-            if !people.is_empty() {
-                tx.add_members(&key, &tx.resolve_people(&people)?)?;
-            }
-            Ok(Queued { key, name, done: "Created", last_event: None, goal: None, is_alone: true, delivery })
-        }),
-        GroupCommand::Add(it) => {
-            change(
-                it,
-                "Added to",
-                |people| Goal::Members(people, true),
-                |tx, key, people| tx.add_members(key, people),
-            )
-            .await
-        }
-        GroupCommand::Remove(it) => {
-            change(
-                it,
-                "Removed from",
-                |people| Goal::Members(people, false),
-                |tx, key, people| tx.remove_members(key, people),
-            )
-            .await
-        }
-        GroupCommand::Admin(AdminCommand::Add(it)) => {
-            change(
-                it,
-                "Made admin of",
-                |people| Goal::Admins(people, true),
-                |tx, key, people| tx.add_admins(key, people),
-            )
-            .await
-        }
-        GroupCommand::Admin(AdminCommand::Remove(it)) => {
-            change(
-                it,
-                "No longer admin of",
-                |people| Goal::Admins(people, false),
-                |tx, key, people| tx.remove_admins(key, people),
-            )
-            .await
-        }
-        GroupCommand::Rename { group, name, delivery } => {
-            queue(group, "Renamed", delivery, &|tx, key| {
-                tx.rename_group(key, &name).map(|()| Some(Goal::Named(name.clone())))
-            })
-            .await
-        }
-        GroupCommand::Join(Own { group, delivery }) => {
-            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).and_then(|()| stay_in(tx, key)))
-                .await
+            return move_posts(&client, output, from, to, delivery).await;
         }
         GroupCommand::Vouch(Own { group, delivery }) => {
             return vouch(&client, output, &group, delivery).await;
         }
-        GroupCommand::Leave { own: Own { group, delivery }, close } => {
-            let leave =
-                |tx: &Tx, key: &PublicKey| if close { tx.close_group(key) } else { tx.leave_group(key) };
-            queue(group, "Left", delivery, &|tx, key| leave(tx, key).map(|()| Some(Goal::Out))).await
+        GroupCommand::Create { name, people, announce, delivery } => {
+            let queued = client.call(ask::CreateGroup { name: name.clone(), people, announce })?;
+            return carry_out(&client, output, queued, &name, "Created", delivery).await;
         }
-        GroupCommand::Confirm(Own { group, delivery }) => {
-            queue(group, "Changed", delivery, &|tx, key| match tx.confirm_changes(key) {
-                // An earlier run has confirmed it.
-                Err(Error::Input(InputError::NothingHeld)) if tx.unfinished_changes(key)?[0] > 0 => Ok(None),
-                confirmed => confirmed.map(|()| None),
-            })
-            .await
+        GroupCommand::Add(it) => (it.group, GroupChange::Add(it.people), "Added to", it.delivery),
+        GroupCommand::Remove(it) => (it.group, GroupChange::Remove(it.people), "Removed from", it.delivery),
+        GroupCommand::Admin(AdminCommand::Add(it)) => {
+            (it.group, GroupChange::Promote(it.people), "Made admin of", it.delivery)
         }
-        GroupCommand::Cancel(Own { group, delivery }) => {
-            queue(group, "Gave up the held changes to", delivery, &|tx, key| {
-                tx.cancel_changes(key).map(|()| None)
-            })
-            .await
+        GroupCommand::Admin(AdminCommand::Remove(it)) => {
+            (it.group, GroupChange::Demote(it.people), "No longer admin of", it.delivery)
+        }
+        GroupCommand::Rename { group, name, delivery } => {
+            (group, GroupChange::Rename(name), "Renamed", delivery)
+        }
+        GroupCommand::Join(it) => (it.group, GroupChange::Join, "Joined", it.delivery),
+        GroupCommand::Leave { own, close: false } => (own.group, GroupChange::Leave, "Left", own.delivery),
+        GroupCommand::Leave { own, close: true } => (own.group, GroupChange::Close, "Left", own.delivery),
+        GroupCommand::Confirm(it) => (it.group, GroupChange::Confirm, "Changed", it.delivery),
+        GroupCommand::Cancel(it) => {
+            (it.group, GroupChange::Cancel, "Gave up the held changes to", it.delivery)
         }
     };
+    let request = ask::ChangeGroup { group: Who::Named(name.clone()), change };
+    let mut queued = client.call(request.clone());
+    if let Err(Error::Input(error)) = &queued
+        && let Ok(key) = client.call(ask::LookUp { name: name.clone() })
+        && catch_up(&client, key, error, &delivery).await
+    {
+        queued = client.call(request);
+    }
     let queued = queued.map_err(|error| match error {
         Error::Input(InputError::WouldClose) => Exit::BadInput.because(format!("{error} with --close")),
         error => error.into(),
     })?;
-    carry_out(&client, output, queued).await
-}
-
-fn stay_in(tx: &Tx, key: &PublicKey) -> Result<Option<Goal>, Error> {
-    tx.check_group(key)?;
-    Ok(Some(Goal::In { was_leaving: tx.membership(key)? == Some(Membership::Left) }))
+    carry_out(&client, output, queued, &name, done, delivery).await
 }
 
 /// If a change was turned down by what the device last heard, tries to hear more. Returns whether it was.
-async fn catch_up(client: &Client, key: &PublicKey, error: &InputError, delivery: &Delivery) -> bool {
+async fn catch_up(client: &Handle, key: PublicKey, error: &InputError, delivery: &Delivery) -> bool {
     use InputError::*;
     let hear = async || {
         // Only an invitation tells of a new seat.
         if *error == NotInGroup {
             return client.fetch().await;
         }
-        let mut changes = client.changes();
-        client.write(|tx| tx.check_group(key))?;
-        while !client.read(|tx| tx.is_group_checked(key))? && changes.changed().await.is_ok() {}
-        Ok(())
+        client.call(ask::CheckGroup { key })?;
+        client.until(|| Ok(client.call(ask::GetGroupWork { key })?.is_checked.then_some(()))).await
     };
     let may_be_outdated =
         matches!(error, NotAMember | NotAnAdmin | NotAdmin | NotInGroup | WouldClose | Rejected(_));
@@ -320,17 +176,17 @@ async fn catch_up(client: &Client, key: &PublicKey, error: &InputError, delivery
 }
 
 /// Tells a person, beside a command's own output, what has happened in their groups.
-pub fn tell_news(client: &Client, output: Output) -> Result<(), Error> {
+pub fn tell_news(client: &Handle, output: Output) -> Result<(), Error> {
     tell_events(client, output)?;
     owed::ask(client, output)?;
-    for one in client.read(|tx| tx.groups_in_trouble())? {
+    for one in client.call(ask::GroupsInTrouble {})? {
         output.note(format!("Warning: {}: {}.", one.0, one.1));
     }
     Ok(())
 }
 
-fn tell_events(client: &Client, output: Output) -> Result<(), Error> {
-    for event in client.write(|tx| tx.take_group_events())? {
+fn tell_events(client: &Handle, output: Output) -> Result<(), Error> {
+    for event in client.call(ask::TakeGroupEvents {})? {
         let text = format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text);
         match event.event {
             // A question is put until it is answered, and not only when it is new.
@@ -345,7 +201,7 @@ fn tell_events(client: &Client, output: Output) -> Result<(), Error> {
 }
 
 /// Tries to send all that waits for a group. Being turned away is no refusal: it goes out after `rejoin`.
-async fn flush(client: &Client, output: Output, key: &PublicKey, delivery: &Delivery) -> anyhow::Result<()> {
+async fn flush(client: &Handle, output: Output, key: &PublicKey, delivery: &Delivery) -> anyhow::Result<()> {
     let attempt = async |limit| {
         match tokio::time::timeout(limit, owed::flush(client, key)).await {
             Ok(Err(Error::BadPass)) => output.note(format!("Warning: {}.", words::bad_pass())),
@@ -357,21 +213,29 @@ async fn flush(client: &Client, output: Output, key: &PublicKey, delivery: &Deli
     delivery.attempt(client, attempt).await
 }
 
-async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::Result<()> {
-    let Queued { key, name, done, last_event, goal, is_alone, delivery } = queued;
+/// `done` is what to say once the change is in force.
+async fn carry_out(
+    client: &Handle,
+    output: Output,
+    queued: QueuedChange,
+    name: &str,
+    done: &str,
+    delivery: Delivery,
+) -> anyhow::Result<()> {
+    let QueuedChange { key, last_event, goal, is_alone } = queued;
     flush(client, output, &key, &delivery).await?;
-    let ([changes, notices, refused], mut events, owed) = client.read(|tx| {
-        Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?, tx.owed(Some(&key))?))
-    })?;
+    let GroupWork { changes, notices, refused, owed, word, is_checked, is_closed, .. } =
+        client.call(ask::GetGroupWork { key })?;
+    let mut events = client.call(ask::GroupLog { key, limit: u32::MAX })?;
     events.retain(|event| Some(event.number) > last_event);
-    let is_met = goal.as_ref().map_or(Ok(None), |goal| client.read(|tx| goal.is_met(tx, &key)))?;
+    let is_met = goal.clone().map_or(Ok(None), |goal| client.call(ask::IsGoalMet { key, goal }))?;
     let has_failed =
         |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
         if is_alone || matches!(goal, None | Some(Goal::In { .. })) || changes == 0 && is_met != Some(true) {
             if failure.event == GroupEventKind::Rejected {
-                client.write(|tx| tx.take_rejections(Some(&key)))?;
+                client.call(ask::TakeRejections { group: Some(key) })?;
             }
             return Err(Exit::Refused.because(&failure.text));
         }
@@ -383,7 +247,7 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
             Exit::Refused.because(format!("leaving waits for your answer: {}", owed::describe(question)))
         );
     }
-    if changes > 0 && done == "Left" && client.read(|tx| tx.own_word(&key))? == Word::Asked {
+    if changes > 0 && done == "Left" && word == Word::Asked {
         let why = format!("leaving {name} waits for your word, since its swarm has had a loss. {ADVICE}");
         if delivery.wait {
             return Err(Exit::Refused.because(why));
@@ -394,15 +258,12 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         return Err(Exit::Refused
             .because(format!("another change to {name} has undone it; see `swarmpost group log`")));
     }
-    if delivery.wait
-        && matches!(goal, Some(Goal::In { .. }))
-        && !client.read(|tx| tx.is_group_checked(&key))?
-    {
+    if delivery.wait && matches!(goal, Some(Goal::In { .. })) && !is_checked {
         return Err(Exit::Unknown.because(format!(
             "{name} is joined on this device, but its swarm has not said that you are still in it"
         )));
     }
-    let is_closed = client.read(|tx| tx.admins(&key))?.is_empty();
+
     let text = match (changes, notices) {
         (0, _) if is_closed => format!("{name} is closed, for everyone."),
         (0, 0) => format!("{done} {name}."),
@@ -428,25 +289,17 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
 }
 
 async fn move_posts(
-    client: &Client,
+    client: &Handle,
     output: Output,
-    from: &str,
-    to: &str,
+    from: String,
+    to: String,
     delivery: Delivery,
 ) -> anyhow::Result<()> {
-    let (key, rows) = client.write(|tx| {
-        let key = tx.resolve(to)?;
-        Ok::<_, Error>((key, tx.move_posts(&tx.look_up(from)?, &key)?))
-    })?;
+    let (key, rows) = client.call(ask::MovePosts { from: Who::Named(from), to: Who::Named(to.clone()) })?;
     flush(client, output, &key, &delivery).await?;
-    let unsent = client.read(|tx| {
-        // If nothing was left to move, an earlier run may have moved it.
-        let is_moved = |row: &_| match rows.is_empty() {
-            true => tx.entry(*row).is_ok_and(|entry| entry.conversation == key),
-            false => rows.contains(row),
-        };
-        Ok::<_, Error>(tx.outbox_rows()?.into_iter().filter(is_moved).count() as u64)
-    })?;
+    let waiting = client.call(ask::Outbox { conversation: Some(key) })?;
+    // If nothing was left to move, an earlier run may have moved it.
+    let unsent = waiting.iter().filter(|row| rows.is_empty() || rows.contains(row)).count() as u64;
     let text = format!("Moved {} to {to}.", count(rows.len() as u64, "post"));
     output.result("posts_moved", &json!({ "rows": rows, "unsent": unsent }), text)?;
     match delivery.wait && unsent > 0 {
@@ -458,8 +311,8 @@ async fn move_posts(
     }
 }
 
-fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
-    let mut groups = client.read(|tx| tx.conversations())?;
+fn list_groups(client: &Handle, output: Output) -> anyhow::Result<()> {
+    let mut groups = client.call(ask::Conversations { all: false })?;
     groups.retain(|one| one.group.is_some());
     list(output, "group", &groups, "No groups yet. Make one with `swarmpost group create NAME`.", |one| {
         let about = one.group.as_ref().map(|group| {
@@ -478,32 +331,21 @@ fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
     })
 }
 
-fn list_members(client: &Client, output: Output, group: &str) -> anyhow::Result<()> {
-    let (members, admins) = client.read(|tx| {
-        let key = tx.look_up(group)?;
-        Ok::<_, Error>((tx.members(&key, GROUP_MEMBERS_MAX)?, tx.admins(&key)?))
-    })?;
+fn list_members(client: &Handle, output: Output, name: String) -> anyhow::Result<()> {
+    let members = client.call(ask::GroupMembers { key: client.call(ask::LookUp { name })? })?;
     if members.is_empty() {
         output.note("The list has not arrived yet, or has over 200 members and only the admins have it.");
     }
-    let describe =
-        |tx: &Tx, member: &Address| Ok::<_, Error>((*member, tx.address_text(member)?, tx.name_of(member)?));
-    let members =
-        client.read(|tx| members.iter().map(|member| describe(tx, member)).collect::<Result<Vec<_>, _>>())?;
-    members.into_iter().try_for_each(|(member, address, name)| {
-        let (admin, you) = (admins.contains(&member), if member == client.address() { "you" } else { "" });
+    members.into_iter().try_for_each(|(ask::Person { key, address, name }, admin)| {
+        let you = if key == client.address() { "you" } else { "" };
         let text =
             format!("{address}  {}{}", name.as_deref().unwrap_or(you), if admin { " (admin)" } else { "" });
         output.result("member", &json!({ "address": address, "name": name, "admin": admin }), text)
     })
 }
 
-fn log(client: &Client, output: Output, group: &str, limit: u32) -> anyhow::Result<()> {
-    let events = client.read(|tx| {
-        let key = tx.look_up(group)?;
-        tx.admin_of(&key)?.ok_or(InputError::NotAGroup)?;
-        tx.group_events(&key, limit)
-    })?;
+fn log(client: &Handle, output: Output, name: String, limit: u32) -> anyhow::Result<()> {
+    let events = client.call(ask::GroupLog { key: client.call(ask::LookUp { name })?, limit })?;
     events.iter().try_for_each(|event| {
         output.result("group_event", event, format!("{}  {}", words::time(event.at), event.text))
     })

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, time::Duration};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use swarmpost_client::{Client, Dropped, Error, Receive, Row, State, Tx, social::Progress};
+use swarmpost_client::requests as ask;
+use swarmpost_client::{Dropped, Handle, Receive, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -35,7 +36,7 @@ pub fn parse_wait(text: &str) -> Result<Duration, String> {
 
 /// Runs `work`, then hangs up. Gives `None` if a signal came first, so that even then the data used is recorded.
 pub async fn until_interrupted<T>(
-    client: &Client,
+    client: &Handle,
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -56,7 +57,7 @@ impl Patience {
     /// Runs `work` for as long as mail is moving, then hangs up. Without a `bar`, it shows nothing.
     pub async fn run<T>(
         self,
-        client: &Client,
+        client: &Handle,
         bar: Option<ProgressBar>,
         work: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
@@ -73,10 +74,10 @@ impl Patience {
     }
 
     /// Moves the bar, and ends only with an error.
-    async fn watch<T>(self, client: &Client, bar: &ProgressBar) -> anyhow::Result<T> {
+    async fn watch<T>(self, client: &Handle, bar: &ProgressBar) -> anyhow::Result<T> {
         let (mut last, mut moved_at, mut upload_steps) = (None, Instant::now(), 0);
         while moved_at.elapsed() < self.timeout {
-            let progress = client.read(|tx| tx.progress())?;
+            let progress = client.call(ask::GetStatus {})?.progress;
             let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
             // On a slow uplink one part can take longer than the timeout.
             upload_steps = client.link().map_or(upload_steps, |link| link.upload_steps);
@@ -99,7 +100,7 @@ impl Patience {
         let why = client.obstacle().map_or(", and `swarmpost doctor` may say why".into(), |obstacle| {
             format!(". The cause: {obstacle}")
         });
-        let owed = client.read(|tx| tx.owed(None))?.into_iter().find(|owed| !owed.held);
+        let owed = client.call(ask::ListOwed { group: None })?.into_iter().find(|owed| !owed.held);
         let left = owed.map(|owed| format!(". Not reached: {}", owed::describe(&owed))).unwrap_or_default();
         Err(Exit::Unreachable.because(format!("no answer from {who} for {wait}; nothing is lost{why}{left}")))
     }
@@ -122,32 +123,24 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
     // The chat page may have ended while it was preparing a photo.
     client.queue_unqueued()?;
-    let (before, was_new, unsent) = client.read(|tx| {
-        Ok::<_, Error>((
-            tx.progress()?,
-            unprinted(tx)?,
-            [tx.unreported_failures()?, tx.outbox_rows()?].concat(),
-        ))
-    })?;
+    let (before, was_new) = (client.call(ask::GetStatus {})?.progress, client.call(ask::Unprinted {})?);
+    let unsent =
+        [client.call(ask::Outbox { conversation: None })?, client.call(ask::UnreportedFailures {})?].concat();
     client.set_online(true);
     let work = async {
         client.sync().await?;
         outcomes(&client).await
     };
     let left = patience.run(&client, progress_bar(output), work).await?;
-    let (after, rejected) = client.write(|tx| Ok::<_, Error>((tx.progress()?, tx.take_rejections(None)?)))?;
+    let (after, rejected) =
+        (client.call(ask::GetStatus {})?.progress, client.call(ask::TakeRejections { group: None })?);
     Warnings::new(output).tell(&client)?;
 
-    let (sent, failed) = client.read(|tx| {
-        let in_state = |state| {
-            unsent.iter().copied().filter(move |row| tx.entry(*row).is_ok_and(|entry| entry.state == state))
-        };
-        // Another command may have reported one meanwhile, to somebody else.
-        let failed = BTreeSet::from_iter(in_state(State::Failed).chain(tx.unreported_failures()?));
-        Ok::<_, Error>((in_state(State::Saved).count(), failed))
-    })?;
+    // Another command may have reported one meanwhile, to somebody else.
+    let (sent, failed) = client.call(ask::Outcomes { rows: unsent })?;
+    let failed = BTreeSet::from_iter(failed.into_iter().chain(client.call(ask::UnreportedFailures {})?));
     let outbox = after.queued + after.refused + after.unknown + after.held;
-    let new = client.read(unprinted)?;
+    let new = client.call(ask::Unprinted {})?;
     let received = new.difference(&was_new).count();
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
@@ -157,14 +150,13 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;
     if let Some(&first) = failed.first() {
-        let why = client.write(|tx| {
-            failed.iter().try_for_each(|row| tx.mark_failure_reported(*row))?;
-            why_failed(tx, first)
-        })?;
+        client.call(ask::MarkReported { rows: failed.iter().copied().collect() })?;
+        let why = why_failed(&client, first)?;
         anyhow::bail!("{} {why}", count(failed.len() as u64, "message"));
     }
     // Any others were written since this began, and are being prepared.
-    let unqueued = client.read(|tx| tx.unqueued())?.iter().filter(|one| one.problem.is_some()).count() as u64;
+    let unqueued =
+        client.call(ask::ListUnqueued {})?.iter().filter(|one| one.problem.is_some()).count() as u64;
     let exit = if left.unknown > 0 { Exit::Unknown } else { Exit::Refused };
     match left.refused + left.unknown {
         0 if after.held > 0 => {
@@ -179,7 +171,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             "{} from the chat page not sent; `swarmpost ui` shows why",
             count(unqueued, "message")
         ))),
-        0 if client.write(|tx| tx.groups().take_lost_list())? => Err(Exit::Refused.because(NO_GROUPS)),
+        0 if client.call(ask::TakeLostList { in_fetch: false })? => Err(Exit::Refused.because(NO_GROUPS)),
         0 => Ok(()),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
@@ -187,22 +179,10 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     }
 }
 
-/// What `fetch` has yet to print, if only to say that its file is held.
-fn unprinted(tx: &Tx) -> Result<BTreeSet<Row>, Error> {
-    let messages = tx.tables().messages();
-    Ok(messages.unshown_rows()?.into_iter().chain(messages.unnoted(u32::MAX)?).collect())
-}
-
-/// The counts at a moment when all in the outbox is refused or unknown. Another process may be trying some again.
-async fn outcomes(client: &Client) -> anyhow::Result<Progress> {
-    let mut changes = client.changes();
-    loop {
-        let progress = client.read(|tx| tx.progress())?;
-        if progress.queued == progress.owed {
-            return Ok(progress);
-        }
-        changes.changed().await?;
-    }
+/// The counts at a moment when all in the outbox is refused or unknown. Another caller may have had some tried again.
+async fn outcomes(client: &Handle) -> anyhow::Result<Progress> {
+    let settled = || Ok(Some(client.call(ask::GetStatus {})?.progress).filter(|all| all.queued == all.owed));
+    Ok(client.until(settled).await?)
 }
 
 pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Result<()> {
@@ -224,13 +204,4 @@ pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Resu
         }
     };
     session.output.result("dropped", &json!({ "kept": kept, "stopped_at": stopped_at }), text)
-}
-
-/// Waits until `done` holds for the store.
-pub async fn until(client: &Client, done: impl Fn(&Tx) -> Result<bool, Error>) -> anyhow::Result<()> {
-    let mut changes = client.changes();
-    while !client.read(&done)? {
-        changes.changed().await?;
-    }
-    Ok(())
 }

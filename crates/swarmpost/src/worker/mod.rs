@@ -27,6 +27,7 @@ use std::path::PathBuf;
 
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
+use swarmpost_client::requests as ask;
 use swarmpost_client::{Error, Receive, Row};
 
 use self::{link::Patience, session::Session};
@@ -148,7 +149,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::DiskBudget(budget) => disk::budget(session, budget),
         Command::Drop { unopened, patience } => {
             if unopened {
-                session.offline()?.write(|tx| tx.give_up_unopened())?;
+                session.offline()?.call(ask::GiveUpUnopened {})?;
             }
             link::drop_fetched(session, patience).await
         }

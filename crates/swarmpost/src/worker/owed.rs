@@ -1,8 +1,9 @@
 //! What the device owes besides messages: sending it, showing it, and asking about what is held.
 
-use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_base::PublicKey;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{Owed, OwedKind};
-use swarmpost_client::{Client, Error, Tx};
+use swarmpost_client::{Error, Handle};
 
 use crate::output::Output;
 
@@ -18,30 +19,21 @@ pub fn describe(owed: &Owed) -> String {
 }
 
 /// Puts every question that waits.
-pub fn ask(client: &Client, output: Output) -> Result<(), Error> {
-    if client.read(|tx| tx.owed_counts())?[1] > 0 {
-        for owed in client.read(|tx| tx.owed(None))?.iter().filter(|owed| owed.held) {
-            output.notice("owed", owed, format!("{}.", describe(owed)));
-        }
+pub fn ask(client: &Handle, output: Output) -> Result<(), Error> {
+    for owed in client.call(ask::Questions {})? {
+        output.notice("owed", &owed, format!("{}.", describe(&owed)));
     }
     Ok(())
 }
 
-/// [`Client::flush`], but it ends as soon as nothing waits for this group, whatever others wait for.
-pub async fn flush(client: &Client, key: &PublicKey) -> Result<(), Error> {
-    let is_waiting = |tx: &Tx| {
-        let has_work = tx.unfinished_changes(key)? != [0; 3] || tx.outgoing().has_mail(&MailboxId(*key))?;
-        Ok::<_, Error>(
-            has_work || !tx.is_group_checked(key)? || tx.owed(Some(key))?.iter().any(|owed| !owed.held),
-        )
-    };
+/// [`Handle::flush`], but it ends as soon as nothing waits for this group, whatever others wait for.
+pub async fn flush(client: &Handle, key: &PublicKey) -> Result<(), Error> {
+    let key = *key;
     let group_done = async {
-        if client.read(|tx| tx.groups().awaits_reading(key))? {
+        if client.call(ask::GroupAwaitsFetch { key })? {
             client.fetch().await?;
         }
-        let mut changes = client.changes();
-        while client.read(is_waiting)? && changes.changed().await.is_ok() {}
-        Ok(())
+        client.until(|| Ok((!client.call(ask::IsGroupWaiting { key })?).then_some(()))).await
     };
     tokio::select! {
         flushed = client.flush() => flushed,

@@ -2,8 +2,9 @@
 
 use clap::{Args, Subcommand};
 use serde_json::json;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{Conversation, Membership};
-use swarmpost_client::{Address, Error, Row, Tx};
+use swarmpost_client::{Address, Row};
 
 use super::{session::Session, words};
 use crate::output::Output;
@@ -46,29 +47,31 @@ pub struct History {
 
 pub fn contact(session: &Session, command: ContactCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    let change = |person: &str, done: &str, work: &dyn Fn(&Tx, &Address) -> Result<(), Error>| {
-        let address = client
-            .write(|tx| tx.resolve_person(person).and_then(|address| work(tx, &address).map(|()| address)))?;
-        let (name, address) =
-            client.read(|tx| Ok::<_, Error>((tx.name_of(&address)?, tx.address_text(&address)?)))?;
+    let changed = |person: &str, done: &str, key: Address| {
+        let ask::Person { name, address, .. } = client.call(ask::GetPerson { key })?;
         let fields = json!({ "change": done.to_lowercase(), "name": name, "address": address });
         output.result("contact_changed", &fields, format!("{done} {}.", name.as_deref().unwrap_or(person)))
     };
     match command {
         ContactCommand::Add { name, address } => {
-            change(&address.join(" "), "Added", &|tx, to| tx.add_contact(&name, to))
+            let person = address.join(" ");
+            changed(&person, "Added", client.call(ask::AddContact { name, person: person.clone() })?)
         }
         ContactCommand::Remove { name } => {
-            change(&name, "Removed", &|tx, address| tx.remove_contact(address))
+            changed(&name, "Removed", client.call(ask::RemoveContact { person: name.clone() })?)
         }
-        ContactCommand::Block { person } => {
-            change(&person, "Blocked", &|tx, address| tx.set_blocked(address, true))
-        }
-        ContactCommand::Unblock { person } => {
-            change(&person, "Unblocked", &|tx, address| tx.set_blocked(address, false))
-        }
+        ContactCommand::Block { person } => changed(
+            &person,
+            "Blocked",
+            client.call(ask::SetBlocked { person: person.clone(), blocked: true })?,
+        ),
+        ContactCommand::Unblock { person } => changed(
+            &person,
+            "Unblocked",
+            client.call(ask::SetBlocked { person: person.clone(), blocked: false })?,
+        ),
         ContactCommand::List => {
-            let mut people = client.read(|tx| tx.all_conversations())?;
+            let mut people = client.call(ask::Conversations { all: true })?;
             people.retain(|one| one.group.is_none() && (one.name.is_some() || one.request || one.blocked));
             people.sort_by_cached_key(|one| (one.name.is_none(), one.name.as_deref().map(str::to_lowercase)));
             list(
@@ -91,11 +94,14 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
     let limit = history.limit.unwrap_or(if history.waiting { u32::MAX } else { HISTORY_MESSAGES });
     // The one more shows whether any are left out.
     let asked = limit.saturating_add(1);
-    let mut entries = match &history.with {
-        Some(with) => client.read(|tx| tx.history(&tx.look_up(with)?, history.before.map(Row), asked))?,
-        None if history.waiting => client.read(|tx| tx.downloads(asked))?,
+    let mut rows = match &history.with {
+        Some(with) => {
+            let conversation = client.call(ask::LookUp { name: with.clone() })?;
+            client.call(ask::History { conversation, before: history.before.map(Row), limit: asked })?
+        }
+        None if history.waiting => client.call(ask::WaitingFiles { limit: asked })?,
         None => {
-            let mut all = client.read(|tx| tx.all_conversations())?;
+            let mut all = client.call(ask::Conversations { all: true })?;
             all.retain(|one| one.last.is_some());
             return list(output, "conversation", &all, "No messages yet.", |one| {
                 let when = one.last.as_ref().map(|last| words::time(last.written_at)).unwrap_or_default();
@@ -103,19 +109,16 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
             });
         }
     };
-    if entries.len() > limit as usize {
-        entries.remove(if history.waiting { limit as usize } else { 0 });
-        output.note(match entries.first().filter(|_| !history.waiting) {
-            Some(first) => format!("There are earlier messages: give `--before {}`.", first.row),
+    if rows.len() > limit as usize {
+        rows.remove(if history.waiting { limit as usize } else { 0 });
+        output.note(match rows.first().filter(|_| !history.waiting) {
+            Some(first) => format!("There are earlier messages: give `--before {first}`."),
             None => "There are more messages: give a higher `--limit`.".to_owned(),
         });
-    } else if entries.is_empty() && !output.is_json() {
+    } else if rows.is_empty() && !output.is_json() {
         output.note("No messages.");
     }
-    entries.into_iter().try_for_each(|entry| {
-        let line = client.read(|tx| tx.line(entry))?;
-        output.result("message", &line, words::message(&line, None))
-    })
+    client.each_line(&rows, |line| output.result("message", &line, words::message(&line, None)))
 }
 
 pub fn list(

@@ -10,9 +10,10 @@ use anyhow::{Context, bail};
 use serde::Serialize;
 use swarmpost_base::codec;
 pub use swarmpost_client::printed::LOCK_FILE;
-use swarmpost_client::printed::Mark;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{FileState, Line};
-use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, StillPacked, Tx};
+use swarmpost_client::{Downloads, Entry, Error, Handle, Home, Row, State};
+use swarmpost_client::{printed::marks_in, requests::Mark};
 use tokio::sync::{MutexGuard, watch};
 use tokio::{task::JoinSet, time::Instant};
 
@@ -38,7 +39,7 @@ pub struct Printer {
 impl Printer {
     pub fn new(
         session: &Session,
-        client: &Client,
+        client: &Handle,
         downloads: Option<PathBuf>,
         turn_wait: Duration,
     ) -> anyhow::Result<Self> {
@@ -123,7 +124,7 @@ impl Printer {
 }
 
 struct Writer {
-    client: Client,
+    client: Handle,
     output: Output,
     out: WholeLines,
     home: PathBuf,
@@ -147,11 +148,11 @@ impl Writer {
     fn store_kept_marks(&self) -> anyhow::Result<()> {
         let mut kept = vec![0; LOCK_FILE_BYTES];
         if self.lock.read_exact_at(&mut kept, 0).is_ok() {
-            let marks = Mark::all_in(&kept);
+            let marks = marks_in(&kept);
             if marks.is_empty() {
                 return Ok(());
             }
-            self.client.write(|tx| marks.iter().try_for_each(|mark| mark.store(tx)))?;
+            self.client.call(ask::MarkPrinted { marks })?;
         }
         self.lock.write_all_at(&[0; LOCK_FILE_BYTES], 0).context("cannot write in the home")
     }
@@ -159,13 +160,9 @@ impl Writer {
     /// Returns whether there may be more to print.
     fn print_batch(&self) -> anyhow::Result<bool> {
         self.store_kept_marks()?;
-        let mut entries = self.client.read(|tx| {
-            Ok::<_, Error>([tx.new_messages(BATCH_MESSAGES)?, tx.unnoted_files(BATCH_MESSAGES)?].concat())
-        })?;
-        entries.sort_by_key(|entry| entry.row);
-        entries.truncate(BATCH_MESSAGES as usize);
+        let entries = self.client.call(ask::ToPrint { limit: BATCH_MESSAGES })?;
         if !entries.is_empty() {
-            self.client.move_log();
+            self.client.call(ask::MoveLog {})?;
         }
         let printed = self.print_each(&entries);
         if let Err(error) = self.store_kept_marks() {
@@ -198,17 +195,18 @@ impl Writer {
     }
 
     /// Returns the file's path. A file that cannot be had now must not hold up the mail behind it.
-    fn write_file(&self, row: Row, name: &str, packed: StillPacked) -> anyhow::Result<Option<PathBuf>> {
-        let data = match packed.unpack() {
+    fn write_file(&self, row: Row, name: &str) -> anyhow::Result<Option<PathBuf>> {
+        let data = match self.client.content(row) {
+            Err(Error::NoMessage) => return Ok(None),
             Err(error @ Error::Unpack) => {
                 self.output.note(format!("#{row}: {error}."));
-                self.client.write(|tx| tx.note_unpacking(row, false))?;
+
                 return Ok(None);
             }
             message => message?.data,
         };
         // Unpacking is slow, and the file may have been deleted meanwhile, or a passphrase set.
-        let is_kept = self.client.read(|tx| find(tx, row))?.is_some_and(|entry| !entry.file_deleted);
+        let is_kept = find(&self.client, row)?.is_some_and(|entry| !entry.file_deleted);
         let Some(folder) = self.folder().filter(|_| is_kept) else { return Ok(None) };
         match files::write_copy(&self.client, &self.home, row, &folder, name, &data) {
             // The store keeps it for `save`.
@@ -222,28 +220,25 @@ impl Writer {
 
     /// `None` if another command has deleted or changed the message since it was listed.
     fn render(&self, entry: &Entry) -> anyhow::Result<Option<String>> {
-        let is_unchanged = |tx: &Tx| {
+        let is_unchanged = || {
             let is_same = |now: Entry| now.state == entry.state && now.file_deleted == entry.file_deleted;
-            Ok::<_, Error>(find(tx, entry.row)?.is_some_and(is_same))
+            Ok::<_, Error>(find(&self.client, entry.row)?.is_some_and(is_same))
         };
         let whole = entry.state == State::Delivered;
-        let found = self.client.read(|tx| {
-            if !is_unchanged(tx)? {
-                return Ok::<_, Error>(None);
-            }
-            let line = tx.line(entry.clone())?;
-            let is_here = whole && line.file.as_ref().is_some_and(|file| file.state == FileState::Here);
-            let packed =
-                (is_here && self.folder().is_some()).then(|| tx.packed_content(entry.row)).transpose()?;
-            Ok(Some((line, packed)))
-        })?;
-        let Some((line, packed)) = found else { return Ok(None) };
+        let Some(line) = self.client.call(ask::GetLines { rows: vec![entry.row] })?.remove(0) else {
+            return Ok(None);
+        };
+        if !is_unchanged()? {
+            return Ok(None);
+        }
         let mut path = None;
-        if let Some((file, packed)) = line.file.as_ref().zip(packed) {
-            path = self
-                .write_file(entry.row, &file.name, packed)?
-                .map(|path| path.to_string_lossy().into_owned());
-            if !self.client.read(is_unchanged)? {
+        if let Some(file) = line
+            .file
+            .as_ref()
+            .filter(|file| whole && file.state == FileState::Here && self.folder().is_some())
+        {
+            path = self.write_file(entry.row, &file.name)?.map(|path| path.to_string_lossy().into_owned());
+            if !is_unchanged()? {
                 return Ok(None);
             }
         }
@@ -252,8 +247,8 @@ impl Writer {
     }
 }
 
-fn find(tx: &Tx, row: Row) -> Result<Option<Entry>, Error> {
-    match tx.entry(row) {
+fn find(client: &Handle, row: Row) -> Result<Option<Entry>, Error> {
+    match client.call(ask::GetEntry { row }) {
         Err(Error::NoMessage) => Ok(None),
         entry => entry.map(Some),
     }

@@ -7,10 +7,9 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, Line, LineState, Unqueued};
-use swarmpost_client::{
-    Client, Error, Loss, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx,
-};
+use swarmpost_client::{Error, Handle, Loss, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
 use swarmpost_envelope::{location, without_metadata};
 use tokio::time::Instant;
 
@@ -74,7 +73,7 @@ pub struct Delivery {
 
 impl Delivery {
     /// Connects, and gives up on `work` in time. What it was waiting for stays in the outbox.
-    pub async fn attempt<T, F>(self, client: &Client, work: impl FnOnce(Duration) -> F) -> anyhow::Result<()>
+    pub async fn attempt<T, F>(self, client: &Handle, work: impl FnOnce(Duration) -> F) -> anyhow::Result<()>
     where
         F: Future<Output = anyhow::Result<T>>,
     {
@@ -102,7 +101,7 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     let mut tried = try_to_send(&client, &send, packed).await;
     let taken = tried.as_ref().ok().map(|tried| tried.row);
     let is_refused = match &tried {
-        Ok(tried) => client.read(|tx| tx.entry(tried.row))?.loss == Some(Loss::IdTaken),
+        Ok(tried) => client.call(ask::GetEntry { row: tried.row })?.loss == Some(Loss::IdTaken),
         Err(error) => matches!(
             error.downcast_ref(),
             Some(Error::Input(InputError::IdReused(_) | InputError::IdRetired))
@@ -112,7 +111,7 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     if is_refused && let Some(former) = former_photo(&send) {
         let former = pack(&Message { text: message.text, urgent: message.urgent, ..former })?;
         if let Ok(again) = try_to_send(&client, &send, former).await {
-            taken.map_or(Ok(()), |row| client.write(|tx| tx.delete(row)))?;
+            taken.map_or(Ok(()), |row| client.call(ask::DeleteEvenUnsent { row }))?;
             tried = Ok(again);
         }
     }
@@ -125,13 +124,11 @@ fn former_photo(send: &Send) -> Option<Message> {
     Message::former_photo(&path.file_name()?.to_string_lossy(), &picture)
 }
 
-async fn try_to_send(client: &Client, send: &Send, packed: Packed) -> anyhow::Result<Tried> {
-    let (row, group) = client.write(|tx| {
-        let to = tx.resolve(&send.to)?;
-        Ok::<_, Error>((tx.post_packed(&to, packed, send.id.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
-    })?;
-    let owed = || group.map_or(Ok(Vec::new()), |group| client.read(|tx| tx.owed(Some(&group))));
-    let look = || client.read(|tx| tx.line(tx.entry(row)?));
+async fn try_to_send(client: &Handle, send: &Send, packed: Packed) -> anyhow::Result<Tried> {
+    let (row, group) =
+        client.call(ask::Post { to: ask::Who::Named(send.to.clone()), packed, label: send.id.clone() })?;
+    let owed = || group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }));
+    let look = || client.call(ask::GetLine { row });
     let mut is_turned_away = false;
     if look()?.state.is_unsent() || owed()?.iter().any(|one| !one.held) {
         let wait = async |limit: Duration| {
@@ -152,9 +149,9 @@ async fn try_to_send(client: &Client, send: &Send, packed: Packed) -> anyhow::Re
     Ok(Tried { row, group, is_turned_away })
 }
 
-fn report(session: &Session, client: &Client, send: &Send, tried: Tried) -> anyhow::Result<()> {
+fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyhow::Result<()> {
     let Tried { row, group, is_turned_away } = tried;
-    let line = client.read(|tx| tx.line(tx.entry(row)?))?;
+    let line = client.call(ask::GetLine { row })?;
     let outcome = words::state(&line);
     let later = if line.state.is_unsent() {
         ". It stays in the outbox, and is tried whenever you connect"
@@ -167,7 +164,7 @@ fn report(session: &Session, client: &Client, send: &Send, tried: Tried) -> anyh
         line: &'a Line,
         uninvited: Vec<&'a String>,
     }
-    let owed = group.map_or(Ok(Vec::new()), |group| client.read(|tx| tx.owed(Some(&group))))?;
+    let owed = group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }))?;
     let sent = Sent { line: &line, uninvited: owed::uninvited(&owed) };
     session.output.result("sent", &sent, format!("#{row} {outcome}{later}"))?;
     owed::warn_of_invitations(session.output, &owed);
@@ -176,7 +173,7 @@ fn report(session: &Session, client: &Client, send: &Send, tried: Tried) -> anyh
     }
     if line.state == LineState::Failed {
         // Otherwise the next `sync` says so again.
-        client.write(|tx| tx.mark_failure_reported(row)).ok();
+        client.call(ask::MarkReported { rows: vec![row] }).ok();
     }
     match line.state {
         LineState::Saved => Ok(()),
@@ -265,21 +262,14 @@ fn read_bounded(
 
 pub fn outbox(session: &Session) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let (entries, owed) = client.read(|tx| {
-        let failed: Result<Vec<_>, _> =
-            tx.unreported_failures()?.into_iter().map(|row| tx.entry(row)).collect();
-        Ok::<_, Error>(([failed?, tx.outbox(OUTBOX_MESSAGES_MAX)?].concat(), tx.owed(None)?))
-    })?;
-    let unqueued = client.read(|tx| tx.unqueued())?;
-    if entries.is_empty() && owed.is_empty() && unqueued.is_empty() && !session.output.is_json() {
+    let rows =
+        [client.call(ask::UnreportedFailures {})?, client.call(ask::Outbox { conversation: None })?].concat();
+    let owed = client.call(ask::ListOwed { group: None })?;
+    let unqueued = client.call(ask::ListUnqueued {})?;
+    if rows.is_empty() && owed.is_empty() && unqueued.is_empty() && !session.output.is_json() {
         session.output.note("The outbox is empty.");
     }
-    for entry in entries {
-        let notice = entry.notice;
-        let line = client.read(|tx| tx.line(entry))?;
-        let line = if notice { Line { text: "(a change to a group)".to_owned(), ..line } } else { line };
-        session.output.result("message", &line, words::message(&line, None))?;
-    }
+    client.each_line(&rows, |line| session.output.result("message", &line, words::message(&line, None)))?;
     for Unqueued { text, file_name, problem, .. } in unqueued {
         let reason = problem.map_or("it is still to be prepared".to_owned(), |problem| problem.text);
         let words =
@@ -294,8 +284,8 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
 }
 
 pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {
-    let withdraw = |tx: &Tx| Ok::<_, Error>((tx.withdraw(row)?, tx.line(tx.entry(row)?)?));
-    let (tried, line) = session.offline()?.write(withdraw)?;
+    let client = session.offline()?;
+    let (tried, line) = (client.call(ask::Cancel { row })?, client.call(ask::GetLine { row })?);
     let doubt = if tried { ", but an earlier attempt may have arrived" } else { "" };
     session.output.result("cancelled", &line, format!("#{row} cancelled{doubt}"))
 }

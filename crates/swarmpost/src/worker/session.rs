@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use swarmpost_client::{Client, Error, Home, Options, Receive};
+use swarmpost_client::{Error, Handle, Home, Options, Receive};
 use swarmpost_envelope::KeyFileError;
 
 use super::{rousing, secrets, suspending};
@@ -26,19 +26,23 @@ impl Session {
     }
 
     /// A client that only works on the store.
-    pub fn offline(&self) -> anyhow::Result<Client> {
+    pub fn offline(&self) -> anyhow::Result<Handle> {
         self.open(Options { online: false, ..Options::default() })
     }
 
-    pub fn online(&self, receive: Receive) -> anyhow::Result<Client> {
+    pub fn online(&self, receive: Receive) -> anyhow::Result<Handle> {
         self.open(Options { receive, ..Options::default() })
     }
 
-    fn open(&self, options: Options) -> anyhow::Result<Client> {
-        let home = self.unlock()?;
-        let client = suspending::watch(|| Client::open(&home, options))?;
+    fn open(&self, options: Options) -> anyhow::Result<Handle> {
+        let client = Self::connect(&self.unlock()?, options)?;
         // What the chat page was given was written first, so it is queued first. If that fails, it waits and is listed.
         client.queue_unqueued().ok();
         Ok(client)
+    }
+
+    pub fn connect(home: &Home, options: Options) -> anyhow::Result<Handle> {
+        let client = suspending::watch(|| swarmpost_client::Client::open(home, options))?;
+        Ok(Handle::clone(&client))
     }
 }

@@ -3,6 +3,7 @@
 use indicatif::DecimalBytes;
 use serde::Serialize;
 use serde_json::json;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::Progress;
 
 use super::words::{count, time};
@@ -16,7 +17,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         progress: Progress,
     }
     let client = session.offline()?;
-    let (address, progress) = (client.read(|tx| tx.own_address_text())?, client.read(|tx| tx.progress())?);
+    let (address, progress) = (client.call(ask::OwnAddress {})?, client.call(ask::GetStatus {})?.progress);
     let Progress { queued, refused, unknown, failed, new, messages_left, expired, unreadable, .. } = progress;
     let if_any =
         |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };
@@ -58,7 +59,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
 }
 
 pub fn low_data(session: &Session, on: bool) -> anyhow::Result<()> {
-    session.offline()?.write(|tx| tx.set_low_data(on))?;
+    session.offline()?.call(ask::SetLowData { on })?;
     let text = match on {
         true => "Low-data mode is on. Files over 8 kB stay in the swarm until you `swarmpost save` them.",
         false => "Low-data mode is off. Files that were waiting come when you next connect.",

@@ -1,8 +1,9 @@
 //! `group vouch`. A word counts only for a loss that the device knew of when it was typed.
 
 use serde_json::json;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, Membership, OwedKind, Word};
-use swarmpost_client::{Client, Error};
+use swarmpost_client::{Error, Handle};
 
 use super::{owed, send::Delivery, words};
 use crate::{exit::Exit, output::Output};
@@ -10,17 +11,18 @@ use crate::{exit::Exit, output::Output};
 pub const ADVICE: &str =
     "Sync any of your other devices that has changed it, check its members, and run `swarmpost group vouch`";
 
-pub async fn vouch(client: &Client, output: Output, name: &str, delivery: Delivery) -> anyhow::Result<()> {
+pub async fn vouch(client: &Handle, output: Output, name: &str, delivery: Delivery) -> anyhow::Result<()> {
     // Whoever vouches for a group need not have confirmed it.
-    let key = client.read(|tx| tx.look_up(name))?;
-    let refusal = match client.write(|tx| tx.vouch_for_group(&key)) {
-        Ok(()) => None,
-        Err(Error::Input(why @ (InputError::NoWordAsked | InputError::NotAdmin | InputError::KeysLost))) => {
-            Some(why)
-        }
-        Err(error) => return Err(error.into()),
-    };
-    client.write(|tx| tx.check_group(&key))?;
+    let key = client.call(ask::LookUp { name: name.to_owned() })?;
+    let refusal =
+        match client.call(ask::ChangeGroup { group: ask::Who::Key(key), change: ask::GroupChange::Vouch }) {
+            Ok(_) => None,
+            Err(Error::Input(
+                why @ (InputError::NoWordAsked | InputError::NotAdmin | InputError::KeysLost),
+            )) => Some(why),
+            Err(error) => return Err(error.into()),
+        };
+    client.call(ask::CheckGroup { key })?;
 
     // Only a fetch tells of every kind of loss.
     let mut has_heard = false;
@@ -39,11 +41,8 @@ pub async fn vouch(client: &Client, output: Output, name: &str, delivery: Delive
     };
     delivery.attempt(client, attempt).await?;
 
-    let (word, owed, [changes, notices, _], is_checked) = client.read(|tx| {
-        let (word, owed) = (tx.own_word(&key)?, tx.owed(Some(&key))?);
-        Ok::<_, Error>((word, owed, tx.unfinished_changes(&key)?, tx.is_group_checked(&key)?))
-    })?;
-    let membership = client.read(|tx| tx.membership(&key))?;
+    let ask::GroupWork { word, owed, changes, notices, is_checked, membership, .. } =
+        client.call(ask::GetGroupWork { key })?;
     // A leave that waited for the word takes its place.
     let is_leaving = word == Word::NotNeeded && membership == Some(Membership::Left) && changes > 0;
     let is_sure = has_heard && is_checked;

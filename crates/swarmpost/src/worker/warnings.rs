@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde_json::json;
 use swarmpost_base::WallTime;
+use swarmpost_client::requests as ask;
 use swarmpost_client::social::{Missed, Owed};
-use swarmpost_client::{Client, Error, Row, Tx};
+use swarmpost_client::{Error, Handle, Row};
 
 use super::groups;
 use super::words::{count, time};
@@ -42,7 +43,7 @@ impl Warnings {
         }
     }
 
-    pub fn tell(&mut self, client: &Client) -> Result<(), Error> {
+    pub fn tell(&mut self, client: &Handle) -> Result<(), Error> {
         self.tell_missed(client)?;
         self.tell_failed(client)?;
         self.tell_of_groups(client)?;
@@ -50,16 +51,16 @@ impl Warnings {
     }
 
     /// All but the mail that was missed, also by a removal, which is left for a command that fetches.
-    pub fn tell_lasting(&mut self, client: &Client) -> Result<(), Error> {
-        if !client.read(|tx| tx.has_untold_removal())? {
+    pub fn tell_lasting(&mut self, client: &Handle) -> Result<(), Error> {
+        if !client.call(ask::HasGroupEvents {})?.1 {
             self.tell_of_groups(client)?;
         }
         self.tell_crowded(client)?;
         self.tell_expiring(client)
     }
 
-    fn tell_crowded(&mut self, client: &Client) -> Result<(), Error> {
-        let number = client.read(|tx| tx.crowded_out())?;
+    fn tell_crowded(&mut self, client: &Handle) -> Result<(), Error> {
+        let number = client.call(ask::GetStatus {})?.crowded_out;
         if !std::mem::replace(&mut self.is_crowded, number > 0) && number > 0 {
             let text = format!(
                 "warning: the disk is nearly full, so {} from strangers will wait in the swarm; make room before they expire",
@@ -70,9 +71,9 @@ impl Warnings {
         Ok(())
     }
 
-    fn tell_missed(&mut self, client: &Client) -> Result<(), Error> {
+    fn tell_missed(&mut self, client: &Handle) -> Result<(), Error> {
         self.record(client)?;
-        let Some(missed) = client.read(|tx| tx.untold())? else { return Ok(()) };
+        let Some(missed) = client.call(ask::Untold {})? else { return Ok(()) };
         let kinds = [
             ("expired", missed.expired, "expired before you could fetch"),
             ("dropped", missed.dropped, "dropped by another of your devices before this one fetched"),
@@ -90,37 +91,33 @@ impl Warnings {
         self.record(client)
     }
 
-    fn tell_failed(&mut self, client: &Client) -> Result<(), Error> {
-        let rows = client.read(|tx| tx.unmentioned_failures())?;
+    fn tell_failed(&mut self, client: &Handle) -> Result<(), Error> {
+        let rows = client.call(ask::UnmentionedFailures {})?;
         for &row in &rows {
             if self.failed.insert(row) {
-                let why = client.read(|tx| why_failed(tx, row))?;
+                let why = why_failed(client, row)?;
                 let text = format!("warning: #{row} was {why}");
                 self.output.notice("failed", &json!({ "row": row, "reason": why }), text);
             }
         }
         if !rows.is_empty() {
-            client.write(|tx| rows.iter().try_for_each(|row| tx.mark_failure_mentioned(*row)))?;
+            client.call(ask::MarkMentioned { rows })?;
         }
         self.failed.clear();
         Ok(())
     }
 
-    fn record(&mut self, client: &Client) -> Result<(), Error> {
+    fn record(&mut self, client: &Handle) -> Result<(), Error> {
         if let Some(missed) = &self.unrecorded {
-            client.write(|tx| tx.mark_told(missed))?;
+            client.call(ask::MarkTold { missed: missed.clone() })?;
         }
         self.unrecorded = None;
         Ok(())
     }
 
-    fn tell_of_groups(&mut self, client: &Client) -> Result<(), Error> {
-        let look = |tx: &Tx| {
-            let mut questions = if tx.owed_counts()?[1] > 0 { tx.owed(None)? } else { Vec::new() };
-            questions.retain(|owed| owed.held);
-            Ok::<_, Error>((tx.has_group_events()?, (questions, tx.groups_in_trouble()?)))
-        };
-        let (has_events, standing) = client.read(look)?;
+    fn tell_of_groups(&mut self, client: &Handle) -> Result<(), Error> {
+        let (has_events, _) = client.call(ask::HasGroupEvents {})?;
+        let standing = (client.call(ask::Questions {})?, client.call(ask::GroupsInTrouble {})?);
         if has_events || standing != self.standing {
             groups::tell_news(client, self.output)?;
             self.standing = standing;
@@ -128,8 +125,8 @@ impl Warnings {
         Ok(())
     }
 
-    fn tell_expiring(&mut self, client: &Client) -> Result<(), Error> {
-        let (progress, now) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.wall())))?;
+    fn tell_expiring(&mut self, client: &Handle) -> Result<(), Error> {
+        let ask::Status { progress, now, .. } = client.call(ask::GetStatus {})?;
         let files = progress.files_waiting;
         let Some(at) = progress.files_expire_at.filter(|at| *at - now < EXPIRY_WARNING) else {
             self.expiring = None;
@@ -149,8 +146,8 @@ impl Warnings {
 }
 
 /// To follow a message, or a count of them, of which `row` is one.
-pub fn why_failed(tx: &Tx, row: Row) -> Result<String, Error> {
-    Ok(match tx.is_id_taken(row)? {
+pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
+    Ok(match client.call(ask::IsIdTaken { row })? {
         true => {
             format!("not sent; another of your devices has sent a different message under the ID of #{row}")
         }

@@ -25,7 +25,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
             (FileState::Lost, ..) => {
                 format!(
                     "no longer available{}",
-                    file.reason.map(|why| format!(": {why}")).unwrap_or_default()
+                    file.reason.as_ref().map(|why| format!(": {why}")).unwrap_or_default()
                 )
             }
             (FileState::Waiting, _, Some(at)) => {

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
 use crate::home::at;
-use crate::social::{self, FileState};
-use crate::{Client, Error, Result, Row, Tx};
+use crate::requests::{CopyOwners, NoteCopy, StoredFile, StoredFiles};
+use crate::{Error, Handle, Result, Row};
 
 /// Leaves room for a number within the usual limit of 255 bytes.
 const STEM_BYTES_MAX: usize = 200;
@@ -58,32 +58,27 @@ impl Downloads {
     }
 
     /// Notes that the file at `path` is a copy of a message's, if it lies here. It `is_new` if it has just been made.
-    pub fn note_copy(&self, client: &Client, row: Row, path: &Path, is_new: bool) -> Result<()> {
+    pub fn note_copy(&self, client: &Handle, row: Row, path: &Path, is_new: bool) -> Result<()> {
         let real = |folder: &Path| folder.canonicalize().ok();
         if path.parent().and_then(real) != real(&self.0) {
             return Ok(());
         }
         let copy = copy_name(path, &fs::read(path).map_err(at(path))?);
-        client.write(|tx| {
-            let copies = tx.tables().copies();
-            Ok(if is_new { copies.add(row, &copy) } else { copies.share(row, &copy) }?)
-        })
+        client.call(NoteCopy { rows: vec![row], copy, is_new })
     }
 
-    /// [`Client::remove_copies`]. Returns the files that have the same contents as one of these messages', and stay.
-    pub fn remove_copies(&self, client: &Client, rows: &[Row]) -> Result<Vec<PathBuf>> {
+    /// [`Handle::remove_copies`], for some messages or for all. Returns the files that have the same contents as one of these messages', and stay.
+    pub fn remove_copies(&self, client: &Handle, rows: Option<&[Row]>) -> Result<Vec<PathBuf>> {
         // Unpacking is slow, so a file is opened only if something here has its size.
         let (mut by_size, mut staying) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (path, bytes) in self.files().into_iter().chain(self.filed_away()) {
             by_size.entry(bytes).or_default().push(path);
         }
-        let mut going = BTreeSet::from_iter(rows.iter().copied());
-        for &row in rows {
-            going.extend(client.read(|tx| tx.other_half(row))?);
-        }
-        let mut kept = None;
-        for &row in &going {
-            let Some(file) = file_of(client, row)? else { continue };
+
+        let files = client.call(StoredFiles { rows: rows.map(<[Row]>::to_vec) })?;
+        let (going, mut kept) = (BTreeSet::from_iter(files.iter().map(|file| file.row)), None);
+        for file in &files {
+            let row = file.row;
             let Some(alike) = by_size.get(&file.bytes) else { continue };
             let Some(message) = unless_damaged(client.content(row))? else { continue };
             for path in alike {
@@ -97,7 +92,8 @@ impl Downloads {
                     continue;
                 }
                 let copy = copy_name(path, &message.data);
-                let goes = if client.read(|tx| is_from_earlier_release(tx, path, &copy, row, &file.name))? {
+                let owners = client.call(CopyOwners { copy: copy.clone(), row })?;
+                let goes = if owners.is_none() && !file.outgoing && is_named_for(path, &file.name) {
                     let kept = match &mut kept {
                         Some(kept) => kept,
                         None => kept.insert(kept_files(client, &going)?),
@@ -105,7 +101,12 @@ impl Downloads {
                     let alike = kept.get(&(file.name.clone(), file.bytes)).map_or(&[][..], Vec::as_slice);
                     !hand_on(client, &copy, &message.data, alike)?
                 } else {
-                    client.read(|tx| goes_with(tx, &copy, row, &going))?
+                    // The program wrote it for this message, and for none that is kept.
+                    let owners = owners.unwrap_or_default();
+                    owners.iter().any(|(owner, _)| *owner == row)
+                        && owners.iter().all(|(owner, is_there)| {
+                            !is_there || going.contains(owner) || rows.is_none_or(|rows| rows.contains(owner))
+                        })
                 };
                 if goes {
                     unless_gone(erase(path)).map_err(at(path))?;
@@ -119,52 +120,36 @@ impl Downloads {
     }
 }
 
-/// Whether the program wrote a copy for the file of `row`, and for no message that is kept.
-fn goes_with(tx: &Tx, copy: &[u8], row: Row, going: &BTreeSet<Row>) -> Result<bool> {
-    let owners = tx.tables().copies().rows_of(copy)?;
-    let is_kept = |owner: &Row| !going.contains(owner) && tx.entry(*owner).is_ok();
-    Ok(owners.contains(&row) && !owners.iter().any(is_kept))
-}
-
 /// An earlier release kept no list. It wrote each file that came under its `name`, or that and a number.
-fn is_from_earlier_release(tx: &Tx, path: &Path, copy: &[u8], row: Row, name: &str) -> Result<bool> {
-    let (copies, found) = (tx.tables().copies(), String::from_utf8_lossy(name_of(path)));
+fn is_named_for(path: &Path, name: &str) -> bool {
+    let found = String::from_utf8_lossy(name_of(path));
     let mut numbers = found.split(['-', '.']).filter_map(|digits| digits.parse().ok()).chain([1]);
-    let is_named_so = numbers.any(|number| Downloads::numbered(name, number) == found);
-    Ok(is_named_so
-        && copies.rows_of(copy)?.is_empty()
-        && copies.is_unlisted(row)?
-        && !tx.entry(row)?.outgoing)
+    numbers.any(|number| Downloads::numbered(name, number) == found)
 }
 
 /// The received messages that stay, by their file's name and size.
-fn kept_files(client: &Client, going: &BTreeSet<Row>) -> Result<BTreeMap<(String, u64), Vec<Row>>> {
+fn kept_files(client: &Handle, going: &BTreeSet<Row>) -> Result<BTreeMap<(String, u64), Vec<Row>>> {
     let mut kept = BTreeMap::<_, Vec<_>>::new();
-    for row in client.read(|tx| Ok::<_, Error>(tx.tables().messages().rows()?))? {
-        if !going.contains(&row)
-            && client.read(|tx| tx.entry(row)).is_ok_and(|entry| !entry.outgoing)
-            && let Some(file) = file_of(client, row)?
-        {
-            kept.entry((file.name, file.bytes)).or_default().push(row);
+    for StoredFile { row, outgoing, name, bytes } in client.call(StoredFiles { rows: None })? {
+        if !outgoing && !going.contains(&row) {
+            kept.entry((name, bytes)).or_default().push(row);
         }
     }
     Ok(kept)
 }
 
 /// Lists an earlier release's copy for those of the `others` that have its data. Returns whether any has.
-fn hand_on(client: &Client, copy: &[u8], data: &[u8], others: &[Row]) -> Result<bool> {
+fn hand_on(client: &Handle, copy: &[u8], data: &[u8], others: &[Row]) -> Result<bool> {
     let mut sharing = Vec::new();
     for &other in others {
         if unless_damaged(client.content(other))?.is_some_and(|message| message.data == data) {
             sharing.push(other);
         }
     }
-    let Some((first, rest)) = sharing.split_first() else { return Ok(false) };
-    client.write(|tx| {
-        let copies = tx.tables().copies();
-        copies.add(*first, copy)?;
-        Ok(rest.iter().try_for_each(|other| copies.share(*other, copy)).map(|()| true)?)
-    })
+    if sharing.is_empty() {
+        return Ok(false);
+    }
+    client.call(NoteCopy { rows: sharing, copy: copy.to_vec(), is_new: true }).map(|()| true)
 }
 
 /// What the store knows a copy by. Once the worker has edited it, it is their own, whatever comes later with those bytes.
@@ -174,16 +159,6 @@ fn copy_name(path: &Path, data: &[u8]) -> Vec<u8> {
 
 fn name_of(path: &Path) -> &[u8] {
     path.file_name().unwrap_or_default().as_encoded_bytes()
-}
-
-/// A message's file, if that is on the device.
-fn file_of(client: &Client, row: Row) -> Result<Option<social::File>> {
-    let line = client.read(|tx| {
-        let entry = tx.entry(row)?;
-        entry.message.file_name.is_some().then(|| tx.line(entry)).transpose()
-    });
-    let file = unless_damaged(line)?.flatten().and_then(|line| line.file);
-    Ok(file.filter(|file| file.state == FileState::Here))
 }
 
 fn unless_gone<T: Default>(result: io::Result<T>) -> io::Result<T> {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
+use swarmpost_core::{Context, Core, Kind, Request};
 use swarmpost_link::GuardEvent;
 use swarmpost_map::Duty;
 use swarmpost_wire::link::LinkId;
@@ -61,7 +62,7 @@ pub(crate) async fn run(driver: Weak<Mutex<Driver>>, mut inbox: Inbox, wake: Arc
 }
 
 pub(crate) struct Driver {
-    pub engine: Engine,
+    pub core: Core,
     links: GuardLinks,
     sharing: Option<Sharing>,
     foreign_version: i64,
@@ -79,11 +80,8 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(
-        mut engine: Engine,
-        sharing: Option<Sharing>,
-        options: Options,
-    ) -> Result<(Self, Inbox)> {
+    pub(crate) fn new(mut core: Core, sharing: Option<Sharing>, options: Options) -> Result<(Self, Inbox)> {
+        let engine = &mut core.engine;
         engine.set_receive(options.receive);
         engine.set_transfers(sharing.is_none());
         if engine.used_tcp() {
@@ -92,7 +90,7 @@ impl Driver {
         let foreign_version = engine.store().foreign_version()?;
         let (link_events, inbox) = mpsc::channel(INBOX_EVENTS);
         let mut driver = Self {
-            engine,
+            core,
             usage_recorded: options.dialer.bytes(),
             direct: None,
             links: GuardLinks::new(options.dialer, link_events),
@@ -127,7 +125,7 @@ impl Driver {
 
     pub(crate) fn set_online(&mut self, online: bool) {
         self.online = online;
-        self.engine.set_online(moment(), online);
+        self.core.set_online(moment(), online);
         if !online {
             self.step(Vec::new());
         }
@@ -147,19 +145,19 @@ impl Driver {
         }
         self.watch_others(now);
         for (link, event) in events {
-            self.engine.handle(now.moment, link, GuardLinks::input(event));
+            self.core.engine.handle(now.moment, link, GuardLinks::input(event));
         }
-        self.links.statuses().for_each(|(link, status)| self.engine.handle(now.moment, link, status));
+        self.links.statuses().for_each(|(link, status)| self.core.engine.handle(now.moment, link, status));
         let mut outputs = Vec::new();
-        self.engine.tick(now.moment, &mut outputs);
+        self.core.engine.tick(now.moment, &mut outputs);
         outputs.drain(..).for_each(|output| self.act(output));
         self.record_usage(now);
-        let next = self.engine.flush(now, &mut outputs);
+        let next = self.core.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
         if !self.online {
             self.with_lock(|lock, _| lock.release());
         }
-        if std::mem::replace(&mut self.revision, self.engine.revision()) != self.revision {
+        if std::mem::replace(&mut self.revision, self.core.engine.revision()) != self.revision {
             self.changes.send_replace(());
         }
         let look = self.sharing.as_mut().map(|sharing| sharing.next_look(now.moment));
@@ -168,6 +166,7 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         let Some(event) = self.links.act(output) else { return };
+        self.core.hear(&event);
         if let Some(observer) = &self.observer {
             observer(&event);
         }
@@ -192,10 +191,10 @@ impl Driver {
             });
         }
         if self.sharing.is_some()
-            && let Ok(version) = self.engine.store().foreign_version()
+            && let Ok(version) = self.core.engine.store().foreign_version()
             && std::mem::replace(&mut self.foreign_version, version) != version
         {
-            self.engine.reload();
+            self.core.engine.reload();
         }
     }
 
@@ -207,12 +206,12 @@ impl Driver {
     }
 
     fn direct(&mut self) -> Direct {
-        let (dialer, map) = (self.links.dialer(), self.engine.map());
+        let (dialer, map) = (self.links.dialer(), self.core.engine.map());
         if !dialer.uses_proxy() {
             return Direct::All;
         }
         if self.direct.is_none_or(|(version, _)| version != map.version())
-            && let Ok(invite) = self.engine.store().read(self.now().wall, |tx| tx.invite())
+            && let Ok(invite) = self.core.engine.store().read(self.now().wall, |tx| tx.invite())
         {
             self.direct = Some((map.version(), Direct::of(dialer, map, &invite)));
         }
@@ -223,38 +222,30 @@ impl Driver {
     fn with_lock(&mut self, act: impl FnOnce(&mut TransferLock, &Engine)) {
         let Some(Sharing { lock, .. }) = &mut self.sharing else { return };
         let was_held = lock.is_held();
-        act(lock, &self.engine);
+        act(lock, &self.core.engine);
         if lock.is_held() != was_held {
-            self.engine.set_transfers(!was_held);
+            self.core.engine.set_transfers(!was_held);
         }
     }
 
-    /// [`Engine::write`], which with a proxy queues nothing that another process would send or fetch without one.
     pub(crate) fn write<T, E: From<Error>>(
         &mut self,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
-        // This process must not take a lock of its own, from before its map changed, for another's.
-        self.announce_route();
-        let (wall, direct, others) = (self.now().wall, self.direct(), self.sharing.as_ref());
-        self.engine.write(wall, |tx| {
-            if !others.is_some_and(|others| others.routing.would_go_round(direct)) {
-                return work(tx);
-            }
-            let queued = || {
-                let (downloads, _) = tx.tables().files().wanted_totals()?;
-                // Any process takes these to the outbox.
-                let unqueued = tx.unqueued()?.iter().filter(|one| one.problem.is_none()).count() as u64;
-                Ok::<_, Error>((
-                    tx.tables().outbox().addressed()?,
-                    tx.owed_counts()?[0] + downloads + unqueued,
-                ))
-            };
-            let ((old_mail, old_rest), value, (mail, rest)) = (queued()?, work(tx)?, queued()?);
-            // Mail that leaves the outbox makes up for none that enters it.
-            let is_more = mail.difference(&old_mail).count() as u64 + rest > old_rest;
-            if is_more { Err(Error::RoundProxy.into()) } else { Ok(value) }
-        })
+        self.core.write(self.now().wall, work)
+    }
+
+    /// With a proxy, this queues nothing that another process would send or fetch without one.
+    pub(crate) fn call<R: Request>(&mut self, request: R) -> Result<R::Answer> {
+        let mut may_queue = true;
+        if R::KIND == Kind::Command {
+            // This process must not take a lock of its own, from before its map changed, for another's.
+            self.announce_route();
+            let direct = self.direct();
+            may_queue = !self.sharing.as_ref().is_some_and(|others| others.routing.would_go_round(direct));
+        }
+        let context = Context { now: self.now(), key: None, may_queue };
+        request.carry_out(&mut self.core, &context)
     }
 
     fn record_usage(&mut self, now: Now) {
@@ -273,7 +264,7 @@ impl Driver {
             return;
         }
         self.usage_recorded_at = now.moment;
-        if self.engine.write(now.wall, |tx| tx.add_usage(more)).is_ok() {
+        if self.core.engine.write(now.wall, |tx| tx.add_usage(more)).is_ok() {
             self.usage_recorded = (sent, received);
         }
     }

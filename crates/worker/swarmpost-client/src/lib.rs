@@ -23,6 +23,7 @@ mod database;
 mod downloads;
 mod driver;
 mod guard_links;
+mod handle;
 mod home;
 mod machine;
 mod options;
@@ -41,8 +42,10 @@ pub use downloads::Downloads;
 pub use driver::instant_of;
 pub use engine::{LinkReport, MapMemo, Receive};
 pub use guard_links::GuardLinks;
+pub use handle::Handle;
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
+pub use swarmpost_core::{Request, requests};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{
     Address, Destination, Identity, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError, abort_on_other_panics,

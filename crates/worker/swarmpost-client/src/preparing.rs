@@ -5,20 +5,21 @@ use std::fs::{File, TryLockError};
 use swarmpost_envelope::location;
 
 use crate::home::private;
+use crate::requests::{CountTries, GetUnqueued, ListUnqueued, NoteProblem, QueuePrepared};
 use crate::social::{Preparation, Problem, Unqueued};
-use crate::{Client, Error, Message, Packed, Result};
+use crate::{Error, Handle, Message, Packed, Result};
 
 /// Running out of memory ends the process, and must not end every later one too.
 const TRIES_MAX: u8 = 3;
 const LOCK_FILE: &str = "preparing.lock";
 
-impl Client {
+impl Handle {
     /// Packs and queues each message that waits for that, in the order written. It blocks for seconds on a photo.
     ///
     /// One that cannot be queued stays, with its [`Problem`]. If the store fails, it stays as it was.
     pub fn queue_unqueued(&self) -> Result<()> {
         let first =
-            || Ok::<_, Error>(self.read(|tx| tx.unqueued())?.into_iter().find(|one| one.problem.is_none()));
+            || Ok::<_, Error>(self.call(ListUnqueued {})?.into_iter().find(|one| one.problem.is_none()));
         while first()?.is_some() {
             // Only the holder counts tries, so every try that it finds counted was cut short. The others do not wait
             // for it, since it may be suspended.
@@ -27,7 +28,7 @@ impl Client {
             let Some(next) = first()? else { break };
             let prepared = if counts { self.prepare_counting(&next) } else { self.prepare(&next) };
             if let Err(problem) = prepared? {
-                self.write(|tx| tx.update_unqueued(next.id, |one| one.problem = Some(problem)))?;
+                self.call(NoteProblem { id: next.id, problem })?;
             }
         }
         Ok(())
@@ -39,13 +40,13 @@ impl Client {
                 "the program ended each time that it prepared this, perhaps for lack of memory.",
             )));
         }
-        let count = |tries| self.write(|tx| tx.update_unqueued(next.id, |one| one.tries = tries));
+        let count = |tries| self.call(CountTries { id: next.id, tries });
         count(next.tries + 1)?;
         self.prepare(next).inspect_err(|_| _ = count(next.tries))
     }
 
     fn prepare(&self, next: &Unqueued) -> Result<Result<(), Problem>> {
-        let packed = match self.read(|tx| tx.unqueued_message(next.id)) {
+        let packed = match self.call(GetUnqueued { id: next.id }) {
             Ok(message) => pack(message, next.preparation),
             Err(Error::NoMessage) => Err(problem("damage to this device has lost its contents")),
             Err(error) => return Err(error),
@@ -54,15 +55,7 @@ impl Client {
             Ok(packed) => packed,
             Err(problem) => return Ok(Err(problem)),
         };
-        let queued = self.write(|tx| {
-            // Another process may have queued it meanwhile, or told the worker that it is not sent.
-            if tx.unqueued()?.iter().any(|one| one.id == next.id && one.problem.is_none()) {
-                tx.remove_unqueued(next.id)?;
-                tx.post_packed(&next.conversation, packed, None)?;
-            }
-            Ok(())
-        });
-        match queued {
+        match self.call(QueuePrepared { id: next.id, packed }) {
             Err(error @ (Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. })) => {
                 Ok(Err(problem(error)))
             }

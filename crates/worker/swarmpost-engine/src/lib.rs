@@ -34,6 +34,7 @@ mod timing;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_map::{Contact, Duty, WorkerMap};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
@@ -149,7 +150,7 @@ pub enum Output {
 }
 
 /// When a client that is online fetches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Receive {
     /// It keeps a stream open to each mailbox, and new mail comes at once.
     Push,
@@ -160,7 +161,7 @@ pub enum Receive {
 }
 
 /// A link to a guard.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkReport {
     /// The guard in use.
     pub guard: NodeId,
@@ -284,9 +285,14 @@ impl Engine {
 
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
+        self.hurry();
+        self.work.reader.fetch(now);
+    }
+
+    /// Has links and groups' requests tried again now, as for a person who has begun to wait.
+    pub fn hurry(&mut self) {
         self.stir().network.hurry();
         self.work.keeper.hurry();
-        self.work.reader.fetch(now);
     }
 
     /// Has changes to groups and invitations tried again now.

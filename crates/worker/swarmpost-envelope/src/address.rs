@@ -122,7 +122,7 @@ impl FromStr for WrittenAddress {
 }
 
 /// Why text is not an address.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AddressError {
     /// It has another prefix.
     #[error("an address starts with sp1")]

@@ -95,7 +95,7 @@ fn stretch(passphrase: &str, salt: &[u8; 16]) -> Cipher {
 }
 
 /// Why a key file gave no identity.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum KeyFileError {
     /// It needs a passphrase, and none was given.
     #[error("the key is protected by a passphrase")]

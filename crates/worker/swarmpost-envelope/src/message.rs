@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
 use swarmpost_pack::PhotoError;
 
@@ -12,7 +13,7 @@ pub const LABEL_BYTES_MAX: usize = 128;
 pub const FILE_NAME_BYTES_MAX: usize = 255;
 
 /// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     /// The sender's own name for it.
     pub label: Option<String>,
@@ -80,7 +81,7 @@ impl Message {
 }
 
 /// Where and when a message was written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Chosen at random for each installation, so that a restored identity starts a new sequence.
     pub device: u32,
@@ -93,7 +94,7 @@ pub struct Stamp {
 }
 
 /// Why a message cannot be sent.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum SealError {
     /// Past [`MESSAGE_BYTES_MAX`].
     #[error("the message has {bytes} bytes, and the limit is {MESSAGE_BYTES_MAX} (25 MiB)")]

@@ -1,6 +1,7 @@
 //! How a message is divided between its head and its parts, and made smaller for the journey.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey};
 use swarmpost_pack::Codec;
 
@@ -10,7 +11,7 @@ use crate::{Content, HEAD_CONTENT_BYTES_MAX, Identity, Manifest, Message, Packin
 /// A message that is ready to be queued. Making one can take seconds for a large picture, so do it outside any lock.
 ///
 /// A message is packed once, and its parts' key and ID follow from the result.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
     message: Message,
     compress: bool,
@@ -18,7 +19,7 @@ pub struct Packed {
 }
 
 /// What goes with a message that is too large for a head.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Rest {
     plaintext: Bytes,
     text_bytes: u32,

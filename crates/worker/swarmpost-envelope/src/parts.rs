@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::crypto::{Cipher, TAG_BYTES};
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
 use swarmpost_pack::{Codec, RATIO_MAX};
@@ -14,7 +15,7 @@ pub const PART_PLAIN_BYTES: usize = PART_BYTES_MAX - TAG_BYTES;
 
 /// What a head says of its parts. Their plaintext is the text, if the head had no room for it, then the data,
 /// and may be packed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The plaintext's length.
     pub bytes: u32,
@@ -29,7 +30,7 @@ pub struct Manifest {
 }
 
 /// How a message's parts are packed, and what they unpack to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packing {
     /// The codec's number.
     pub codec: u8,

@@ -1,5 +1,6 @@
 //! Which files are fetched unasked. The rest wait in the swarm, so that the disk always has room for text.
 
+use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Manifest;
 
@@ -12,7 +13,7 @@ const LOW_DATA: &str = "low data";
 pub const FREE_BYTES_MIN: u64 = 32 << 20;
 
 /// The most that received files may take on the device, unless a person asks for them. Their copies in the home count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskBudget {
     /// All of them together.
     pub bytes: u64,

@@ -1,6 +1,7 @@
 //! Messages as programs see them, and the ways to list them.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec, limits::MESSAGE_BYTES_MAX};
 use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
 use swarmpost_store::{Body, Listed, Loss, Phase, Stage};
@@ -12,7 +13,7 @@ use crate::{Error, Result, Row, Tx, stored};
 const LOST_TEXT: &str = "(This device lost the text. The recipient gets it as it was written.)";
 
 /// How far a message has come.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     /// In the outbox, and certainly not stored by the swarm.
     Queued,
@@ -44,7 +45,7 @@ pub enum State {
 }
 
 /// A message, without the contents of its parts.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Its name on this device.
     pub row: Row,
@@ -98,6 +99,7 @@ impl Entry {
 }
 
 /// A whole message, with its file as it travelled.
+#[derive(Serialize, Deserialize)]
 pub struct StillPacked {
     head: Message,
     parts: Option<(Manifest, Bytes)>,

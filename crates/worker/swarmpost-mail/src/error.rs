@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf};
 
+use serde::{Deserialize, Serialize};
 use swarmpost_envelope::{KeyFileError, SealError};
 use swarmpost_wire::mail::Refusal;
 
@@ -9,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The folder holds no identity.
     #[error("{0} holds no identity; run `swarmpost init` first")]
@@ -74,6 +75,12 @@ pub enum Error {
     /// Past [`crate::OUTBOX_MESSAGES_MAX`].
     #[error("the outbox is full; wait for it to drain, or cancel some messages")]
     OutboxFull,
+    /// Too many messages, or too many bytes, wait to be packed.
+    #[error("Not sent: too much is being prepared. Wait a little, or discard what was not sent.")]
+    TooMuchToPrepare,
+    /// A request or its answer is not one that this release knows.
+    #[error("the request cannot be understood: {0}")]
+    BadCall(String),
     /// A file would leave less than [`crate::FREE_BYTES_MIN`] on the disk.
     #[error("the disk has no room for this file; free {} MB more", short_bytes.div_ceil(1_000_000))]
     NoRoom {
@@ -102,7 +109,7 @@ pub enum Error {
     Declined(Refusal),
     /// The database failed, as when the disk is full.
     #[error("the local store failed: {0}")]
-    Store(rusqlite::Error),
+    Store(#[serde(with = "sql_error")] rusqlite::Error),
     /// The client cannot store what it receives, so it has paused. It keeps trying.
     #[error("{0}")]
     Stalled(String),
@@ -112,6 +119,7 @@ pub enum Error {
         /// The file.
         path: PathBuf,
         /// What the system said.
+        #[serde(with = "io_error")]
         source: io::Error,
     },
 }
@@ -129,5 +137,37 @@ impl From<swarmpost_store::Error> for Error {
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         swarmpost_store::Error::from(error).into()
+    }
+}
+
+/// SQLite's errors cross to a caller as their code and their words.
+mod sql_error {
+    use rusqlite::{Error, ffi};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(error: &Error, to: S) -> Result<S::Ok, S::Error> {
+        let code = error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.get());
+        (code, error.to_string()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Error, D::Error> {
+        let (code, words) = Deserialize::deserialize(from)?;
+        Ok(Error::SqliteFailure(ffi::Error::new(code), Some(words)))
+    }
+}
+
+/// So do the system's.
+mod io_error {
+    use std::io::Error;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(error: &Error, to: S) -> Result<S::Ok, S::Error> {
+        (error.raw_os_error(), error.to_string()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Error, D::Error> {
+        let (code, words): (Option<i32>, String) = Deserialize::deserialize(from)?;
+        Ok(code.map_or_else(|| Error::other(words), Error::from_raw_os_error))
     }
 }

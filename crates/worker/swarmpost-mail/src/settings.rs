@@ -24,7 +24,7 @@ pub struct Usage {
 }
 
 /// The state of a store, in figures.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// Messages in the outbox, in any state.
     pub outbox: u64,

@@ -60,7 +60,7 @@ pub enum Phase {
 }
 
 /// Why a received message's parts cannot be had, or an outgoing one cannot go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Loss {
     /// The swarm no longer has them, and has not said why.
     Gone = 0,

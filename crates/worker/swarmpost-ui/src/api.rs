@@ -10,14 +10,11 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
-use swarmpost_client::State as Stage;
-use swarmpost_client::social::{
-    Conversation, GroupEvent, Line, Owed, Preparation, Progress, Unqueued, parse_key,
-};
-use swarmpost_client::{Address, Client, Downloads, Error, Home, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
+use swarmpost_base::PublicKey;
+use swarmpost_client::requests::{self as ask, GroupChange, Shown, Unread, Who};
+use swarmpost_client::social::{Conversation, GroupEvent, Owed, Preparation, Progress, Unqueued, parse_key};
+use swarmpost_client::{Address, Downloads, Error, Handle, Home, Message, PHOTO_FILE_BYTES_MAX, Row};
 use tokio::sync::{Semaphore, watch};
-
-use crate::sending::{self, Written};
 
 /// How long a request for the state waits for a change.
 const CHANGE_WAIT: Duration = Duration::from_secs(25);
@@ -35,7 +32,7 @@ const CROWDED: &str = "The disk is nearly full: strangers’ messages wait in th
 const UNKNOWN_TYPE: &str = "application/octet-stream";
 
 struct App {
-    client: Client,
+    client: Handle,
     /// The home's folder.
     folder: PathBuf,
     waiting_room: Semaphore,
@@ -46,7 +43,7 @@ struct App {
 type Shared = State<Arc<App>>;
 
 /// The routes, and the task that must run beside them.
-pub(crate) fn routes(client: Client, folder: PathBuf) -> (Router, impl Future<Output = ()>) {
+pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Output = ()>) {
     let ((counter, change), mut changes) = (watch::channel(0), client.changes());
     let counting = async move {
         while changes.changed().await.is_ok() {
@@ -117,22 +114,26 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Opti
         Error::BadPass => format!("Mail has stopped: {error}, and give it to “swarmpost rejoin”"),
         error => format!("Mail has stopped: {error}"),
     });
-    app.client.read(|tx| {
-        let keyed = |message: Unqueued| {
-            let (key, person) =
-                (data_encoding::HEXLOWER.encode(&message.conversation.0), Address(message.conversation));
-            Ok::<_, Error>(Keyed { key, address: tx.address_text(&person)?, message })
-        };
-        Ok(Json(Some(PageState {
-            change,
-            address: tx.own_address_text()?,
-            online,
-            obstacle: obstacle.or((tx.crowded_out()? > 0).then(|| CROWDED.to_owned())),
-            progress: tx.progress()?,
-            conversations: tx.conversations()?,
-            unqueued: tx.unqueued()?.into_iter().map(keyed).collect::<Result<_, _>>()?,
-        })))
-    })
+    let keyed = |message: Unqueued| {
+        let address = app.client.call(ask::GetPerson { key: Address(message.conversation) })?.address;
+        Ok::<_, Error>(Keyed {
+            key: data_encoding::HEXLOWER.encode(&message.conversation.0),
+            address,
+            message,
+        })
+    };
+    // First, so that one which is queued meanwhile is shown twice for a moment, and not left out.
+    let unqueued = app.client.call(ask::ListUnqueued {})?.into_iter().map(keyed).collect::<Result<_, _>>()?;
+    let status = app.client.call(ask::GetStatus {})?;
+    Ok(Json(Some(PageState {
+        change,
+        address: app.client.call(ask::OwnAddress {})?,
+        online,
+        obstacle: obstacle.or((status.crowded_out > 0).then(|| CROWDED.to_owned())),
+        progress: status.progress,
+        conversations: app.client.call(ask::Conversations { all: false })?,
+        unqueued,
+    })))
 }
 
 /// A stretch of a conversation: `limit` messages before a row, and so many `from` it on. Without a row, the last ones.
@@ -144,70 +145,36 @@ struct View {
     from: u32,
 }
 
-#[derive(Serialize)]
-struct Shown {
-    #[serde(flatten)]
-    line: Line,
-    unread: bool,
-    /// Whether it has come ahead of a backlog.
-    ahead: bool,
-    /// Whether it is the view's row, or after it.
-    onward: bool,
-    /// Whether its text is still in the swarm.
-    textless: bool,
-}
-
 async fn history(
     State(app): Shared,
     Path(key): Path<String>,
     Query(view): Query<View>,
 ) -> Result<Json<Vec<Shown>>, Failure> {
-    let (key, before) = (parse_key(&key)?, view.limit.min(HISTORY_MESSAGES_MAX));
-    let (entries, earlier, unread) = app.client.read(|tx| {
-        let mut entries = tx.thread(&key, view.at, before)?;
-        let earlier = entries.len();
-        if let Some(at) = view.at {
-            entries.extend(tx.history_from(&key, at, view.from.min(HISTORY_MESSAGES_MAX - before))?);
-        }
-        let unread = tx.unread(&key, entries.first().map(|first| first.row), HISTORY_MESSAGES_MAX)?;
-        Ok::<_, Error>((entries, earlier, unread))
+    let (conversation, before) = (parse_key(&key)?, view.limit.min(HISTORY_MESSAGES_MAX));
+    let from = view.from.min(HISTORY_MESSAGES_MAX - before);
+    let mut thread = app.client.call(ask::Thread {
+        conversation,
+        at: view.at,
+        before,
+        from,
+        text_bytes: TEXT_BYTES_MAX,
     })?;
-    let lines = entries.into_iter().enumerate().map(|(place, entry)| {
-        let textless = entry.text_bytes > 0 && matches!(entry.state, Stage::Held { .. } | Stage::Downloading);
-        let (ahead, mut line) =
-            app.client.read(|tx| Ok::<_, Error>((tx.is_ahead_of_backlog(entry.row)?, tx.line(entry)?)))?;
-        if line.text.len() > TEXT_BYTES_MAX {
-            let start = &line.text[..line.text.floor_char_boundary(TEXT_BYTES_MAX)];
-            line.text = format!("{start}…\n(Cut short. “swarmpost history” shows it all.)");
-        }
-        Ok(Shown { unread: unread.contains(&line.row), ahead, onward: place >= earlier, textless, line })
-    });
-    lines.collect::<Result<_, _>>().map(Json)
+    for shown in thread.iter_mut().filter(|shown| shown.cut) {
+        shown.line.text += "…\n(Cut short. “swarmpost history” shows it all.)";
+    }
+    Ok(Json(thread))
 }
 
 async fn group_events(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<GroupEvent>>, Failure> {
-    Ok(Json(app.client.read(|tx| tx.group_events(&parse_key(&key)?, HISTORY_MESSAGES_MAX))?))
+    Ok(Json(app.client.call(ask::GroupLog { key: parse_key(&key)?, limit: HISTORY_MESSAGES_MAX })?))
 }
 
 async fn owed(State(app): Shared) -> Result<Json<Vec<Owed>>, Failure> {
-    blocking(move || Ok(app.client.read(|tx| tx.owed(None))?)).await.map(Json)
-}
-
-/// A conversation's unread messages, oldest first.
-#[derive(Serialize)]
-struct Unread {
-    urgent: Vec<Row>,
-    first: Vec<Row>,
+    blocking(move || Ok(app.client.call(ask::ListOwed { group: None })?)).await.map(Json)
 }
 
 async fn unread(State(app): Shared, Path(key): Path<String>) -> Result<Json<Unread>, Failure> {
-    let key = parse_key(&key)?;
-    app.client.read(|tx| {
-        Ok(Json(Unread {
-            urgent: tx.unread_urgent(&key)?,
-            first: tx.unread(&key, None, HISTORY_MESSAGES_MAX)?,
-        }))
-    })
+    Ok(Json(app.client.call(ask::GetUnread { conversation: parse_key(&key)?, limit: HISTORY_MESSAGES_MAX })?))
 }
 
 #[derive(Deserialize)]
@@ -219,7 +186,7 @@ async fn contact_name(
     State(app): Shared,
     Query(person): Query<Person>,
 ) -> Result<Json<Option<String>>, Failure> {
-    Ok(Json(app.client.read(|tx| tx.name_of(&tx.resolve_person(&person.address)?))?))
+    Ok(Json(app.client.call(ask::FindPerson { person: person.address })?.name))
 }
 
 /// Once this has answered, the message depends neither on the page nor on this process.
@@ -238,16 +205,16 @@ async fn send(State(app): Shared, Path(key): Path<String>, mut form: Multipart) 
             _ => message.text = field.text().await?,
         }
     }
-    let written = Written { conversation: parse_key(&key)?, message, preparation, replaces };
-    blocking(move || sending::accept(&app.client, written)).await.map(Json)
+    let accept = ask::Accept { to: Who::Key(parse_key(&key)?), message, how: preparation, replaces };
+    blocking(move || Ok(app.client.call(accept)?)).await.map(Json)
 }
 
 async fn unqueued_text(State(app): Shared, Path(id): Path<u64>) -> Result<Json<String>, Failure> {
-    blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.text)).await.map(Json)
+    blocking(move || Ok(app.client.call(ask::GetUnqueued { id })?.text)).await.map(Json)
 }
 
 async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {
-    let data = blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.data)).await?;
+    let data = blocking(move || Ok(app.client.call(ask::GetUnqueued { id })?.data)).await?;
     // By its type the page decides again whether to prepare it. HEIF, AVIF and the videos are one family to it.
     let is_of_boxes = data.get(4..8) == Some(b"ftyp") || infer::video::is_mov(&data);
     Ok(attachment(data, if is_of_boxes { "video/mp4" } else { UNKNOWN_TYPE }))
@@ -256,8 +223,8 @@ async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Respon
 /// Answers with the files that may still hold what was deleted.
 async fn delete(State(app): Shared, Path(row): Path<Row>) -> Result<Json<Vec<String>>, Failure> {
     blocking(move || {
-        let mut staying = Downloads::of(&app.folder).remove_copies(&app.client, &[row])?;
-        app.client.write(|tx| tx.delete(row))?;
+        let mut staying = Downloads::of(&app.folder).remove_copies(&app.client, Some(&[row]))?;
+        app.client.call(ask::DeleteEvenUnsent { row })?;
         staying.extend(Home::set_aside(&app.folder));
         Ok(Json(staying.iter().map(|path| path.display().to_string()).collect()))
     })
@@ -345,68 +312,53 @@ enum Action {
 
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
-    let made = blocking(move || {
-        if app.client.read(|tx| ends_own_posting(tx, &action))? {
-            app.client.queue_unqueued()?;
-        }
-        Ok(app.client.write(|tx| perform(tx, action))?)
-    })
-    .await?;
+    let made = blocking(move || Ok(perform(&app.client, action)?)).await?;
     Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
 }
 
-/// Whether what the worker wrote before an action must be queued first. That can take minutes, so nothing that takes
-/// away another's rights waits for it.
-fn ends_own_posting(tx: &Tx, action: &Action) -> Result<bool, Error> {
-    Ok(match action {
-        Action::LeaveGroup { .. } | Action::CloseGroup { .. } | Action::MovePosts { .. } => true,
-        Action::SetAdmin { admin: false, member, .. } => {
-            tx.resolve_person(member)? == tx.identity().address()
+fn perform(client: &Handle, action: Action) -> Result<Option<PublicKey>, Error> {
+    let change = |key: String, change: GroupChange| {
+        if client.call(ask::EndsOwnPosting { change: change.clone() })? {
+            client.queue_unqueued()?;
         }
-        _ => false,
-    })
-}
-
-fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>, Error> {
+        client.call(ask::ChangeGroup { group: Who::Key(parse_key(&key)?), change }).map(drop)
+    };
     match action {
         Action::AddContact { name, address } => {
-            let address = tx.resolve_person(&address)?;
-            return tx.add_contact(&name, &address).map(|()| Some(address.0));
+            return Ok(Some(client.call(ask::AddContact { name, person: address })?.0));
         }
-        Action::CreateGroup { name, announce: false } => return tx.create_group(&name).map(Some),
-        Action::CreateGroup { name, announce: true } => return tx.create_announcement_group(&name).map(Some),
-        Action::RenameGroup { key, name } => tx.rename_group(&parse_key(&key)?, &name)?,
-        Action::SetAdmin { key, member, admin: true } => {
-            tx.add_admins(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        Action::CreateGroup { name, announce } => {
+            return Ok(Some(client.call(ask::CreateGroup { name, people: Vec::new(), announce })?.key));
         }
-        Action::SetAdmin { key, member, admin: false } => {
-            tx.remove_admins(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        Action::RenameGroup { key, name } => change(key, GroupChange::Rename(name)),
+        Action::SetAdmin { key, member, admin: true } => change(key, GroupChange::Promote(vec![member])),
+        Action::SetAdmin { key, member, admin: false } => change(key, GroupChange::Demote(vec![member])),
+        Action::JoinGroup { key } => change(key, GroupChange::Join),
+        Action::VouchForGroup { key } => change(key, GroupChange::Vouch),
+        Action::AddMember { key, member } => change(key, GroupChange::Add(vec![member])),
+        Action::RemoveMember { key, member } => change(key, GroupChange::Remove(vec![member])),
+        Action::LeaveGroup { key } => change(key, GroupChange::Leave),
+        Action::CloseGroup { key } => change(key, GroupChange::Close),
+        Action::ConfirmChanges { key } => change(key, GroupChange::Confirm),
+        Action::CancelChanges { key } => change(key, GroupChange::Cancel),
+        Action::MovePosts { key, to } => {
+            client.queue_unqueued()?;
+            client
+                .call(ask::MovePosts { from: Who::Key(parse_key(&key)?), to: Who::Key(parse_key(&to)?) })
+                .map(drop)
         }
-        Action::JoinGroup { key } => tx.join_group(&parse_key(&key)?)?,
-        Action::VouchForGroup { key } => tx.vouch_for_group(&parse_key(&key)?)?,
-        Action::MovePosts { key, to } => drop(tx.move_posts(&parse_key(&key)?, &parse_key(&to)?)?),
-        Action::Block { address, blocked } => tx.set_blocked(&tx.resolve_person(&address)?, blocked)?,
-        Action::AddMember { key, member } => {
-            tx.add_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        Action::Block { address, blocked } => {
+            client.call(ask::SetBlocked { person: address, blocked }).map(drop)
         }
-        Action::RemoveMember { key, member } => {
-            tx.remove_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
-        }
-        Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
-        Action::CloseGroup { key } => tx.close_group(&parse_key(&key)?)?,
-        Action::ConfirmChanges { key } => tx.confirm_changes(&parse_key(&key)?)?,
-        Action::CancelChanges { key } => tx.cancel_changes(&parse_key(&key)?)?,
-        Action::MarkRead { key, row } => tx.mark_read_but_urgent(&parse_key(&key)?, row)?,
-        Action::MarkSeen { rows } => rows.into_iter().try_for_each(|row| tx.mark_one_read(row))?,
-        Action::SendWithLocation { id } => tx.update_unqueued(id, |one| {
-            (one.preparation, one.tries, one.problem) = (Preparation::WithLocation, 0, None)
-        })?,
-        Action::Discard { id } => drop(tx.remove_unqueued(id)?),
-        Action::Cancel { row } => drop(tx.withdraw(row)?),
-        Action::Download { row } => tx.request_attachment(row)?,
-        Action::LowData { on } => tx.set_low_data(on)?,
+        Action::MarkRead { key, row } => client.call(ask::MarkRead { conversation: parse_key(&key)?, row }),
+        Action::MarkSeen { rows } => client.call(ask::MarkSeen { rows }),
+        Action::SendWithLocation { id } => client.call(ask::KeepLocation { id }),
+        Action::Discard { id } => client.call(ask::Discard { id }),
+        Action::Cancel { row } => client.call(ask::Cancel { row }).map(drop),
+        Action::Download { row } => client.call(ask::RequestFile { row }),
+        Action::LowData { on } => client.call(ask::SetLowData { on }),
     }
-    Ok(None)
+    .map(|()| None)
 }
 
 async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
@@ -421,7 +373,7 @@ fn attachment(data: Bytes, otherwise: &'static str) -> Response {
 }
 
 async fn preview(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
-    let preview = app.client.read(|tx| tx.entry(row))?.preview.ok_or(Error::NoMessage)?;
+    let preview = app.client.call(ask::GetEntry { row })?.preview.ok_or(Error::NoMessage)?;
     Ok(([(header::CONTENT_TYPE, "image/jpeg"), (header::CONTENT_DISPOSITION, "attachment")], preview)
         .into_response())
 }
@@ -435,7 +387,7 @@ async fn blocking<T: Send + 'static>(
 }
 
 async fn address_code(State(app): Shared) -> Result<Response, Failure> {
-    let address = app.client.read(|tx| tx.own_address_text())?;
+    let address = app.client.call(ask::OwnAddress {})?;
     let code = QrCode::new(address.to_uppercase()).expect("an address fits a QR code");
     Ok(([(header::CONTENT_TYPE, "image/svg+xml")], code.render::<svg::Color>().build()).into_response())
 }
@@ -447,6 +399,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let status = match error {
             Error::Input(_) | Error::Seal(_) | Error::OutboxFull => StatusCode::BAD_REQUEST,
+            Error::TooMuchToPrepare => StatusCode::TOO_MANY_REQUESTS,
             Error::NoMessage | Error::Incomplete => StatusCode::NOT_FOUND,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };

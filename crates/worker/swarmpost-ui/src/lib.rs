@@ -1,6 +1,6 @@
 //! The chat page, and the loopback server behind it.
 //!
-//! It shows what a [`Client`] holds and passes on what the worker does. It knows nothing of onions, keys or the
+//! It shows what a [`Handle`] holds and passes on what the worker does. It knows nothing of onions, keys or the
 //! store's layout. The page's files are in `page/`, and are built into the binary.
 
 mod api;
@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use axum::{Router, middleware};
-use swarmpost_client::Client;
+use swarmpost_client::Handle;
 use tokio::net::TcpListener;
 
 use crate::gate::Gate;
@@ -39,7 +39,7 @@ impl Server {
     }
 
     /// Answers until the future is dropped. `folder` is that of the client's home.
-    pub async fn serve(self, client: Client, folder: &Path) -> io::Result<()> {
+    pub async fn serve(self, client: Handle, folder: &Path) -> io::Result<()> {
         let (api, counting) = api::routes(client.clone(), folder.to_owned());
         let page = assets::routes().merge(api);
         // Around the router rather than inside it, so that the secret is checked and removed before any routing.

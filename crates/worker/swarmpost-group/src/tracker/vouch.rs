@@ -36,7 +36,7 @@ pub struct Vouching {
 }
 
 /// How an admin's own word stands, as far as their device has heard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Word {
     /// The record is sound, or the worker is no admin.
     NotNeeded,

@@ -1,12 +1,13 @@
 //! What a person can get wrong about names, contacts and groups.
 
+use serde::{Deserialize, Serialize};
 use swarmpost_envelope::AddressError;
 
 use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, NAME_CHARACTERS_MAX};
 use crate::Row;
 
 /// Why a request about a contact, group or post was turned down. Nothing was changed.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum InputError {
     /// It looks like an address, and is not a good one.
     #[error(transparent)]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use data_encoding::HEXLOWER;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Address;
 
@@ -20,7 +20,7 @@ const PREVIEW_CHARACTERS: usize = 100;
 const ID_TAKEN: &str = "another of your devices has sent a different message under that ID";
 
 /// A person or a group.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conversation {
     /// Its key, for [`parse_key`].
     pub key: String,
@@ -45,7 +45,7 @@ pub struct Conversation {
 }
 
 /// A group, as this device knows it.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupSummary {
     /// The first admin's address.
     pub admin: String,
@@ -78,7 +78,7 @@ pub struct GroupSummary {
 }
 
 /// One message.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {
     /// Its number on this device.
     pub row: Row,
@@ -111,7 +111,7 @@ pub struct Line {
 }
 
 /// [`State`], in the words that workers see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LineState {
     /// Somebody else's.
@@ -131,7 +131,7 @@ pub enum LineState {
 }
 
 /// An attachment.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct File {
     /// Safe to join to a folder: it is never a path, hidden, or empty.
     pub name: String,
@@ -142,7 +142,7 @@ pub struct File {
     /// Whether it can be opened.
     pub state: FileState,
     /// Why it is lost, if that is known.
-    pub reason: Option<&'static str>,
+    pub reason: Option<String>,
     /// When the swarm drops it, if it is waiting.
     pub expires_at: Option<WallTime>,
     /// Whether there is an [`Entry::preview`] of it.
@@ -150,7 +150,7 @@ pub struct File {
 }
 
 /// Where an attachment is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FileState {
     /// On this device.
@@ -261,7 +261,7 @@ impl Tx<'_> {
             File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
         let is_unjoined = about.group.is_some_and(|group| group.membership == Membership::Invited);
         if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
-            file.reason = Some("it comes once you have joined that group");
+            file.reason = Some("it comes once you have joined that group".into());
         }
         Ok(Line {
             file,
@@ -319,17 +319,21 @@ impl File {
             bytes,
             done_bytes,
             state,
-            reason: entry.loss.filter(|_| state == FileState::Lost).map(|loss| match loss {
-                // The swarm gives the same answer after an expiry, a drop and a loss.
-                Loss::Gone => "its swarm no longer has it",
-                Loss::Expired => "it expired",
-                Loss::Dropped => "another of your devices dropped it",
-                Loss::GivenUp => "its swarm gave it up after a failure",
-                Loss::Wrong => "it is not what its sender announced",
-                Loss::Barred => "you are no longer in that group",
-                Loss::IdTaken => ID_TAKEN,
-                Loss::Damaged => "it was damaged on this device",
-            }),
+            reason: entry
+                .loss
+                .filter(|_| state == FileState::Lost)
+                .map(|loss| match loss {
+                    // The swarm gives the same answer after an expiry, a drop and a loss.
+                    Loss::Gone => "its swarm no longer has it",
+                    Loss::Expired => "it expired",
+                    Loss::Dropped => "another of your devices dropped it",
+                    Loss::GivenUp => "its swarm gave it up after a failure",
+                    Loss::Wrong => "it is not what its sender announced",
+                    Loss::Barred => "you are no longer in that group",
+                    Loss::IdTaken => ID_TAKEN,
+                    Loss::Damaged => "it was damaged on this device",
+                })
+                .map(str::to_owned),
             expires_at,
             preview: entry.preview.is_some(),
         })

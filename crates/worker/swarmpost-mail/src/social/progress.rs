@@ -1,6 +1,6 @@
 //! What is left to do, and which attachments need a person's attention.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::PART_BYTES_MAX};
 
 use crate::{Entry, Result, Row, State, Tx};
@@ -9,7 +9,7 @@ use crate::{Entry, Result, Row, State, Tx};
 const MESSAGE_BYTES_USUAL: u64 = 400;
 
 /// [`crate::Summary`], as the command line and the chat page show it. The field names are their JSON.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// In the outbox, and neither refused nor unknown. It includes `owed`.
     pub queued: u64,

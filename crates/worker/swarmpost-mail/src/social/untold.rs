@@ -12,7 +12,7 @@ use crate::{Loss, Result, Row, Tx};
 const TOLD: &str = "missed mail told";
 
 /// What has been missed since [`Tx::mark_told`]. The counts are those of [`crate::Summary`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Missed {
     /// Messages that expired.
     pub expired: u64,

@@ -70,7 +70,7 @@ fn no_cause_is_named_for_a_part_that_the_swarm_only_lacks() {
     device.with(|tx| tx.request_attachment(row));
     device.with(|tx| tx.downloading().store_part(row, 0, None, false));
     let file = device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap();
-    assert_eq!(file.reason, Some("its swarm no longer has it"));
+    assert_eq!(file.reason.as_deref(), Some("its swarm no longer has it"));
 }
 
 #[test]
@@ -80,6 +80,6 @@ fn a_held_file_that_may_have_expired_before_a_drop_is_not_said_to_have_been_drop
         let (device, _, row) = holding();
         device.wall.set(WallTime(1000 * seconds));
         device.with(|tx| tx.incoming().take_look(&device.mailbox(), &Page { dropped: 2, ..Page::default() }));
-        assert_eq!(device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap().reason, Some(reason));
+        assert_eq!(device.with(|tx| tx.line(tx.entry(row)?)).file.unwrap().reason.as_deref(), Some(reason));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::{Address, Destination};
 use swarmpost_group::tracker::{Standing, Tracker};
@@ -24,7 +24,7 @@ pub const GROUPS_MAX: usize = 250;
 pub const GROUP_MEMBERS_MAX: usize = swarmpost_group::MEMBERS_MAX;
 
 /// What leaving would do to a group, as far as this device knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Leaving {
     /// The group goes on.

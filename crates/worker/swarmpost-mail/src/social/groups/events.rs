@@ -61,7 +61,7 @@ struct Logged {
 }
 
 /// One thing that happened in a group.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupEvent {
     /// Later events have higher numbers.
     pub number: i64,

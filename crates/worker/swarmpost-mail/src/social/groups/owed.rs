@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use data_encoding::HEXLOWER;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::Standing;
@@ -13,7 +13,7 @@ use super::{Groups, Kept};
 use crate::{Result, Tx};
 
 /// One piece of work that waits on this device.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owed {
     /// The group's key, as in [`crate::social::Conversation::key`]. The list of groups has none.
     pub key: Option<String>,
@@ -34,7 +34,7 @@ pub struct Owed {
 }
 
 /// See [`Owed`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OwedKind {
     /// A change to a group that is not in force.

@@ -1,0 +1,214 @@
+//! The handle that programs use. All that it does is a request of the home's core.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmpost_core::{Request, Ticket};
+use swarmpost_map::Duty;
+use swarmpost_wire::link::Obstacle;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::client::Host;
+use crate::requests::{self, Step, Who};
+use crate::social::Line;
+use crate::{Address, Downloads, Dropped, Error, LinkReport, Message, Packed, Receive, Result, Row, State};
+
+/// How long past its timeout [`Handle::wait_saved`] waits for an attempt that is under way.
+const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
+const LINES_AT_ONCE: usize = 256;
+
+/// One caller of a home's core. Clones count as the same caller.
+///
+/// Stopping at any moment is safe: what was queued stays queued, and nothing is skipped or delivered twice.
+/// Calls that are not `async` do not wait for the network, and block while the store works.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) host: Arc<Host>,
+    pub(crate) address: Address,
+    pub(crate) home: Option<PathBuf>,
+}
+
+impl Handle {
+    /// Makes any of the [`requests`].
+    pub fn call<R: Request>(&self, request: R) -> Result<R::Answer> {
+        self.host.call(request)
+    }
+
+    /// Signals whenever the store or the link has changed, whoever changed it.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        let mut changes = self.host.changes.clone();
+        changes.mark_unchanged();
+        changes
+    }
+
+    /// Connects, or hangs up. While no caller is online, nothing is sent and messages wait in the outbox.
+    pub fn set_online(&self, online: bool) {
+        self.host.with_driver(|driver| driver.set_online(online));
+    }
+
+    /// Chooses when to fetch.
+    pub fn set_receive(&self, receive: Receive) {
+        self.host.with_driver(|driver| driver.core.engine.set_receive(receive));
+    }
+
+    /// Hangs up and records the data used.
+    pub async fn close(self) {
+        self.set_online(false);
+        // Lets the link's last packet leave, so that the guard need not wait for a timeout.
+        tokio::task::yield_now().await;
+    }
+
+    /// What others need in order to write to this worker.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    pub(crate) fn home(&self) -> Option<&Path> {
+        self.home.as_deref()
+    }
+
+    /// Puts a message in the outbox, durably, for an address or the name of a contact or group.
+    ///
+    /// However often a message is posted under one [`Message::label`], it is shown once.
+    pub fn post(&self, to: &str, mut message: Message) -> Result<Row> {
+        let (label, to) = (message.label.take(), Who::Named(to.to_owned()));
+        Ok(self.call(requests::Post { to, packed: Packed::new(&message)?, label })?.0)
+    }
+
+    /// A whole message, with its file. The link and the store go on while that is unpacked.
+    pub fn content(&self, row: Row) -> Result<Message> {
+        let (state, packed) = self.call(requests::GetContent { row })?;
+        let unpacked = packed.unpack();
+        if matches!((state, &unpacked), (State::Delivered, Err(Error::Unpack)) | (State::Lost, Ok(_))) {
+            self.call(requests::NoteUnpacking { row, worked: unpacked.is_ok() })?;
+        }
+        unpacked
+    }
+
+    /// Passes each of these messages to `take`, unless it has been deleted. Only a few are in memory at once.
+    pub fn each_line<E: From<Error>>(
+        &self,
+        mut rows: &[Row],
+        mut take: impl FnMut(Line) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while let Some(next) = rows.chunks(LINES_AT_ONCE).next() {
+            let lines = self.call(requests::GetLines { rows: next.to_vec() })?;
+            rows = &rows[lines.len()..];
+            lines.into_iter().flatten().try_for_each(&mut take)?;
+        }
+        Ok(())
+    }
+
+    /// Overwrites and removes the copies of these messages' files that the program wrote in the home's [`Downloads`].
+    /// One that has been edited or renamed stays, and so does one that serves another message too.
+    ///
+    /// Do it before deleting them: once the store has forgotten a file, nothing can tell which its copies are.
+    pub fn remove_copies(&self, rows: &[Row]) -> Result<()> {
+        self.home().map_or(Ok(()), |home| Downloads::of(home).remove_copies(self, Some(rows)).map(drop))
+    }
+
+    /// Waits until a message has left the outbox, or for `limit`, and returns its state then.
+    ///
+    /// Refusals are retried meanwhile. An attempt that is still unanswered a second later makes the state unknown.
+    pub async fn wait_saved(&self, row: Row, limit: Duration) -> Result<State> {
+        let state = || self.call(requests::GetEntry { row }).map(|entry| entry.state);
+        let ended = || {
+            Ok(Some(state()?).filter(|state| {
+                matches!(state, State::Saved | State::Cancelled | State::Abandoned | State::Failed)
+            }))
+        };
+        if let Ok(state) = timeout(limit, self.until(ended)).await {
+            return state;
+        }
+        let answered = || Ok(Some(state()?).filter(|state| *state != State::Sending));
+        match timeout(LAST_ANSWER_WAIT, self.until(answered)).await {
+            Ok(state) => state,
+            Err(_) => self.call(requests::Doubt { row }).and_then(|()| state()),
+        }
+    }
+
+    /// Reads every mailbox to its end, with all wanted attachments.
+    ///
+    /// It keeps trying for as long as it is awaited, so give it a timeout. Progress is kept if it is given up.
+    pub async fn fetch(&self) -> Result<()> {
+        self.see_through(|ticket| self.call(requests::Fetch { ticket })).await?;
+        self.until_true(requests::IsDownloaded {}).await
+    }
+
+    /// Tries all in the outbox and every change to a group, and waits until each is saved or has been refused anew.
+    ///
+    /// Like [`Handle::fetch`], it needs a timeout.
+    pub async fn flush(&self) -> Result<()> {
+        self.call(requests::Retry {})?;
+        self.until_true(requests::IsFlushed {}).await
+    }
+
+    /// [`Handle::fetch`] and [`Handle::flush`] together, including whatever the fetched mail causes to be sent.
+    pub async fn sync(&self) -> Result<()> {
+        self.call(requests::Retry {})?;
+        self.fetch().await?;
+        self.until_true(requests::IsFlushed {}).await
+    }
+
+    /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.
+    ///
+    /// It stops short of the first attachment that is not yet here, and says so. It fails if it has had to stop short of mail that
+    /// needs a later release. Like [`Handle::fetch`], it needs a timeout.
+    pub async fn drop_fetched(&self) -> Result<Dropped> {
+        self.see_through(|ticket| self.call(requests::DropFetched { ticket })).await
+    }
+
+    /// Waits until a guard has let this device in and there is a map. Like [`Handle::fetch`], it needs a timeout.
+    pub async fn connected(&self) -> Result<LinkReport> {
+        self.until(|| self.check_health().map(|()| self.link())).await
+    }
+
+    /// The read link, or else the send link, if there is one.
+    pub fn link(&self) -> Option<LinkReport> {
+        self.call(requests::GetLink { duty: None }).ok()?
+    }
+
+    /// One of the two links.
+    pub fn link_for(&self, duty: Duty) -> Option<LinkReport> {
+        self.call(requests::GetLink { duty: Some(duty) }).ok()?
+    }
+
+    /// Fails while something that waiting for a link will not mend keeps mail from moving, such as a full disk.
+    pub fn check_health(&self) -> Result<()> {
+        self.call(requests::CheckHealth {})
+    }
+
+    /// Why dials have failed since a guard last let this device in.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.call(requests::GetObstacle {}).ok()?
+    }
+
+    /// Runs `check` now and after each change, until it gives a value.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+        let mut changes = self.changes();
+        loop {
+            if let Some(value) = check()? {
+                return Ok(value);
+            }
+            changes.changed().await.expect("this handle keeps the sender alive");
+        }
+    }
+
+    async fn until_true(&self, request: impl Request<Answer = bool> + Clone) -> Result<()> {
+        self.until(|| Ok(self.call(request.clone())?.then_some(()))).await
+    }
+
+    async fn see_through<T>(&self, ask: impl Fn(Option<Ticket>) -> Result<Step<T>>) -> Result<T> {
+        let mut ticket = None;
+        self.until(|| match ask(ticket)? {
+            Step::Done(value) => Ok(Some(value)),
+            Step::UnderWay(given) => {
+                ticket = Some(given);
+                Ok(None)
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,92 @@
+//! The device as a whole: its figures, its settings and its invite.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_mail::social::Progress;
+use swarmpost_mail::{DiskBudget, Error, Result, Salvage, Summary, Tx};
+use swarmpost_map::Invite;
+
+use crate::request::{commands, queries};
+
+/// What [`GetStatus`] gives.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The device's clock.
+    pub now: WallTime,
+    /// What is queued, waiting and used.
+    pub progress: Progress,
+    /// How many strangers' messages wait in the swarm for room on the disk.
+    pub crowded_out: u64,
+}
+
+queries!(
+    /// The figures that a person is shown.
+    fn GetStatus(tx: &Tx) -> Result<Status> {
+        Ok(Status { now: tx.wall(), progress: tx.progress()?, crowded_out: tx.crowded_out()? })
+    }
+
+    /// The figures behind those.
+    fn GetSummary(tx: &Tx) -> Result<Summary> {
+        tx.summary()
+    }
+
+    /// The invite in use, as text.
+    fn GetInvite(tx: &Tx) -> Result<String> {
+        Ok(tx.invite()?.to_string())
+    }
+
+    /// Whether an invite is for this home's network, if the device can tell.
+    fn IsOwnNetwork(tx: &Tx, invite: String) -> Result<Option<bool>> {
+        tx.is_own_network(&parse_invite(&invite)?)
+    }
+
+    /// What the last repair lost, until [`NoteSalvageTold`].
+    fn UntoldSalvage(tx: &Tx) -> Result<Option<Salvage>> {
+        tx.untold_salvage()
+    }
+);
+
+commands!(
+    /// Has photos and files fetched only on request, or stops that.
+    fn SetLowData(tx: &Tx, on: bool) -> Result<()> {
+        tx.set_low_data(on)
+    }
+
+    /// Changes the limits that are given. Answers with both, and with what received files take.
+    fn SetDiskBudget(tx: &Tx, bytes: Option<u64>, stranger_bytes: Option<u64>) -> Result<(DiskBudget, u64)> {
+        let old = tx.disk_budget()?;
+        let new = DiskBudget {
+            bytes: bytes.unwrap_or(old.bytes),
+            stranger_bytes: stranger_bytes.unwrap_or(old.stranger_bytes),
+        };
+        // Setting the same again fetches what fits now that room has been made.
+        if bytes.or(stranger_bytes).is_some() {
+            tx.set_disk_budget(new)?;
+        }
+        Ok((new, tx.disk_budget_used()?))
+    }
+
+    /// Lets the next drop take mail that this release cannot open.
+    fn GiveUpUnopened(tx: &Tx) -> Result<()> {
+        tx.give_up_unopened()
+    }
+
+    /// Replaces the invite. It must be for the same network.
+    fn SetInvite(tx: &Tx, invite: String) -> Result<()> {
+        tx.set_invite(&parse_invite(&invite)?)
+    }
+
+    /// Notes that the key has come from its recovery phrase, into a store that `is_new` or was there before.
+    fn NoteRestored(tx: &Tx, is_new: bool) -> Result<()> {
+        if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
+    }
+
+    /// Notes that a person has been told of [`UntoldSalvage`].
+    fn NoteSalvageTold(tx: &Tx) -> Result<()> {
+        tx.set_untold_salvage(None)
+    }
+);
+
+pub(crate) fn parse_invite(text: &str) -> Result<Invite> {
+    text.parse::<Invite>().map_err(|error| Error::BadCall(error.to_string()))
+}

@@ -1,0 +1,30 @@
+//! Every request. Each is written as a function, whose arguments after the first become the fields of its struct.
+
+mod device;
+mod files;
+mod groups;
+mod link;
+mod news;
+mod people;
+mod reading;
+mod sending;
+
+pub use {device::*, files::*, groups::*, link::*, news::*, people::*, reading::*, sending::*};
+
+pub(crate) const ALL: &[&[crate::request::Named]] = &[
+    device::QUERIES,
+    device::COMMANDS,
+    files::QUERIES,
+    files::COMMANDS,
+    groups::QUERIES,
+    groups::COMMANDS,
+    link::CONTROLS,
+    news::QUERIES,
+    news::COMMANDS,
+    people::QUERIES,
+    people::COMMANDS,
+    reading::QUERIES,
+    reading::COMMANDS,
+    sending::QUERIES,
+    sending::COMMANDS,
+];

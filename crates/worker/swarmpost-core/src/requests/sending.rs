@@ -1,0 +1,104 @@
+//! Queueing messages. The caller packs them, so that the core need not wait for a codec.
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::{Message, PHOTO_FILE_BYTES_MAX, Packed};
+use swarmpost_mail::social::{Preparation, Problem, Unqueued};
+use swarmpost_mail::{Error, Result, Row, Tx};
+
+use super::Who;
+use crate::request::{commands, queries};
+
+const UNQUEUED_MESSAGES_MAX: usize = 100;
+const UNQUEUED_BYTES_MAX: u64 = 3 * PHOTO_FILE_BYTES_MAX as u64;
+
+queries!(
+    /// Every message in the outbox, or those for one conversation.
+    fn Outbox(tx: &Tx, conversation: Option<PublicKey>) -> Result<Vec<Row>> {
+        let is_for = |row, key| tx.entry(row).is_ok_and(|entry| entry.conversation == key);
+        Ok(tx
+            .outbox_rows()?
+            .into_iter()
+            .filter(|row| conversation.is_none_or(|key| is_for(*row, key)))
+            .collect())
+    }
+
+    /// The messages that wait to be prepared, or could not be, in the order written.
+    fn ListUnqueued(tx: &Tx) -> Result<Vec<Unqueued>> {
+        tx.unqueued()
+    }
+
+    /// One of them, as it was written.
+    fn GetUnqueued(tx: &Tx, id: u64) -> Result<Message> {
+        tx.unqueued_message(id)
+    }
+);
+
+commands!(
+    /// Puts a message in the outbox. Answers with its row, and with its group if it is a post.
+    ///
+    /// However often it is sent under one `label`, it is shown once.
+    fn Post(tx: &Tx, to: Who, packed: Packed, label: Option<String>) -> Result<(Row, Option<PublicKey>)> {
+        let to = to.recipient(tx)?;
+        Ok((tx.post_packed(&to, packed, label.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
+    }
+
+    /// Queues a text at once, unless that would overtake a file. Anything else is stored as it is, to be prepared in its
+    /// turn. It `replaces` the unqueued message that it was edited from.
+    fn Accept(tx: &Tx, to: Who, message: Message, how: Preparation, replaces: Option<u64>) -> Result<()> {
+        let to = to.recipient(tx)?;
+        replaces.map(|id| tx.remove_unqueued(id)).transpose()?;
+        let text = message.file_name.is_none().then(|| Packed::new(&message)).transpose()?;
+        let waiting = tx.unqueued()?;
+        let is_behind = waiting.iter().any(|one| one.conversation == to && one.problem.is_none());
+        if let Some(text) = text.filter(|_| !is_behind) {
+            return tx.post_packed(&to, text, None).map(drop);
+        }
+        let bytes = waiting.iter().map(|one| one.bytes).sum::<u64>()
+            + (message.text.len() + message.data.len()) as u64;
+        if waiting.len() >= UNQUEUED_MESSAGES_MAX || bytes > UNQUEUED_BYTES_MAX {
+            return Err(Error::TooMuchToPrepare);
+        }
+        tx.keep_unqueued(&to, &message, how)
+    }
+
+    /// Notes how often preparing an unqueued message has been begun.
+    fn CountTries(tx: &Tx, id: u64, tries: u8) -> Result<()> {
+        tx.update_unqueued(id, |one| one.tries = tries)
+    }
+
+    /// Notes why it cannot be queued.
+    fn NoteProblem(tx: &Tx, id: u64, problem: Problem) -> Result<()> {
+        tx.update_unqueued(id, |one| one.problem = Some(problem))
+    }
+
+    /// Queues it, unless another caller has done so meanwhile, or has told the worker that it is not sent.
+    fn QueuePrepared(tx: &Tx, id: u64, packed: Packed) -> Result<()> {
+        if let Some(one) = tx.unqueued()?.iter().find(|one| one.id == id && one.problem.is_none()) {
+            tx.remove_unqueued(id)?;
+            tx.post_packed(&one.conversation, packed, None)?;
+        }
+        Ok(())
+    }
+
+    /// Lets it go although its file may say where it was made.
+    fn KeepLocation(tx: &Tx, id: u64) -> Result<()> {
+        tx.update_unqueued(id, |one| {
+            (one.preparation, one.tries, one.problem) = (Preparation::WithLocation, 0, None)
+        })
+    }
+
+    /// Gives it up.
+    fn Discard(tx: &Tx, id: u64) -> Result<()> {
+        tx.remove_unqueued(id).map(drop)
+    }
+
+    /// Takes a message out of the outbox. Answers with whether an attempt may have stored it already.
+    fn Cancel(tx: &Tx, row: Row) -> Result<bool> {
+        tx.withdraw(row)
+    }
+
+    /// Makes a message unknown whose attempt has gone unanswered for too long.
+    fn Doubt(tx: &Tx, row: Row) -> Result<()> {
+        tx.outgoing().doubt(row)
+    }
+);
