@@ -32,6 +32,8 @@ pub struct Config {
     pub role: NodeRole,
     /// The name of its failure domain.
     pub host: String,
+    /// The data centre that its host stands in.
+    pub site: Option<String>,
     /// Where other nodes dial it.
     pub address: SocketAddr,
     /// Where workers dial a relay, if not at `address`.
@@ -66,6 +68,7 @@ impl Config {
             format: FORMAT,
             role,
             host,
+            site: None,
             address,
             public_address: None,
             more_addresses: Vec::new(),
@@ -165,6 +168,7 @@ impl Config {
     /// What the operator needs to admit the node that holds `key`.
     pub fn card(&self, key: PublicKey) -> anyhow::Result<NodeCard> {
         let card = NodeCard {
+            site: self.site.clone(),
             public_address: self.public_address,
             more_addresses: self.more_addresses.clone(),
             ..NodeCard::new(self.role, &self.host, Contact { key, address: self.address })
@@ -250,6 +254,12 @@ impl Config {
                 Some(self.host.clone()),
                 "",
                 "What fails together. Nodes on one host never share a swarm, and a host relays or stores, not both.",
+            ),
+            (
+                "site",
+                self.site.clone(),
+                "nairobi",
+                "The data centre that the host stands in. With three or more, any one can be lost.",
             ),
             (
                 "address",

@@ -92,6 +92,7 @@ impl Replicas {
                 plan_version: 0,
                 are_plans_secondhand: false,
                 hosts: BTreeMap::new(),
+                sites: BTreeMap::new(),
                 first_term: None,
                 confirmed_at: Some(Moment(u64::MAX)),
                 reached: BTreeMap::new(),
@@ -293,6 +294,11 @@ impl Replicas {
     /// Numbers each node's host. No step of a move gives a vote to a second node on one.
     pub fn set_hosts(&mut self, hosts: BTreeMap<NodeId, u32>) {
         self.node.hosts = hosts;
+    }
+
+    /// Says which site each node stands in, so that no step of a move gathers voters in one.
+    pub fn set_sites(&mut self, sites: BTreeMap<NodeId, u32>) {
+        self.node.sites = sites;
     }
 
     /// Says that the plans' history began at `version`, when a group's would have had the number `log_history`. Whatever

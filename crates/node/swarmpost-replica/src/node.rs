@@ -22,6 +22,8 @@ pub struct Node {
     pub are_plans_secondhand: bool,
     /// The host of each node that has one.
     pub hosts: BTreeMap<NodeId, u32>,
+    /// Of those whose site is known.
+    pub sites: BTreeMap<NodeId, u32>,
     /// No leader keeps a lower term, since the plans' history began. `None` if they have none, and name none of a group's.
     pub first_term: Option<u64>,
     /// When the directory was asked the question to which it last answered that the plans stand.
@@ -79,6 +81,12 @@ impl Node {
     /// Whether two nodes fail together.
     pub fn share_host(&self, one: NodeId, other: NodeId) -> bool {
         self.hosts.get(&one).is_some_and(|host| self.hosts.get(&other) == Some(host))
+    }
+
+    /// The most of `nodes` that stand in one site.
+    pub fn most_in_one_site(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let sites = nodes.iter().filter_map(|node| self.sites.get(node));
+        sites.clone().map(|site| sites.clone().filter(|other| *other == site).count()).max().unwrap_or(0)
     }
 
     /// Whether `node` is live, and has disk space.

@@ -38,6 +38,9 @@ pub struct Init {
     /// The machine or rack that it fails with [default: the IP of --address]
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// The data centre that the host stands in. With three or more, any one can be lost
+    #[arg(long, value_name = "NAME")]
+    site: Option<String>,
     /// Where workers dial a relay [default: --address]
     #[arg(long, value_name = "IP:PORT")]
     public_address: Option<SocketAddr>,
@@ -79,6 +82,7 @@ impl Init {
         config.role = role.unwrap_or(config.role);
         config.address = self.address.unwrap_or(config.address);
         config.host = self.host.clone().unwrap_or(config.host);
+        config.site = self.site.clone().or(config.site);
         config.public_address = self.public_address.or(config.public_address);
         config.listen = self.listen.or(config.listen);
         config.metrics = self.metrics.or(config.metrics);
@@ -135,8 +139,8 @@ fn load(folder: &Folder) -> anyhow::Result<(Config, NodeCard)> {
 }
 
 fn print_card(card: &NodeCard, output: Output) -> anyhow::Result<()> {
-    let NodeCard { role, host, contact, .. } = card;
-    let fields = json!({ "card": card.to_string(), "role": role, "host": host, "address": contact.address });
+    let NodeCard { role, host, site, contact, .. } = card;
+    let fields = json!({ "card": card.to_string(), "role": role, "host": host, "site": site, "address": contact.address });
     output.result("card", &fields, card)
 }
 

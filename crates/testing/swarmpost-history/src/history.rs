@@ -176,7 +176,7 @@ impl History {
             Record::Placement { mailbox, swarm } => {
                 self.mailbox(&mailbox).swarm = Some(self.names.number(&swarm))
             }
-            Record::Node { node, host, relay, duty } => {
+            Record::Node { node, host, relay, duty, .. } => {
                 self.relays.extend(relay.then(|| (node.clone(), duty)));
                 self.hosts.insert(node, host);
             }

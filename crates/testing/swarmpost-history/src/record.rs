@@ -32,6 +32,8 @@ pub enum Record {
         relay: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         duty: Option<Duty>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        site: Option<String>,
     },
     Cost(Cost),
     Lateness(Lateness),

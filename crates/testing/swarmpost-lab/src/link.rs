@@ -5,7 +5,7 @@ use std::{
     net::{IpAddr, SocketAddr, UdpSocket},
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use quinn::{
@@ -14,6 +14,8 @@ use quinn::{
 };
 use swarmpost_link::{ByteStream, Connecting, Sockets};
 use tokio::{io::ReadBuf, net::TcpSocket};
+
+use crate::unreachable::{self, is_unreachable};
 
 /// Sockets that send from this address.
 pub struct RealSockets(pub IpAddr);
@@ -30,13 +32,14 @@ impl Sockets for RealSockets {
     fn connect(&self, guard: SocketAddr) -> Connecting {
         let source = self.0;
         Box::pin(async move {
+            unreachable::until_reachable(guard).await;
             let socket = TcpSocket::new_v4()?;
             socket.bind((source, 0).into())?;
             // The kernel would otherwise queue megabytes in front of the link, which no real path does.
             socket.set_recv_buffer_size(16 * 1024)?;
             let stream = socket.connect(guard).await?;
             stream.set_nodelay(true)?;
-            Ok(Box::new(stream) as Box<dyn ByteStream>)
+            Ok(Box::new(unreachable::Stream::new(stream, guard)) as Box<dyn ByteStream>)
         })
     }
 }
@@ -52,6 +55,9 @@ impl AsyncUdpSocket for PlainSocket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        if is_unreachable(transmit.destination) {
+            return Ok(());
+        }
         self.0.try_send_to(transmit.contents, transmit.destination).map(drop)
     }
 
@@ -61,12 +67,15 @@ impl AsyncUdpSocket for PlainSocket {
         buffers: &mut [IoSliceMut<'_>],
         meta: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let mut buffer = ReadBuf::new(&mut buffers[0]);
-        self.0.poll_recv_from(cx, &mut buffer).map_ok(|addr| {
-            let len = buffer.filled().len();
-            meta[0] = RecvMeta { addr, len, stride: len, ..RecvMeta::default() };
-            1
-        })
+        loop {
+            let mut buffer = ReadBuf::new(&mut buffers[0]);
+            let addr = ready!(self.0.poll_recv_from(cx, &mut buffer))?;
+            if !is_unreachable(addr) {
+                let len = buffer.filled().len();
+                meta[0] = RecvMeta { addr, len, stride: len, ..RecvMeta::default() };
+                return Poll::Ready(Ok(1));
+            }
+        }
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -37,6 +37,7 @@ mod radio;
 mod renumbering;
 mod seeds;
 mod sightings;
+mod sites;
 mod worker;
 mod worker_link;
 mod world;

@@ -30,6 +30,8 @@ pub struct Layout {
     pub relays: usize,
     /// Storage nodes.
     pub storage: usize,
+    /// Sites, or 0 for none. Directory nodes are dealt to them in turn, and the others in blocks.
+    pub sites: usize,
     /// Shards.
     pub shards: u32,
     /// The network's settings.
@@ -53,6 +55,7 @@ impl Default for Layout {
             directory: 3,
             relays: 6,
             storage: 5,
+            sites: 0,
             shards: 1,
             policy: Policy::default(),
             segment_bytes: 4096,
@@ -129,8 +132,9 @@ impl World {
             (NodeRole::Storage, layout.storage),
         ];
         let roles = counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
-        let nodes: Vec<_> =
+        let mut nodes: Vec<_> =
             roles.zip(1..).map(|(role, number)| Node::new(NodeId(number), role, &mut random)).collect();
+        crate::sites::deal(&mut nodes, layout.sites);
         let operator = SigningKey::generate(&mut random);
         let cards = nodes.iter().map(|node| node.card.clone()).collect();
         let mut genesis =

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmpost_base::NodeId;
+use swarmpost_base::{NodeId, limits::CRASHES_TOLERATED};
 
 use super::Group;
 use crate::KIND_MEMBERSHIP;
@@ -125,6 +125,12 @@ impl Group {
             ready.into_iter().filter(|id| !is_beside(id, &present)).take(missing).collect();
         let kept = absent.into_iter().filter(|id| !is_beside(id, &added)).take(missing - added.len());
         let chosen: BTreeSet<_> = (&present | &added).into_iter().chain(kept).collect();
-        if chosen.len() < voters_min.min(voters.len()) { voters.clone() } else { chosen }
+        let in_one_site_max =
+            node.most_in_one_site(voters).max(node.most_in_one_site(target)).max(CRASHES_TOLERATED);
+        if chosen.len() < voters_min.min(voters.len()) || node.most_in_one_site(&chosen) > in_one_site_max {
+            voters.clone()
+        } else {
+            chosen
+        }
     }
 }

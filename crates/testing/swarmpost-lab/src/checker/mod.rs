@@ -101,6 +101,7 @@ impl Checker {
             duty: duty_of(node),
             node: context.node_name(node).into(),
             host: context.card(node).host,
+            site: context.card(node).site,
             relay: context.plan.fleet.nodes[node].role == NodeRole::Relay,
         }));
 

@@ -21,7 +21,7 @@ use crate::{
         Fact, Feed, Outage,
         timeline::{is_moving, shards},
     },
-    node::Partition,
+    node::{Degradation, Partition},
     plan::Strike,
     run::{Context, Hold, Node, NodeFolder, Operator},
     scenario::{FaultAction, Target},
@@ -33,6 +33,8 @@ const MOVE_WAIT_SECONDS: f64 = 30.0;
 const ADMIN_GRACE_SECONDS: f64 = 60.0;
 /// Time for a node to finish what it was doing when a fault took hold.
 const TAKE_HOLD_SECONDS: f64 = 0.1;
+/// How long a destroyed node's connections stay open: the longest user timeout on its peers' sockets.
+const SILENCE_SECONDS: f64 = 15.0;
 
 pub struct Injector {
     context: Rc<Context>,
@@ -44,6 +46,8 @@ pub struct Injector {
     /// Strikes from before this are picked but not applied: the machine was down.
     since: f64,
     ledger: RefCell<Ledger>,
+    /// The nodes that each strike hides from workers.
+    hidden: RefCell<BTreeMap<usize, Vec<usize>>>,
     /// Each strike's pick, once it is made.
     picks: watch::Sender<Vec<Option<Pick>>>,
 }
@@ -67,6 +71,7 @@ impl Injector {
             zero,
             since,
             ledger,
+            hidden: RefCell::default(),
             picks: watch::Sender::new(vec![None; count]),
         };
         join_all((0..count).map(|number| async move {
@@ -93,8 +98,27 @@ impl Injector {
 
         let local = pick.nodes.iter().filter_map(|node| self.nodes.get(node));
         let applying = local.map(|node| self.apply(number, at, &pick, node, missed));
-        let (applied, administered) = tokio::join!(join_all(applying), self.administer(strike, at, &pick));
-        applied.into_iter().collect::<Result<()>>().and(administered)
+        let (applied, administered, hidden) = tokio::join!(
+            join_all(applying),
+            self.administer(strike, at, &pick),
+            self.hide(number, at, &pick)
+        );
+        applied.into_iter().collect::<Result<()>>().and(administered).and(hidden)
+    }
+
+    /// Keeps the packets of this machine's workers from the strike's nodes, if it calls for that.
+    async fn hide(&self, number: usize, at: f64, pick: &Pick) -> Result<()> {
+        let Context { clock, plan, places, brief, .. } = &*self.context;
+        let strike = &plan.strikes[number];
+        let steps = [(Some(self.zero + at), pick.nodes.clone()), (self.undo_time(strike, at), Vec::new())];
+        for (time, nodes) in steps {
+            let Some(time) = time.filter(|_| strike.hides_from_workers()) else { break };
+            clock.wait_until(time).await;
+            self.hidden.borrow_mut().insert(number, nodes);
+            let addresses = self.hidden.borrow().values().flatten().map(|&node| places[node].1).collect();
+            crate::unreachable::publish(&brief.out, &addresses)?;
+        }
+        Ok(())
     }
 
     /// Also returns when the strike takes effect, which is later than planned if it had to wait for a move.
@@ -223,13 +247,19 @@ impl Injector {
 
         let hold = match strike.action {
             FaultAction::Join => return node.launch(),
-            FaultAction::Leave => return Ok(()),
-            FaultAction::Pause => Hold::Paused,
+            FaultAction::Leave | FaultAction::Unreachable => return Ok(()),
+            FaultAction::Degrade => Hold::Degraded(Degradation {
+                side: pick.nodes.clone(),
+                delay: Duration::from_secs_f64(strike.delay),
+                loss: strike.loss,
+            }),
+            // A kill would close its connections, and so tell its peers.
+            FaultAction::Pause | FaultAction::Destroy => Hold::Paused,
             FaultAction::Partition => {
                 Hold::Partitioned(Partition { side: pick.nodes.clone(), one_way: strike.one_way })
             }
             FaultAction::DiskFull => Hold::DiskFull,
-            FaultAction::SlowDisk => Hold::SlowDisk(Duration::from_secs_f64(strike.sync_delay)),
+            FaultAction::SlowDisk => Hold::SlowDisk(Duration::from_secs_f64(strike.delay)),
             FaultAction::Clock => Hold::ClockOffset(strike.clock_offset),
             _ => Hold::Stopped,
         };
@@ -246,9 +276,13 @@ impl Injector {
             clock.wait_until(undo).await;
         }
         let end = undo.map_or(f64::INFINITY, |_| clock.now());
-        if start < end && !matches!(hold, Hold::SlowDisk(_) | Hold::ClockOffset(_)) {
+        if start < end && !matches!(hold, Hold::SlowDisk(_) | Hold::Degraded(_) | Hold::ClockOffset(_)) {
             let partition = matches!(hold, Hold::Partitioned(_)).then_some(number);
             self.feed.tell(Fact::Outage(Outage { node: node.index, start, end, partition }));
+        }
+        if strike.action == FaultAction::Destroy {
+            clock.wait_until(self.zero + (at + SILENCE_SECONDS).min(plan.duration)).await;
+            self.stop(number, node).await?;
         }
         undo.map_or(Ok(()), |_| node.release(number)).and(stopped)
     }
@@ -262,6 +296,7 @@ impl Injector {
         node.stop(if action == FaultAction::Restart { Signal::TERM } else { Signal::KILL }).await?;
         on_disk(node, move |folder| match action {
             FaultAction::PowerLoss => folder.cut_power(),
+            FaultAction::Destroy => folder.destroy(),
             FaultAction::Wipe => folder.wipe(),
             FaultAction::Rollback => folder.restore_data(number),
             FaultAction::Corrupt => folder.flip_bytes(&mut random),

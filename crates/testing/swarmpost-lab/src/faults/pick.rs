@@ -99,7 +99,8 @@ impl Ledger {
         let random = &mut plan.seed.random("targets", number);
         let (ranked, swarm) = self.rank(plan, strike, at, view, random)?;
         let mut pick = Pick { swarm, ..Pick::default() };
-        for node in ranked.iter().take(strike.count.of(ranked.len())).flatten().copied() {
+        let count = if strike.sites.is_empty() { strike.count.of(ranked.len()) } else { ranked.len() };
+        for node in ranked.iter().take(count).flatten().copied() {
             match self.reason_to_spare(plan, strike, node, view) {
                 Some(reason) => pick.skips.push((node, reason)),
                 None => {
@@ -142,6 +143,13 @@ impl Ledger {
                 service.for_each(|node| hosts.entry(fleet.nodes[node].host).or_default().push(node));
                 hosts.into_values().collect()
             }
+            Target::AnySite => {
+                let nodes_in = |&site| {
+                    (0..fleet.nodes.len()).filter(|&node| fleet.nodes[node].site == Some(site)).collect()
+                };
+                strike.sites.iter().map(nodes_in).collect()
+            }
+            Target::Everything => (0..fleet.nodes.len()).map(alone).collect(),
             Target::Directory => fleet.with_role(NodeRole::Directory).map(alone).collect(),
             Target::Guards | Target::SendGuards => {
                 first = self.planned(network, view.guards);
@@ -207,6 +215,9 @@ impl Ledger {
         view: &View<'_>,
     ) -> Option<&'static str> {
         let (nodes, role) = (&plan.fleet.nodes, plan.fleet.nodes[node].role);
+        if strike.action == FaultAction::Destroy {
+            return None;
+        }
         if strike.removes_node() || (strike.damages_disk() && !plan.scenario.fleet.damage_smallest) {
             let mut duties = Duty::ALL.map(|duty| self.relays_with(view.network, duty)).into_iter();
             let alike = duties
@@ -249,7 +260,7 @@ impl Ledger {
 
     fn note(&mut self, strike: &Strike, node: usize, at: f64) {
         let entry = &mut self.entries[node];
-        let until = at + strike.length.unwrap_or(if strike.damages_disk() { 0.0 } else { f64::INFINITY });
+        let until = at + strike.holds_for();
         // A node that starts again at once is still held for a strike of the same moment.
         entry.holds.push(at..until.max(at.next_up()));
         entry.present &= !strike.removes_node();
@@ -364,6 +375,22 @@ mod tests {
         let [wiped, killed] = <[Pick; 2]>::try_from(picks(&faults, false)).unwrap();
         assert!(killed.nodes.iter().all(|node| wiped.nodes.contains(node)));
         assert_eq!(sizes(&picks(&faults, true)), [(2, 1), (2, 4)]);
+    }
+
+    #[test]
+    fn a_site_is_destroyed_whole_and_never_drawn_again() {
+        let faults = [
+            "action = 'destroy', target = 'any-site'",
+            "action = 'degrade', target = 'any-site', for = '9s'",
+            "action = 'unreachable', target = 'any-site', count = 'all'",
+            "action = 'power-loss', target = 'everything', count = 'all', for = '1s'",
+        ];
+        let picks = picks_on("sites = 3,", &faults, false);
+        assert_eq!(sizes(&picks), [(8, 0), (8, 0), (8, 0), (16, 0)]);
+        assert_eq!(
+            BTreeSet::from_iter(picks[1..3].iter().flat_map(|pick| &pick.nodes)),
+            BTreeSet::from_iter(&picks[3].nodes)
+        );
     }
 
     #[test]

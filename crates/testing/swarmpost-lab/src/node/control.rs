@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, ShardId};
 
+use super::Degradation;
 use crate::{
     plan::Seed,
     run::Context,
@@ -19,7 +20,9 @@ pub struct Setting {
     pub me: usize,
     /// Every planned node's key and host.
     pub nodes: Vec<(PublicKey, usize)>,
-    /// The least and the most round trip between two hosts, in seconds.
+    /// Their sites, if the fleet has any.
+    pub sites: Vec<usize>,
+    /// The least and the most round trip between two sites, or else hosts, in seconds.
     pub rtt: (f64, f64),
     /// Whether to keep what a power loss would need undone.
     pub may_lose_power: bool,
@@ -37,6 +40,7 @@ impl Setting {
             seed: plan.seed,
             me,
             nodes: plan.fleet.nodes.iter().map(|node| (node.key.public(), node.host)).collect(),
+            sites: plan.fleet.nodes.iter().filter_map(|node| node.site).collect(),
             rtt: (rtt.low, rtt.high),
             may_lose_power: plan.strikes.iter().any(|strike| strike.action == FaultAction::PowerLoss),
             has_cheap_disk: stores && plan.scenario.fleet.disk.is_some(),
@@ -51,6 +55,7 @@ impl Setting {
 pub struct Conditions {
     pub hop_failure: f64,
     pub partitions: Vec<Partition>,
+    pub degradations: Vec<Degradation>,
     pub disk_full: bool,
     pub sync_delay: Duration,
     pub disk: Option<DiskSpec>,

@@ -2,6 +2,7 @@
 
 mod cheap_disk;
 mod control;
+mod degradation;
 mod disk;
 mod hops;
 mod journal;
@@ -24,6 +25,7 @@ use swarmpost_service::{Disks, Exit};
 use tokio::sync::watch;
 
 pub use control::{Conditions, HEARD, Partition, Setting, Sighting};
+pub use degradation::Degradation;
 pub use power::Volatile;
 
 /// The exit code of a node that has been retired.

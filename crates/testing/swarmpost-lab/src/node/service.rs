@@ -61,6 +61,7 @@ impl LabService {
             self.clock_offset_ms = conditions.clock_offset_ms;
             self.hops.failure = conditions.hop_failure;
             self.wan.partitions = conditions.partitions;
+            self.wan.degradations = conditions.degradations;
             self.settle(now, out);
         }
     }

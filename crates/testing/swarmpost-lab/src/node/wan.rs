@@ -11,9 +11,11 @@ use std::{
     time::Duration,
 };
 
-use swarmpost_base::{Moment, NodeId, PublicKey};
+use swarmpost_base::{Moment, NodeId, PublicKey, Random, codec::encoded_len};
 use swarmpost_service::{Action, CallId, Event, Peers};
+use swarmpost_wire::peer::Channel;
 
+use super::Degradation;
 use super::control::{Partition, Setting};
 use crate::scenario::Span;
 
@@ -23,12 +25,17 @@ const STALL_MAX: Duration = Duration::from_secs(15);
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 /// How often a stalled node looks whether its partition has healed.
 const HEAL_CHECK: Duration = Duration::from_millis(10);
+const RTT_IN_SITE_SECONDS: f64 = 0.001;
 
 pub struct Wan {
     /// Each planned node's number, and half the round trip to it.
     planned: HashMap<PublicKey, (usize, Duration)>,
     peers: Option<Arc<Peers>>,
     pub partitions: Vec<Partition>,
+    pub degradations: Vec<Degradation>,
+    random: Random,
+    /// Frames that degraded links hold back, each behind the last, and until when.
+    leaving: BTreeMap<(NodeId, bool), VecDeque<(Moment, Action)>>,
     /// Events on their way in, by arrival and then by order.
     in_flight: BTreeMap<(Moment, u64), Event>,
     events_total: u64,
@@ -49,22 +56,32 @@ struct Stall {
 
 impl Wan {
     pub fn new(setting: &Setting) -> Self {
-        let here = setting.nodes[setting.me].1;
-        let delay = |host: usize| {
-            let pair = (here.min(host) << 32) | here.max(host);
-            let rtt =
-                Span { low: setting.rtt.0, high: setting.rtt.1 }.draw(&mut setting.seed.random("rtt", pair));
-            Duration::from_secs_f64(if host == here { 0.0 } else { rtt / 2.0 })
+        let host = |node: usize| setting.nodes[node].1;
+        let place = |node: usize| setting.sites.get(node).copied().unwrap_or(host(node));
+        let delay = |node: usize| {
+            let (here, there) = (place(setting.me), place(node));
+            let pair = (here.min(there) << 32) | here.max(there);
+            let rtt = if host(node) == host(setting.me) {
+                0.0
+            } else if here == there {
+                RTT_IN_SITE_SECONDS
+            } else {
+                Span { low: setting.rtt.0, high: setting.rtt.1 }.draw(&mut setting.seed.random("rtt", pair))
+            };
+            Duration::from_secs_f64(rtt / 2.0)
         };
         Self {
             planned: setting
                 .nodes
                 .iter()
                 .enumerate()
-                .map(|(node, &(key, host))| (key, (node, delay(host))))
+                .map(|(node, &(key, _))| (key, (node, delay(node))))
                 .collect(),
             peers: None,
             partitions: Vec::new(),
+            degradations: Vec::new(),
+            random: setting.seed.random("losses", setting.me),
+            leaving: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             events_total: 0,
             last_arrival: HashMap::new(),
@@ -78,7 +95,8 @@ impl Wan {
     pub fn receive(&mut self, now: Moment, event: Event) -> Option<Event> {
         let arrival = match &event {
             Event::Peer(peer, _) | Event::PeerUp(peer) | Event::PeerDown(peer) => {
-                let delay = self.delay(self.key_of(*peer));
+                let bytes = if let Event::Peer(_, frame) = &event { encoded_len(frame) } else { 0 };
+                let delay = self.delay(self.key_of(*peer)) + self.extra_wait(self.key_of(*peer), bytes);
                 let halves = if matches!(event, Event::PeerUp(_)) { 2 * HANDSHAKE_ROUND_TRIPS } else { 1 };
                 let last = self.last_arrival.entry(*peer).or_default();
                 *last = (*last).max(now + delay * halves);
@@ -111,8 +129,21 @@ impl Wan {
         None
     }
 
-    /// Takes an action from the service, and passes it to `out` unless a partition stops it.
+    /// Takes an action from the service, and passes it to `out` unless a partition or a degraded link holds it.
     pub fn send(&mut self, now: Moment, action: Action, out: &mut Vec<Action>) {
+        if let Action::Send(peer, channel, frame) = &action
+            && !(self.degradations.is_empty() && self.leaving.is_empty())
+        {
+            let connection = (*peer, matches!(channel, Channel::Copy));
+            let wait = self.extra_wait(self.key_of(*peer), encoded_len(frame));
+            if !wait.is_zero() || self.leaving.contains_key(&connection) {
+                return self.leaving.entry(connection).or_default().push_back((now + wait, action));
+            }
+        }
+        self.transmit(now, action, out);
+    }
+
+    fn transmit(&mut self, now: Moment, action: Action, out: &mut Vec<Action>) {
         match &action {
             Action::Peers(peers) => self.peers = Some(peers.clone()),
             &Action::Send(peer, ..) if self.cut_off(self.key_of(peer)).next().is_some() => {
@@ -125,7 +156,8 @@ impl Wan {
                         Event::Answered(call, Err(io::ErrorKind::TimedOut.into())),
                     );
                 }
-                self.calls.insert(call, self.delay(Some(contact.key)) * 2 * (HANDSHAKE_ROUND_TRIPS + 1));
+                let delay = self.delay(Some(contact.key)) + self.extra_wait(Some(contact.key), 0);
+                self.calls.insert(call, delay * 2 * (HANDSHAKE_ROUND_TRIPS + 1));
             }
             _ => {}
         }
@@ -138,6 +170,11 @@ impl Wan {
         let (mut events, mut reset) = (Vec::new(), BTreeSet::new());
         if std::mem::take(&mut self.table_is_cut) {
             out.extend(self.peers.clone().map(Action::Peers));
+        }
+        for (connection, mut queue) in std::mem::take(&mut self.leaving) {
+            let due = queue.iter().take_while(|(departure, _)| *departure <= now).count();
+            queue.drain(..due).for_each(|(_, action)| self.transmit(now, action, out));
+            self.leaving.extend((!queue.is_empty()).then_some((connection, queue)));
         }
         for (peer, mut stall) in std::mem::take(&mut self.stalls) {
             if self.cut_off(self.key_of(peer)).all(|partition| partition.one_way) {
@@ -167,7 +204,22 @@ impl Wan {
     /// When there is next something to do.
     pub fn next_wake(&self, now: Moment) -> Option<Moment> {
         let check = (self.table_is_cut || !self.stalls.is_empty()).then(|| now + HEAL_CHECK);
-        self.in_flight.keys().next().map(|&(arrival, _)| arrival).into_iter().chain(check).min()
+        let departures = self.leaving.values().filter_map(|queue| Some(queue.front()?.0));
+        self.in_flight
+            .keys()
+            .next()
+            .map(|&(arrival, _)| arrival)
+            .into_iter()
+            .chain(check)
+            .chain(departures)
+            .min()
+    }
+
+    /// What degraded links add to a frame between this node and the holder of `key`.
+    fn extra_wait(&mut self, key: Option<PublicKey>, bytes: usize) -> Duration {
+        let Some(&(node, delay)) = key.and_then(|key| self.planned.get(&key)) else { return Duration::ZERO };
+        let crossed = self.degradations.iter().filter(|links| !links.side.contains(&node));
+        crossed.map(|links| links.wait(bytes, delay * 2, &mut self.random)).sum::<Duration>().min(STALL_MAX)
     }
 
     fn schedule(&mut self, arrival: Moment, event: Event) {
@@ -202,7 +254,7 @@ impl Wan {
 #[cfg(test)]
 mod tests {
     use swarmpost_map::Contact;
-    use swarmpost_wire::peer::{Channel, PeerFrame};
+    use swarmpost_wire::peer::PeerFrame;
 
     use super::*;
     use crate::{node::Conditions, plan::Seed};
@@ -221,6 +273,7 @@ mod tests {
             seed: Seed(1),
             me: 0,
             nodes,
+            sites: Vec::new(),
             rtt: (0.1, 0.1),
             may_lose_power: false,
             has_cheap_disk: false,
@@ -252,6 +305,27 @@ mod tests {
         assert_eq!(exchange(&mut wan(None)), (true, true));
         assert_eq!(exchange(&mut wan(Some(true))), (false, true));
         assert_eq!(exchange(&mut wan(Some(false))), (false, false));
+    }
+
+    #[test]
+    fn a_degraded_link_delays_both_ways_and_keeps_order_through_losses() {
+        let (mut wan, mut out) = (wan(None), Vec::new());
+        wan.degradations.push(Degradation { side: vec![0], delay: Duration::from_millis(900), loss: 0.0 });
+        wan.receive(at(0), Event::Peer(PEER, PeerFrame::Pong));
+        assert!(wan.arrived(at(499)).is_none() && wan.arrived(at(500)).is_some());
+        for number in 0..100 {
+            wan.send(
+                at(0),
+                Action::Send(PEER, Channel::Live, PeerFrame::Control(vec![number].into())),
+                &mut out,
+            );
+            wan.degradations[0].loss = 0.2;
+        }
+        for (time, sent) in [(449, 0..1), (450, 1..30), (1699, 1..30), (15_000, 100..101)] {
+            wan.settle(at(time), &mut out);
+            assert!(sent.contains(&out.len()), "{} by {time} ms", out.len());
+        }
+        assert!((0..).zip(out).all(|(number, sent)| matches!(sent, Action::Send(_, _, PeerFrame::Control(bytes)) if bytes[0] == number)));
     }
 
     #[test]

@@ -1,6 +1,10 @@
 //! The nodes of a run, those that join later included.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use swarmpost_base::SigningKey;
 use swarmpost_map::{Genesis, NodeRole};
@@ -26,6 +30,7 @@ pub struct PlannedNode {
     pub name: String,
     pub role: NodeRole,
     pub host: usize,
+    pub site: Option<usize>,
     pub key: SigningKey,
 }
 
@@ -54,16 +59,33 @@ impl Fleet {
             fleet.add(NodeRole::Relay, fleet.hosts + place % spec.added_relay_hosts());
         }
         (fleet.hosts, fleet.founders) = (fleet.hosts + spec.added_relay_hosts(), fleet.nodes.len());
+        spec.sites.into_iter().for_each(|sites| fleet.deal_sites(sites));
         fleet.shards = spec.shards.unwrap_or(Genesis::shards_for(fleet.with_role(NodeRole::Storage).count()));
         fleet
     }
 
+    /// Directory hosts go to the sites in turn, and the others in blocks, of which the first are the longer.
+    fn deal_sites(&mut self, sites: usize) {
+        for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
+            let hosts: BTreeSet<_> = self.with_role(role).map(|node| self.nodes[node].host).collect();
+            let mut dealt: Vec<_> = (0..sites).cycle().take(hosts.len()).collect();
+            if role != NodeRole::Directory {
+                dealt.sort_unstable();
+            }
+            let dealt: BTreeMap<_, _> = hosts.into_iter().zip(dealt).collect();
+            for node in self.nodes.iter_mut().filter(|node| node.role == role) {
+                node.site = Some(dealt[&node.host]);
+            }
+        }
+    }
+
     /// Plans `count` more storage nodes, on new hosts that hold as many as the others.
-    pub(super) fn grow(&mut self, count: usize) -> Range<usize> {
+    pub(super) fn grow(&mut self, count: usize, site: Option<usize>) -> Range<usize> {
         let (first, new_hosts) = (self.nodes.len(), count.div_ceil(self.nodes_per_host));
         for place in 0..count {
             self.add(NodeRole::Storage, self.hosts + place % new_hosts);
         }
+        self.nodes[first..].iter_mut().for_each(|node| node.site = site);
         self.hosts += new_hosts;
         first..self.nodes.len()
     }
@@ -78,6 +100,7 @@ impl Fleet {
             name: format!("n{}", node + 1),
             role,
             host,
+            site: None,
             key: self.seed.key("node", node),
         });
     }

@@ -148,3 +148,16 @@ fn no_mailbox_has_more_senders_than_its_correspondents_and_each_keeps_its_mail()
     assert!(most_unlimited > 100);
     assert_eq!((most, mail), (12, mail_unlimited));
 }
+
+#[test]
+fn hosts_are_dealt_to_sites_and_a_join_goes_to_one_that_lives() {
+    let text = "name = 'a'\nduration = '9s'\nfleet = { nodes = 12, sites = 3 }\nworkers = []\nfaults = [\
+                { at = '1s', action = 'destroy', target = 'any-site', count = 2 }, { at = '2s', action = 'join', count = 2 }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let sites =
+        |role| Vec::from_iter(plan.fleet.with_role(role).map(|node| plan.fleet.nodes[node].site.unwrap()));
+    let left = (0..3).find(|site| !plan.strikes[0].sites.contains(site)).unwrap();
+    assert_eq!(sites(NodeRole::Directory), [0, 1, 2, 0, 1]);
+    assert_eq!(sites(NodeRole::Relay), [0, 0, 0, 1, 1, 1, 2, 2, 2]);
+    assert_eq!(sites(NodeRole::Storage), [0, 0, 0, 1, 1, 1, 2, 2, left, left]);
+}

@@ -149,7 +149,8 @@ impl Context {
 fn card(plan: &Plan, places: &[(usize, SocketAddr)], node: usize) -> NodeCard {
     let planned = &plan.fleet.nodes[node];
     let contact = Contact { key: planned.key.public(), address: places[node].1 };
-    NodeCard::new(planned.role, format!("h{}", planned.host + 1), contact)
+    let site = planned.site.map(|site| format!("site{}", site + 1));
+    NodeCard { site, ..NodeCard::new(planned.role, format!("h{}", planned.host + 1), contact) }
 }
 
 /// The history's clock. It is set from the wall clock once, and is monotonic from then on.

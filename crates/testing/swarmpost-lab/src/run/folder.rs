@@ -63,6 +63,7 @@ impl NodeFolder {
         remove_tree(&self.path)?;
         let card = context.card(node);
         let mut config = Config::new(self.path.clone(), card.role, card.host, card.contact.address);
+        config.site = card.site;
         config.listen = Some(Machines::listen_address(card.contact.address));
         config.network = Some(Path::new("../..").join(NETWORK_FILE));
         config.runtime = Some(self.runtime.clone());
@@ -100,6 +101,13 @@ impl NodeFolder {
     pub fn wipe(&self) -> io::Result<()> {
         self.delete_data()?;
         fs::create_dir(self.data())
+    }
+
+    /// Leaves only its log and its settings.
+    pub fn destroy(&self) -> io::Result<()> {
+        self.delete_data()?;
+        remove_tree(&self.keys())?;
+        remove_tree(&self.path.join("node.key"))
     }
 
     pub fn delete_data(&self) -> io::Result<()> {

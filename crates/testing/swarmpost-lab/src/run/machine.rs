@@ -73,6 +73,7 @@ impl Machine {
         remove_tree(&network_file)?;
         write_text(&network_file, &context.genesis.to_toml())?;
         nodes.values().try_for_each(|node| node.folder.provision(&context, node.index))?;
+        crate::unreachable::publish(&context.brief.out, &Default::default())?;
         let operator = Operator::new(context.operator.clone(), &context.genesis);
         Ok(Self { context, feed, operator, nodes: Rc::new(nodes) })
     }
@@ -80,7 +81,8 @@ impl Machine {
     async fn start(&self, resumed: bool) -> Result<()> {
         let context = &self.context;
         self.nodes.range(..context.plan.fleet.founders).try_for_each(|(_, node)| node.launch())?;
-        if context.is_checker() || !self.nodes.is_empty() {
+        let hides_nodes = context.plan.strikes.iter().any(crate::plan::Strike::hides_from_workers);
+        if context.is_checker() || !self.nodes.is_empty() || hides_nodes {
             let period = Duration::from_millis(if context.is_checker() { 200 } else { 1000 });
             self.operator.clone().follow(context.clock, period, context.is_checker());
         }

@@ -24,7 +24,7 @@ use tokio::{
 use super::{Context, NodeFolder};
 use crate::{
     checker::Feed,
-    node::{Conditions, EXIT_FAILED, EXIT_RETIRED, HEARD, Partition, Setting, Sighting},
+    node::{Conditions, Degradation, EXIT_FAILED, EXIT_RETIRED, HEARD, Partition, Setting, Sighting},
     process,
 };
 
@@ -41,6 +41,7 @@ pub enum Hold {
     Stopped,
     Paused,
     Partitioned(Partition),
+    Degraded(Degradation),
     DiskFull,
     SlowDisk(Duration),
     ClockOffset(f64),
@@ -245,6 +246,7 @@ impl Node {
             match hold {
                 Hold::Stopped | Hold::Paused => {}
                 Hold::Partitioned(partition) => conditions.partitions.push(partition.clone()),
+                Hold::Degraded(links) => conditions.degradations.push(links.clone()),
                 Hold::DiskFull => conditions.disk_full = true,
                 Hold::SlowDisk(delay) => conditions.sync_delay = conditions.sync_delay.max(*delay),
                 Hold::ClockOffset(seconds) => conditions.clock_offset_ms = (seconds * 1000.0) as i64,

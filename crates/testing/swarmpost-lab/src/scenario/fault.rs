@@ -24,8 +24,10 @@ pub struct Fault {
     pub one_way: bool,
     /// For `rollback`.
     pub age: Option<Span>,
-    /// For `slow-disk`.
+    /// For `slow-disk` and `degrade`.
     pub delay: Option<Span>,
+    /// For `degrade`.
+    pub loss: Option<f64>,
     /// For `clock`.
     pub by: Option<Span>,
 }
@@ -46,6 +48,9 @@ pub enum FaultAction {
     Clock,
     Join,
     Leave,
+    Destroy,
+    Degrade,
+    Unreachable,
 }
 
 impl fmt::Display for FaultAction {
@@ -69,4 +74,6 @@ pub enum Target {
     Guards,
     SendGuards,
     Directory,
+    AnySite,
+    Everything,
 }

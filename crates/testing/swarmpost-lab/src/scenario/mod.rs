@@ -57,6 +57,7 @@ impl Scenario {
 pub struct FleetSpec {
     pub nodes: usize,
     hosts: Option<usize>,
+    pub sites: Option<usize>,
     #[serde(default = "five")]
     pub directory_nodes: usize,
     pub shards: Option<u32>,
@@ -92,9 +93,10 @@ impl FleetSpec {
         (self.hosts() / 10).max(4)
     }
 
-    /// The relay hosts that the smallest network needs beyond those. They come on top of `hosts` and `nodes`.
+    /// The relay hosts that the smallest network, or its sites, need beyond those. They come on top of `hosts` and `nodes`.
     pub fn added_relay_hosts(&self) -> usize {
-        swarmpost_base::limits::RELAY_HOSTS_MIN.saturating_sub(self.relay_hosts())
+        let for_sites = self.sites.unwrap_or(0) * swarmpost_map::Duty::ALL.len();
+        swarmpost_base::limits::RELAY_HOSTS_MIN.max(for_sites).saturating_sub(self.relay_hosts())
     }
 }
 

@@ -3,9 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 
-use super::{Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, WeightedSize};
+use super::{Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, Target, WeightedSize};
 
 const NODES_MAX: usize = 20_000;
+const SITES_MAX: usize = 100;
 const WORKERS_MAX: usize = 1_000_000;
 const RATE_MAX: f64 = 1e6;
 const RUN_SECONDS_MAX: f64 = 7.0 * 86_400.0;
@@ -45,7 +46,7 @@ impl Scenario {
         }
         for (place, fault) in self.faults.iter().enumerate() {
             fault
-                .validate(self.duration)
+                .validate(self.duration, self.fleet.sites.is_some())
                 .with_context(|| format!("in fault {} ({})", place + 1, fault.action))?;
         }
         Ok(())
@@ -53,6 +54,10 @@ impl Scenario {
 
     fn validate_fleet(&self) -> Result<()> {
         let fleet = &self.fleet;
+        ensure!(
+            fleet.sites.is_none_or(|sites| (1..=SITES_MAX).contains(&sites)),
+            "`sites` must be from 1 to {SITES_MAX}"
+        );
         let least = fleet.relay_hosts() + SWARM_MEMBERS_MIN;
         ensure!(fleet.hosts() >= least, "`nodes` and `hosts` must be at least {least}");
         ensure!(fleet.nodes <= NODES_MAX, "`nodes` may be at most {NODES_MAX}");
@@ -129,8 +134,8 @@ fn validate_link(link: &LinkSpec) -> Result<()> {
 }
 
 impl Fault {
-    fn validate(&self, duration: Span) -> Result<()> {
-        use FaultAction::{Clock, Join, Leave, Partition, Rollback, SlowDisk};
+    fn validate(&self, duration: Span, has_sites: bool) -> Result<()> {
+        use FaultAction::{Clock, Degrade, Destroy, Join, Leave, Partition, Rollback, SlowDisk};
         wait("at", self.at)?;
         ensure!(
             self.at.low < duration.low && self.at.high <= duration.low,
@@ -145,15 +150,21 @@ impl Fault {
         for (key, given, owner) in [
             ("one_way", self.one_way, Partition),
             ("age", self.age.is_some(), Rollback),
-            ("delay", self.delay.is_some(), SlowDisk),
+            ("delay", self.delay.is_some() && self.action != Degrade, SlowDisk),
+            ("loss", self.loss.is_some(), Degrade),
             ("by", self.by.is_some(), Clock),
         ] {
             ensure!(!given || self.action == owner, "`{key}` belongs to the action {owner}");
         }
+        within("loss", self.loss.unwrap_or(0.0), 1.0)?;
         ensure!(self.action != Clock || self.by.is_some(), "`by` is missing");
         ensure!(
-            self.length.is_none() || !matches!(self.action, Join | Leave),
+            self.length.is_none() || !matches!(self.action, Join | Leave | Destroy),
             "it cannot be undone by `for`"
+        );
+        ensure!(
+            has_sites || self.target != Some(Target::AnySite),
+            "the target any-site needs `sites` in [fleet]"
         );
         if self.action == Join {
             ensure!(self.target.is_none(), "it takes no `target`");

@@ -80,6 +80,9 @@ pub async fn main() -> Result<()> {
     io::stdin().read_to_end(&mut input)?;
     let share: Share = codec::decode(&input)?;
     let context = Context::new(share.brief)?;
+    if context.plan.strikes.iter().any(crate::plan::Strike::hides_from_workers) {
+        crate::unreachable::watch(context.brief.out.clone());
+    }
     let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
     let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
     let corpus = Corpus::load(context.brief.corpus.as_deref(), &context.plan.scenario)?
