@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, functions::FunctionFlags, types::ValueRef};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::migrations::{STEPS, Step, VERSION_5};
 use crate::{Error, Result, Transaction};
 
 /// The header's application ID is this plus the version, so that a flipped bit does not pass for a later release.
@@ -14,34 +15,17 @@ pub(crate) const APPLICATION: u32 = u32::from_be_bytes(*b"SP\0\0");
 pub(crate) const FAILS_CHECK: &str = "fails its check";
 
 /// The tables of one version.
+#[derive(Clone, Copy)]
 pub(crate) struct Layout {
     pub version: u32,
     pub schema: &'static str,
-    /// The tables whose rows `tally` counts.
+    /// The tables of `schema` whose rows `tally` counts.
     pub tallied: &'static [&'static str],
+    /// What has changed since `schema`.
+    pub steps: &'static [Step],
 }
 
-pub(crate) const CURRENT: Layout = Layout {
-    version: 6,
-    schema: include_str!("schema.sql"),
-    tallied: &[
-        "messages",
-        "outbox",
-        "unopened",
-        "conversations",
-        "groups",
-        "group_archives",
-        "epochs",
-        "members",
-        "settings",
-        "sent",
-        "labels",
-        "reserved_names",
-        "notices",
-        "group_events",
-        "copies",
-    ],
-};
+pub(crate) const CURRENT: Layout = Layout { version: 7, steps: STEPS, ..VERSION_5 };
 
 /// A table's name, and its columns other than `sum`.
 #[derive(PartialEq)]
@@ -109,7 +93,8 @@ impl Layout {
     /// Makes the tables, empty.
     pub(crate) fn create(&self, sql: &Connection) -> Result<()> {
         sql.execute_batch(self.schema)?;
-        for table in self.tallied {
+        self.steps.iter().try_for_each(|step| sql.execute_batch(step.schema))?;
+        for table in self.tallied_in(sql)? {
             sql.execute_batch(&format!("INSERT INTO tally VALUES ('{table}', 0)"))?;
             for (change, step) in [("INSERT", "+ 1"), ("DELETE", "- 1")] {
                 sql.execute_batch(&format!(
@@ -124,8 +109,18 @@ impl Layout {
         self.mark(sql)
     }
 
-    /// Writes the version in the header.
+    /// The tables whose rows are counted, but for those that a step has dropped from `sql`.
+    pub(crate) fn tallied_in(&self, sql: &Connection) -> Result<Vec<&'static str>> {
+        let tables = tables(sql)?;
+        let tallied = self.tallied.iter().chain(self.steps.iter().flat_map(|step| step.tallied));
+        Ok(tallied.copied().filter(|name| tables.iter().any(|table| table.name == *name)).collect())
+    }
+
+    /// Writes the version in the header, and the count of its steps in `tally`.
     pub(crate) fn mark(&self, sql: &Connection) -> Result<()> {
+        if self.version >= 7 {
+            sql.execute("INSERT OR REPLACE INTO tally VALUES ('steps', ?)", [self.steps.len() as i64])?;
+        }
         sql.pragma_update(None, "user_version", self.version)?;
         Ok(sql.pragma_update(None, "application_id", APPLICATION + self.version)?)
     }
@@ -163,7 +158,7 @@ impl Transaction<'_> {
             )?;
         }
         tables(self.sql())?.iter().try_for_each(|table| self.check_rows(table))?;
-        CURRENT.tallied.iter().try_for_each(|table| self.check_tally(table))
+        CURRENT.tallied_in(self.sql())?.iter().try_for_each(|table| self.check_tally(table))
     }
 
     /// Checks that one table's indexes agree with it.

@@ -7,7 +7,7 @@ use swarmpost_base::PublicKey;
 
 use crate::layout::{self, CURRENT, Layout, Table};
 use crate::messages::TABLES_BY_ROW;
-use crate::migrations::MIGRATIONS;
+use crate::migrations::{self, STEPS};
 use crate::{Result, Row, Transaction};
 
 /// Left unused if it is not known how many messages are gone, so that none of their numbers is used twice.
@@ -55,7 +55,7 @@ impl Transaction<'_> {
         }
         // A table that the damaged store's version did not have has lost nothing.
         let is_new = |name: &&&str| !tables.iter().any(|table| table.name == **name);
-        for name in CURRENT.tallied.iter().filter(is_new) {
+        for name in CURRENT.tallied_in(self.sql())?.iter().filter(is_new) {
             counts.0.entry(name.to_string()).or_default();
         }
         self.migrate()?;
@@ -65,18 +65,29 @@ impl Transaction<'_> {
         Ok(counts)
     }
 
-    /// The header may be lost, so the version is the newest to have brought in a table of which a row is found.
-    fn layout_of<C: Cell, I: Iterator<Item = C>>(&self, cells: impl Fn() -> I) -> Result<&'static Layout> {
-        let mut layouts = const { &MIGRATIONS }.iter().rev().map(|step| &step.to).peekable();
+    /// The header may be lost. The count of steps then says which layout it is. Without that too, it is the newest to
+    /// have brought in a table of which a row is found.
+    fn layout_of<C: Cell, I: Iterator<Item = C>>(&self, cells: impl Fn() -> I) -> Result<Layout> {
+        let mut tally = layout::tables(&CURRENT.model()?)?;
+        tally.retain(|table| table.name == "tally");
+        let counts = cells().filter_map(|cell| match self.recognise(&tally, &cell)?.1[..] {
+            [ValueRef::Text(b"steps"), ValueRef::Integer(steps)] => Some(steps as usize),
+            _ => None,
+        });
+        let counted = counts.max().map(|steps| (CURRENT.version, steps.min(STEPS.len())));
+        let mut layouts = migrations::all().rev().map(|step| step.to).peekable();
         while let Some(layout) = layouts.next() {
+            if counted == Some((layout.version, layout.steps.len())) {
+                return Ok(layout);
+            }
             let mut own = layout::tables(&layout.model()?)?;
-            let other = layout::tables(&layouts.peek().unwrap_or(&&CURRENT).model()?)?;
+            let other = layout::tables(&layouts.peek().unwrap_or(&migrations::VERSION_5).model()?)?;
             own.retain(|table| !other.contains(table));
             if cells().any(|cell| self.recognise(&own, &cell).is_some()) {
                 return Ok(layout);
             }
         }
-        Ok(&CURRENT)
+        Ok(Layout { steps: &[], ..CURRENT })
     }
 
     fn recognise<'a>(

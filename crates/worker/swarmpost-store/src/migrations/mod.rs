@@ -6,13 +6,16 @@
 mod to_3;
 mod to_4;
 mod to_5;
+mod to_7;
 
 use rusqlite::Connection;
 
 use crate::layout::{self, APPLICATION, CURRENT, Layout};
 use crate::{Database, Error, Result, Transaction};
 
-/// The way to one version from the one before.
+pub(crate) use to_7::{STEPS, Step};
+
+/// The way to one layout from the one before.
 pub(crate) struct Migration {
     pub to: Layout,
     convert: fn(&Transaction) -> Result<()>,
@@ -21,29 +24,74 @@ pub(crate) struct Migration {
 const TALLIED_IN_3_AND_4: &[&str] =
     &["messages", "outbox", "unopened", "conversations", "groups", "group_archives", "epochs", "members"];
 
+pub(crate) const VERSION_5: Layout = Layout {
+    version: 5,
+    schema: include_str!("schema_5.sql"),
+    tallied: &[
+        "messages",
+        "outbox",
+        "unopened",
+        "conversations",
+        "groups",
+        "group_archives",
+        "epochs",
+        "members",
+        "settings",
+        "sent",
+        "labels",
+        "reserved_names",
+        "notices",
+        "group_events",
+        "copies",
+    ],
+    steps: &[],
+};
+
 /// Oldest first.
-pub(crate) const MIGRATIONS: [Migration; 5] = [
+const MIGRATIONS: [Migration; 5] = [
     Migration {
         to: Layout {
             version: 2,
             schema: include_str!("schema_2.sql"),
             tallied: &["messages", "outbox", "conversations", "epochs", "members"],
+            steps: &[],
         },
         // It only added checksums.
         convert: |_| Ok(()),
     },
     Migration {
-        to: Layout { version: 3, schema: include_str!("schema_3.sql"), tallied: TALLIED_IN_3_AND_4 },
+        to: Layout {
+            version: 3,
+            schema: include_str!("schema_3.sql"),
+            tallied: TALLIED_IN_3_AND_4,
+            steps: &[],
+        },
         convert: to_3::convert,
     },
     Migration {
-        to: Layout { version: 4, schema: include_str!("schema_4.sql"), tallied: TALLIED_IN_3_AND_4 },
+        to: Layout {
+            version: 4,
+            schema: include_str!("schema_4.sql"),
+            tallied: TALLIED_IN_3_AND_4,
+            steps: &[],
+        },
         convert: to_4::convert,
     },
-    Migration { to: Layout { version: 5, ..CURRENT }, convert: to_5::convert },
+    Migration { to: VERSION_5, convert: to_5::convert },
     // Its tables are the same, but they may hold values and settings that a program of version 5 would misread.
-    Migration { to: CURRENT, convert: |_| Ok(()) },
+    Migration { to: Layout { version: 6, ..VERSION_5 }, convert: |_| Ok(()) },
 ];
+
+/// Every migration, oldest first. Version 7 begins with the tables of version 6, and then takes its steps.
+pub(crate) fn all() -> impl DoubleEndedIterator<Item = Migration> {
+    let begun = Migration { to: Layout { steps: &[], ..CURRENT }, convert: |_| Ok(()) };
+    let steps = STEPS.iter().enumerate();
+    let steps = steps.map(|(at, step)| Migration {
+        to: Layout { steps: &STEPS[..=at], ..CURRENT },
+        convert: step.convert,
+    });
+    MIGRATIONS.into_iter().chain([begun]).chain(steps)
+}
 
 impl Database {
     /// The version of the tables that this release uses.
@@ -51,7 +99,7 @@ impl Database {
 
     /// Makes the tables this release's, if they are an earlier one's.
     pub fn migrate(&self) -> Result<()> {
-        if self.read()?.version()? == CURRENT.version {
+        if self.read()?.progress()? == (CURRENT.version, STEPS.len()) {
             return Ok(());
         }
         let tx = self.write()?;
@@ -61,8 +109,24 @@ impl Database {
 
 impl Transaction<'_> {
     pub(crate) fn migrate(&self) -> Result<()> {
+        let progress = self.progress()?;
+        all()
+            .filter(|step| (step.to.version, step.to.steps.len()) > progress)
+            .try_for_each(|step| self.take_step(&step))
+    }
+
+    /// The store's version, and how many of that version's steps it has taken.
+    fn progress(&self) -> Result<(u32, usize)> {
         let version = self.version()?;
-        MIGRATIONS.iter().filter(|step| step.to.version > version).try_for_each(|step| self.take_step(step))
+        let steps = if version < 7 { 0 } else { self.steps_taken()? };
+        if steps > STEPS.len() { Err(Error::Version(version)) } else { Ok((version, steps)) }
+    }
+
+    fn steps_taken(&self) -> Result<usize> {
+        let mut found = self.rows("SELECT * FROM tally WHERE name = 'steps'", [], |found| {
+            Ok(layout::is_intact("tally", found, 0).then_some(found.get::<_, i64>(1)? as usize))
+        })?;
+        found.pop().flatten().ok_or_else(|| Error::Damaged("a row of its tally fails its check".into()))
     }
 
     fn version(&self) -> Result<u32> {

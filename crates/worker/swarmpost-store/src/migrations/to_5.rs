@@ -3,13 +3,12 @@
 //! A repair comes this way too, so any row may be missing. It does so even for a later store, if it finds no row of a
 //! table that is new or changed.
 
-use super::TALLIED_IN_3_AND_4;
-use crate::layout::CURRENT;
+use super::{TALLIED_IN_3_AND_4, VERSION_5};
 use crate::{Result, Transaction};
 
 pub(super) fn convert(tx: &Transaction) -> Result<()> {
     // A table that has been set aside is counted as it is copied back.
-    for table in CURRENT.tallied.iter().filter(|table| !TALLIED_IN_3_AND_4.contains(table)) {
+    for table in VERSION_5.tallied.iter().filter(|table| !TALLIED_IN_3_AND_4.contains(table)) {
         tx.run(&format!("UPDATE tally SET count = (SELECT count(*) FROM {table}) WHERE name = ?"), [table])?;
     }
     // Version 4 did not list the files that it wrote out.
@@ -29,6 +28,7 @@ mod tests {
     fn queued_mail_and_settings_outlive_the_upgrade() {
         upgrade_from(4);
         upgrade_from(5);
+        upgrade_from(6);
     }
 
     fn upgrade_from(version: u32) {
@@ -58,7 +58,7 @@ mod tests {
 
         let tx = database.read().unwrap();
         tx.check_integrity().unwrap();
-        assert_eq!(tx.version().unwrap(), 6);
+        assert_eq!(tx.version().unwrap(), Database::VERSION);
         assert_eq!(tx.messages().get(Row(7)).unwrap().unwrap().record.id, record.id);
         assert_eq!(tx.outbox().get(Row(7)).unwrap().unwrap().stage, Stage::Unknown);
         assert_eq!(tx.messages().next_row().unwrap(), Row(8));

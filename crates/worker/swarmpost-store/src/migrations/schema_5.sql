@@ -1,3 +1,5 @@
+-- The tables of versions 5 and 6, as released. Never change this file: the steps in `to_7` build on it.
+--
 -- Columns called `sealed` are encrypted and authenticated under a key derived from the identity.
 --
 -- Every table starts with its key and ends with `sum`, a checksum of its name and all its other columns. That is how
