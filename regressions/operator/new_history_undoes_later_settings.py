@@ -1,6 +1,6 @@
 """Everything is restored. The operator sets a new DNS name and mailbox size on the restored network, and then runs `new-history`.
 Those settings were confirmed, and must stand. Control: they are set after `new-history`.
-With --shorter nothing is set after the restore, but the lost future had a shorter retention. With --old the nodes are of 0.3.0."""
+With --shorter nothing is set after the restore, but the lost future had a shorter retention. With --old the backup is of 0.3.0."""
 
 import os
 import sys
@@ -13,7 +13,7 @@ machines = sum(found(program=OLD), [])
 op("network", "set", "--dns-name", "old.localhost:443", program=OLD).must()
 each(Machine.stop, machines, 20)
 each(Machine.back_up, machines)
-each(Machine.start, machines)
+each(lambda machine: machine.start(PROGRAM), machines)
 settle().must()
 for number in range(20):
     run("network", "set", "--replace-after", f"{40 + number}m").must()

@@ -65,7 +65,7 @@ crew = Crew(people, people[:4]).start()
 time.sleep(8)
 
 crew.phase = "upgrade"
-step("network", "set", "--retention", "20d") if not FIRST else op("network", "set", "--retention", "20d", program=OLD)
+op("network", "set", "--retention", "20d", program=OLD).must()
 if FIRST:
     each(Machine.stop, machines, 20)
     each(start_new, machines, 20)

@@ -4,6 +4,7 @@ mod operator {
     mod breakage;
     mod chores;
     mod exclusions;
+    mod facts;
     mod mistakes;
     mod moving;
     mod restores;
@@ -272,7 +273,7 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
 
     let stranger = SigningKey::from_seed([9; 32]);
     let mut stranger = Operator::new(stranger, Operator::open(site.folder.path()).unwrap().genesis);
-    for request in [Request::Status, Request::Network { from_version: 0 }, Request::RevokePass(1)] {
+    for request in [Request::Status, Request::Network { from_version: 0 }, Request::Decide(Vec::new())] {
         let answer = block_on(stranger.ask(&request));
         assert!(matches!(answer, Err(AdminError::Refused(why)) if why.contains("operator's key")));
     }

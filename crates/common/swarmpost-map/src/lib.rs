@@ -23,7 +23,6 @@ mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
 pub use card::NodeCard;
-pub use exclusions::Exclusion;
 pub use genesis::{Genesis, GenesisError};
 pub use history::History;
 pub use invite::{Invite, InvitedRelay, Pass, PassRecord};

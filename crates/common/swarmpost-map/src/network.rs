@@ -206,13 +206,6 @@ impl Network {
         Ok(Some(next.hashed()))
     }
 
-    /// Whether all that the operator can set is the same.
-    pub fn has_settings_of(&self, other: &Self) -> bool {
-        let feature_level = self.roster.policy.feature_level;
-        self.roster.policy == crate::Policy { feature_level, ..other.roster.policy.clone() }
-            && self.map.about.dns_name == other.map.about.dns_name
-    }
-
     /// Whether this has a later number in the same history, or the same, and yet cannot have come from `earlier`.
     pub fn has_forked_from(&self, earlier: &Self) -> bool {
         let is_comparable = self.version >= earlier.version

@@ -12,7 +12,7 @@ pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
 
 /// The highest feature level that this release has.
-pub const FEATURE_LEVEL: u32 = 1;
+pub const FEATURE_LEVEL: u32 = 2;
 
 /// The metric that counts what a node has turned away for want of room that all workers share.
 pub const TURNED_AWAY: &str = "turned_away_total";
@@ -81,6 +81,8 @@ pub enum Control {
     },
     /// From a directory node, in answer to `Leading`: the nodes that the operator has told it not to hear.
     Shuns(Vec<NodeId>),
+    /// Between directory nodes: the directory has been running ever since the history of maps with this start began.
+    Began(u64),
 }
 
 impl Control {

@@ -1,12 +1,12 @@
 //! What the operator asks of the directory. Only the operator's key is answered. Every request is safe to repeat.
 
-use std::collections::BTreeMap;
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, io, iter};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
-use swarmpost_map::{Contact, Duty, Exclusion, History, NodeCard, PassRecord};
+use swarmpost_base::{NodeId, ShardId, codec};
+use swarmpost_facts::Fact;
+use swarmpost_map::{Contact, Duty, History, NodeCard};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -16,6 +16,9 @@ pub use crate::status::{
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;
+
+/// Half of the longest request.
+const BATCH_BYTES: usize = 512 << 10;
 
 /// The refusal of any other key.
 pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
@@ -40,42 +43,28 @@ pub enum Request {
     DeclareLost(Vec<NodeId>),
     /// Lets shards serve again from whatever copies remain. Refused unless each is [`Outlook::Stranded`].
     AcceptLoss(Vec<ShardId>),
-    /// Makes guards accept one more pass.
-    AddPass(PassRecord),
-    /// Makes guards refuse the pass of this epoch.
-    RevokePass(u32),
-    /// Changes the settings that are given.
-    SetPolicy {
-        /// See [`swarmpost_map::Policy::retention`].
-        retention: Option<Duration>,
-        /// See [`swarmpost_map::Policy::replace_after`].
-        replace_after: Option<Duration>,
-        /// See [`swarmpost_map::Policy::mailbox_bytes_max`].
-        mailbox_bytes_max: Option<u64>,
-        /// See [`swarmpost_map::Policy::copy_bytes_per_second`].
-        copy_bytes_per_second: Option<u64>,
-    },
+    #[doc(hidden)]
+    Unused7(Unused),
+    #[doc(hidden)]
+    Unused8(Unused),
+    #[doc(hidden)]
+    Unused9(Unused),
     /// Lets a directory with too many bad disks elect a leader from whatever logs remain. Every node must hear it.
     AcceptDirectoryLoss,
     /// As [`Request::Status`], once every node has reported afresh or has had two seconds to.
     RollCall,
-    /// Makes `key` the only one that is answered. A repeat by the old key is therefore refused.
-    ReplaceOperator {
-        /// The new key.
-        key: PublicKey,
-        /// A pass that derives from it, since it cannot work out the earlier ones.
-        pass: PassRecord,
-    },
-    /// Sets or removes [`swarmpost_map::Roster::monitor`].
-    SetMonitor(Option<PublicKey>),
-    /// Sets or removes [`swarmpost_map::About::dns_name`].
-    SetDnsName(Option<String>),
+    #[doc(hidden)]
+    Unused12(Unused),
+    #[doc(hidden)]
+    Unused13(Unused),
+    #[doc(hidden)]
+    Unused14(Unused),
     /// As [`Request::RollCall`], but any directory node answers. It is for when there is no leader.
     Survey,
-    /// Takes these nodes off the roster now, whatever they hold and whether or not they run.
-    Evict(Vec<NodeId>),
-    /// Begins a new history of maps, which holders of lost maps then follow.
-    NewHistory(History),
+    #[doc(hidden)]
+    Unused16(Unused),
+    #[doc(hidden)]
+    Unused17(Unused),
     /// Answered by [`Response::Log`].
     Log,
     /// Answered by [`Response::HasLog`], by any directory node, for itself.
@@ -84,8 +73,8 @@ pub enum Request {
     FoundDirectory,
     /// As [`Request::Admit`], but new relay hosts get this duty, in place of the one most needed.
     AdmitAs(Duty, Vec<NodeCard>),
-    /// Rules out again what a restore has made the roster forget.
-    Exclude(Vec<Exclusion>),
+    #[doc(hidden)]
+    Unused22(Unused),
     /// Answered by [`Response::Overloaded`].
     Overloaded,
     /// Answered by [`Response::Committed`].
@@ -94,8 +83,54 @@ pub enum Request {
     Shun(Vec<NodeId>),
     /// Asks the members for these entries, which were once committed. Answered by [`Response::Compared`].
     Compare(BTreeMap<ShardId, Reached>),
-    /// As [`Request::NewHistory`], from an operator who has seen this version, which fast clocks may have numbered.
-    NewHistoryAbove(u64, History),
+    /// Begins a new history of maps, which holders of lost maps then follow. The operator has seen this version, which fast
+    /// clocks may have numbered.
+    NewHistory(u64, History),
+    /// Answered by [`Response::Facts`].
+    Facts {
+        /// The digest of the caller's own.
+        unless: [u8; 32],
+        /// How many it has been given so far.
+        skip: u64,
+    },
+    /// Carries out all of these new decisions, or none. With none, it only waits until every node has the newest map.
+    Decide(Vec<Fact>),
+    /// Adds earlier decisions that the directory lacks.
+    Merge(Vec<Fact>),
+    /// Answered by [`Response::HasRunSinceNewHistory`].
+    HasRunSinceNewHistory,
+}
+
+/// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unused {}
+
+/// Some of the directory's facts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FactsPage {
+    /// The next few, oldest first, until there are no more. `None` if the caller has just the same.
+    pub facts: Option<Vec<Fact>>,
+    /// Whether the directory knows that no node has a newer map.
+    pub is_sure: bool,
+    /// It keeps none while any node runs a release that has no facts.
+    pub keeps_facts: bool,
+}
+
+/// Splits `facts` into runs that each fit in a request or an answer.
+pub fn batches(mut facts: &[Fact]) -> impl Iterator<Item = &[Fact]> {
+    iter::from_fn(move || {
+        let batch = facts.split_off(..first_batch(facts).count())?;
+        (!batch.is_empty()).then_some(batch)
+    })
+}
+
+pub(crate) fn first_batch<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> impl Iterator<Item = &'a Fact> {
+    let mut bytes = 0;
+    facts.into_iter().take_while(move |fact| {
+        let fits = bytes < BATCH_BYTES;
+        bytes += codec::encoded_len(fact);
+        fits
+    })
 }
 
 /// A good answer.
@@ -126,6 +161,11 @@ pub enum Response {
         /// The last committed entry of each shard whose leader lacks none.
         reached: BTreeMap<ShardId, Reached>,
     },
+    /// The operator's decisions.
+    Facts(FactsPage),
+    /// Whether some directory process has been running at every moment since the present history began. If so, the directory
+    /// cannot have been restored since.
+    HasRunSinceNewHistory(bool),
 }
 
 /// Why there was no good answer.

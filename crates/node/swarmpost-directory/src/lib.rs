@@ -7,6 +7,7 @@ pub mod admin;
 mod admission;
 mod changes;
 mod comparison;
+mod decisions;
 mod departures;
 mod fleet;
 mod founding;

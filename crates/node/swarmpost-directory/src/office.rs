@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
+use swarmpost_facts::Fact;
 use swarmpost_map::Founder;
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
-use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, Status};
+use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
 use crate::fleet::Fleet;
 use crate::recall::{self, Recall};
@@ -19,7 +20,7 @@ use crate::state::{GENESIS_VERSION, State};
 use crate::status::some;
 use crate::steward::Steward;
 use crate::updates::Updates;
-use crate::{founding, losses, survey};
+use crate::{decisions, founding, losses, survey};
 
 /// Every node hashes the whole map for each version, so the gap between versions grows with the fleet.
 const GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -48,6 +49,8 @@ pub(crate) struct Office {
     recall: Recall,
     /// From this version on, the directory is known not to be behind the fleet. Its nodes pass that to each other.
     pub sure_from: Option<u64>,
+    /// The start of a history of maps that the directory has run ever since. Its nodes pass that to each other too.
+    pub began: Option<u64>,
     /// Nodes that the operator has declared lost while the directory still waits for others.
     given_up: BTreeSet<NodeId>,
     /// When nodes last said that they were overloaded.
@@ -72,6 +75,20 @@ pub(crate) fn answer(cx: &mut Context<'_>, call: CallId, answer: &Answer) {
     cx.out.push(Action::Answer(call, encode_call(answer)));
 }
 
+fn needs_roll_call(request: &Request) -> bool {
+    use Request::{AcceptLoss, DeclareLost, Retire, RollCall, Survey};
+    matches!(request, RollCall | Survey | AcceptLoss(_) | DeclareLost(_) | Retire(_)) || shuts_out(request)
+}
+
+fn shuts_out(request: &Request) -> bool {
+    let any_does = |facts: &[Fact]| facts.iter().filter_map(Fact::decision).any(|it| it.shuts_out());
+    match request {
+        Request::Decide(facts) => facts.is_empty() || any_does(facts),
+        Request::Merge(facts) => any_does(facts),
+        _ => false,
+    }
+}
+
 impl Office {
     pub fn take(cx: &mut Context<'_>, term: u64, state: &State) -> Self {
         tracing::info!(term, "leading the directory");
@@ -91,6 +108,7 @@ impl Office {
             signatures: Signatures::default(),
             recall: Recall::default(),
             sure_from: None,
+            began: None,
             given_up: BTreeSet::new(),
             overloaded: BTreeMap::new(),
         }
@@ -120,6 +138,7 @@ impl Office {
         orders.extend(losses::orders(&cx.network.roster, &self.fleet, node));
         if state.ledger.directory.contains(&node) {
             orders.push(Order::Vouch(cx.network.version));
+            self.began.into_iter().for_each(|start| cx.send(node, Control::Began(start).frame()));
         }
         orders.retain(|_| self.is_sure(cx, state));
         cx.send(node, Control::Noted(orders).frame());
@@ -219,18 +238,26 @@ impl Office {
                     plans.filter_map(|(shard, plan)| Some((shard, self.fleet.committed(shard, plan)?)));
                 answer(cx, asked.call, &Answer::Good(Response::Committed(marks.collect())));
             }
+            Request::Facts { unless, skip } => {
+                let all = &state.decided.facts;
+                let rest = all.iter().skip(skip.try_into().unwrap_or(usize::MAX));
+                let page = FactsPage {
+                    facts: (all.digest() != unless).then(|| admin::first_batch(rest).cloned().collect()),
+                    is_sure: self.is_sure(cx, state),
+                    keeps_facts: decisions::keeps_facts(&state.network.roster),
+                };
+                answer(cx, asked.call, &Answer::Good(Response::Facts(page)));
+            }
+            Request::HasRunSinceNewHistory => {
+                let has_run = self.began == Some(cx.network.map.about.history_start());
+                answer(cx, asked.call, &Answer::Good(Response::HasRunSinceNewHistory(has_run)));
+            }
             Request::Log => answer(cx, asked.call, &Answer::Good(Response::Log(state.log.clone()))),
             Request::Compare(entries) => self.comparisons.start(cx, asked.call, &entries, &self.fleet),
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
                 answer(cx, asked.call, &Answer::Elsewhere(None));
             }
-            Request::RollCall
-            | Request::Survey
-            | Request::AcceptLoss(_)
-            | Request::DeclareLost(_)
-            | Request::Retire(_)
-            | Request::RevokePass(_)
-            | Request::Evict(_) => {
+            _ if needs_roll_call(&asked.request) => {
                 if asked.request == Request::RollCall {
                     let has_log = |node: &NodeId| cx.network.roster.duty(*node).is_none();
                     let keepers: Vec<_> = self.fleet.up().filter(has_log).collect();
@@ -309,9 +336,8 @@ impl Office {
             let is_late = cx.now.moment >= waiting.deadline;
             let signed = waiting.granted.as_ref().filter(|(version, _)| *version <= cx.network.version);
             // Each node shuts out for itself, so a signature alone shuts out nobody.
-            let shuts_out = matches!(waiting.asked.request, Request::Evict(_) | Request::RevokePass(_));
             let behind = signed
-                .filter(|_| shuts_out)
+                .filter(|_| shuts_out(&waiting.asked.request))
                 .map(|(version, _)| self.fleet.behind(&cx.network.roster, *version));
             let reply = match (signed, behind.filter(|behind| !behind.is_empty())) {
                 (Some((_, response)), None) => Answer::Good(response.clone()),
@@ -351,6 +377,7 @@ impl Office {
             // One that has come back meanwhile is refused.
             draft.grant(&Request::DeclareLost(vec![node]), &self.fleet, &state.network).ok();
         }
+        draft.enforce(state.network.signers(), &self.fleet);
         let mut responses = Vec::new();
         self.requests.retain(|waiting| {
             if waiting.granted.is_some() {
@@ -377,6 +404,10 @@ impl Office {
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         let version = draft.version;
+        if draft.map.about.history != state.network.map.about.history {
+            let start = *self.began.insert(draft.map.about.history_start());
+            voters.iter().for_each(|&node| cx.send(node, Control::Began(start).frame()));
+        }
         let entry = state.entry_for(draft);
         self.drafted_version = if entry.is_some() { version } else { state.network.version };
         if !is_sure {
@@ -391,11 +422,15 @@ impl Office {
     }
 
     /// The nodes that the operator has given up, or is asking to.
-    fn named_as_gone(&self) -> BTreeSet<NodeId> {
+    fn named_as_gone(&self, state: &State) -> BTreeSet<NodeId> {
         let mut given_up = self.given_up.clone();
         for waiting in &self.requests {
-            if let Request::DeclareLost(nodes) | Request::Evict(nodes) = &waiting.asked.request {
-                given_up.extend(nodes);
+            match &waiting.asked.request {
+                Request::DeclareLost(nodes) => given_up.extend(nodes),
+                Request::Decide(facts) | Request::Merge(facts) => {
+                    given_up.extend(decisions::evicted_by(facts, &state.network.roster))
+                }
+                _ => {}
             }
         }
         given_up
@@ -403,7 +438,7 @@ impl Office {
 
     /// Whether a directory that may have been restored has heard enough. Until then, requests are told what it waits for.
     fn has_recalled(&mut self, cx: &mut Context<'_>, state: &State) -> bool {
-        let awaited = recall::awaited(&state.network, &self.fleet, &self.named_as_gone());
+        let awaited = recall::awaited(&state.network, &self.fleet, &self.named_as_gone(state));
         self.recall.summon(cx, &awaited);
         if !awaited.is_empty() && self.fleet.has_listened(&state.network.roster) {
             for Waiting { asked, .. } in std::mem::take(&mut self.requests) {

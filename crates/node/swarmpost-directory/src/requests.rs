@@ -1,14 +1,12 @@
 //! The operator's changes, and the rules that refuse one.
 
 use swarmpost_base::{NodeId, WallTime};
-use swarmpost_map::{History, Network, NodeRecord, NodeState, PassRecord, Roster};
+use swarmpost_map::{History, Network, NodeRecord, NodeState, Roster};
 
 use crate::admin::{CARDS_MAX, Request, Response};
-use crate::admission;
 use crate::fleet::Fleet;
 use crate::state::Draft;
 
-const PASSES_MAX: usize = 16;
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
 
@@ -27,36 +25,15 @@ impl Draft {
             }
             Request::Retire(nodes) => draft.retire(nodes, fleet)?,
             Request::CancelRetire(nodes) => nodes.iter().try_for_each(|&node| draft.cancel_retire(node))?,
-            Request::Evict(nodes) => draft.evict(nodes, base.signers(), fleet)?,
+            Request::Decide(facts) => draft.decide(facts, base.signers(), fleet)?,
+            Request::Merge(facts) => draft.merge(facts, base.signers(), fleet)?,
             Request::DeclareLost(nodes) => {
                 nodes.iter().try_for_each(|&node| draft.declare_lost(node, fleet))?
             }
             Request::AcceptLoss(shards) => {
                 shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
-            Request::NewHistory(history) => draft.begin_history(history, 0, base)?,
-            Request::NewHistoryAbove(lost, history) => draft.begin_history(history, *lost, base)?,
-            Request::Exclude(exclusions) => {
-                draft.roster.exclude(exclusions);
-                admission::check_size(&draft.roster)?;
-            }
-            Request::AddPass(pass) => draft.add_pass(*pass)?,
-            Request::ReplaceOperator { key, pass } => {
-                key.point().ok_or("the new key is not a usable Ed25519 key")?;
-                draft.add_pass(*pass)?;
-                draft.map.about.operator = Some(*key);
-            }
-            Request::SetMonitor(key) => draft.roster.monitor = *key,
-            Request::SetDnsName(name) => draft.map.about.dns_name.clone_from(name),
-            Request::RevokePass(epoch) => draft.revoke_pass(*epoch)?,
-            Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second } => {
-                draft.roster.policy = draft.roster.policy.with(
-                    *retention,
-                    *replace_after,
-                    *mailbox_bytes_max,
-                    *copy_bytes_per_second,
-                )?;
-            }
+            Request::NewHistory(lost, history) => draft.begin_history(history, *lost, base)?,
             // The rest change nothing in the log.
             _ => {}
         }
@@ -102,30 +79,6 @@ impl Draft {
         }
         Ok(())
     }
-
-    fn add_pass(&mut self, pass: PassRecord) -> Result<(), String> {
-        if self.roster.passes.contains(&pass) {
-            Ok(())
-        } else if pass.epoch <= self.roster.newest_pass_epoch() {
-            Err(format!("pass {} has been used before, and a revoked pass never returns", pass.epoch))
-        } else if self.roster.passes.len() >= PASSES_MAX {
-            Err(format!("at most {PASSES_MAX} passes can be in use; revoke one first"))
-        } else {
-            self.roster.passes.push(pass);
-            Ok(())
-        }
-    }
-
-    fn revoke_pass(&mut self, epoch: u32) -> Result<(), String> {
-        if !(1..=self.roster.newest_pass_epoch()).contains(&epoch) {
-            return Err(format!("there is no pass {epoch}"));
-        }
-        if epoch == self.roster.newest_pass_epoch() {
-            return Err("the newest pass cannot be revoked; rotate it first".to_owned());
-        }
-        self.roster.passes.retain(|pass| pass.epoch != epoch);
-        Ok(())
-    }
 }
 
 /// The lines for `network log`, for a request that has changed `before` into `after`.
@@ -145,29 +98,9 @@ fn in_words(request: &Request, before: &Roster, after: &Roster) -> Vec<String> {
         }
         Request::Retire(nodes) => format!("began to retire {}", all(nodes)),
         Request::CancelRetire(nodes) => format!("cancelled the retirement of {}", all(nodes)),
-        Request::Evict(nodes) => format!("evicted {}", all(nodes)),
         Request::DeclareLost(nodes) => format!("declared lost {}", all(nodes)),
         Request::AcceptLoss(shards) => format!("accepted the loss of mail in {}", all(shards)),
-        Request::NewHistory(_) | Request::NewHistoryAbove(..) => "began a new history of maps".to_owned(),
-        Request::Exclude(_) => "took back the departures and hosts that a restore had forgotten".to_owned(),
-        Request::AddPass(pass) => format!("started pass {}", pass.epoch),
-        Request::RevokePass(epoch) => format!("revoked pass {epoch}"),
-        Request::ReplaceOperator { pass, .. } => {
-            format!("replaced the operator's key, and started pass {}", pass.epoch)
-        }
-        Request::SetMonitor(Some(_)) => "set the key for monitoring".to_owned(),
-        Request::SetMonitor(None) => "removed the key for monitoring".to_owned(),
-        Request::SetDnsName(name) => format!("set the DNS name to {}", name.as_deref().unwrap_or("none")),
-        Request::SetPolicy { .. } => {
-            let policy = &after.policy;
-            format!(
-                "set retention to {} s, replace-after to {} s, mailbox-bytes to {} and copy-bytes-per-second to {}",
-                policy.retention.as_secs(),
-                policy.replace_after.as_secs(),
-                policy.mailbox_bytes_max,
-                policy.copy_bytes_per_second
-            )
-        }
+        Request::NewHistory(..) => "began a new history of maps".to_owned(),
         _ => return Vec::new(),
     }]
 }

@@ -54,6 +54,8 @@ pub(crate) struct Seat {
     endorsed: Option<(u64, NodeId, Moment)>,
     /// See [`Office::sure_from`]. It is never stored, since a backup would bring it back.
     sure_from: Option<u64>,
+    /// See [`Office::began`]. Nor is this stored.
+    began: Option<u64>,
     stopping: bool,
 }
 
@@ -94,6 +96,7 @@ impl Seat {
             updates: Updates::default(),
             endorsed: None,
             sure_from: None,
+            began: None,
             stopping: false,
         })
     }
@@ -118,7 +121,12 @@ impl Seat {
         if role == Some(NodeRole::Directory) && from != cx.me {
             match control {
                 Control::Vouch(version) => self.take_vouch(cx, version),
+                Control::Began(start) => {
+                    self.began = self.began.max(Some(start));
+                    self.office.iter_mut().for_each(|office| office.began = office.began.max(self.began));
+                }
                 Control::Leading if self.is_sure(cx) => {
+                    self.began.into_iter().for_each(|start| cx.send(from, Control::Began(start).frame()));
                     cx.send(from, Control::Vouch(cx.network.version).frame())
                 }
                 _ => {}
@@ -322,7 +330,8 @@ impl Seat {
             office.resign(cx);
         }
         if let (None, Some(term)) = (&self.office, term) {
-            self.office.insert(Office::take(cx, term, &self.state)).sure_from = self.sure_from;
+            let office = self.office.insert(Office::take(cx, term, &self.state));
+            (office.sure_from, office.began) = (self.sure_from, self.began);
         }
     }
 
@@ -417,7 +426,7 @@ impl Seat {
                 office.withdraw(&self.state);
             }
         }
-        self.sure_from = office.sure_from;
+        (self.sure_from, self.began) = (office.sure_from, office.began);
         office.answer_requests(cx);
         let roll_call_ends = office.end_roll_calls(cx, &self.state);
         let wake = if idle { office.next_round(&self.state) } else { cx.now.moment + OFFER_GAP };

@@ -1,16 +1,18 @@
 //! What the directory's log holds: the network, and the records that only the directory needs.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, WallTime};
+use swarmpost_facts::Fact;
 use swarmpost_map::{
     Extras, Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError,
     decode_with_tail, encode_with_tail,
 };
 
 use crate::changes::{Change, ChangeLog};
+use crate::decisions::Decided;
 use crate::planner::Layout;
 use crate::released;
 
@@ -26,6 +28,7 @@ pub(crate) struct State {
     pub network: Network,
     pub ledger: Ledger,
     pub log: ChangeLog,
+    pub decided: Arc<Decided>,
     /// What the log's entries of format 1 come to, until one of this format follows them.
     released: released::State,
 }
@@ -54,6 +57,9 @@ pub(crate) struct Draft {
     pub handover: Option<Handover>,
     /// What the operator has changed in it.
     pub changes: Vec<String>,
+    pub decided: Arc<Decided>,
+    /// Those of them that the log is to gain.
+    pub new_facts: Vec<Fact>,
 }
 
 /// An entry or a snapshot. The leader has decided everything, so applying one decides nothing.
@@ -73,6 +79,12 @@ struct Tail {
     extras: Extras,
 }
 
+impl Tail {
+    fn with<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> Self {
+        Self { facts: facts.into_iter().map(Fact::to_bytes).collect(), ..Self::default() }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Logged {
     More(Vec<Change>),
@@ -87,6 +99,7 @@ impl State {
             network: Network::blank(genesis.signers()).next(map, roster, None),
             ledger: Ledger { shard_count: genesis.shard_count, directory, ..Ledger::default() },
             log: ChangeLog::default(),
+            decided: Arc::default(),
             released: released::State::default(),
         }
     }
@@ -103,6 +116,8 @@ impl State {
         Draft {
             now,
             changes: Vec::new(),
+            decided: self.decided.clone(),
+            new_facts: Vec::new(),
             version: version + 1,
             map: map.clone(),
             roster: roster.clone(),
@@ -113,11 +128,12 @@ impl State {
 
     /// The entry that turns this state into `draft`, unless there is nothing to record.
     pub fn entry_for(&self, draft: Draft) -> Option<Bytes> {
-        let Draft { now, version, map, roster, ledger, handover, changes } = draft;
+        let Draft { now, version, map, roster, ledger, handover, changes, new_facts, .. } = draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
         let same = version == self.network.version + 1
             && ledger.is_none()
             && handover.is_none()
+            && new_facts.is_empty()
             && !self.is_taken_over()
             && map == self.network.map
             && roster == self.network.roster;
@@ -127,7 +143,7 @@ impl State {
                 self.network.next_at(version, map, roster, handover).update_for_node(self.network.version);
             let log =
                 Logged::More(changes.into_iter().map(|what| Change { at: now, version, what }).collect());
-            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::default()).into()
+            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::with(&new_facts)).into()
         })
     }
 
@@ -162,7 +178,7 @@ impl State {
                 ledger: Some(self.ledger.clone()),
                 log: Logged::Whole(self.log.clone()),
             };
-            encode_with_tail(VERSION, &record, &Tail::default()).into()
+            encode_with_tail(VERSION, &record, &Tail::with(self.decided.facts.iter())).into()
         })
     }
 
@@ -173,12 +189,14 @@ impl State {
             self.network = self.released.upgraded(&self.network);
             return Ok(());
         }
-        let (Record { network, ledger, log }, Tail { .. }) = decode_with_tail(VERSION, record)?;
+        let (Record { network, ledger, log }, Tail { facts, .. }) = decode_with_tail(VERSION, record)?;
         let next = match network.first() == Some(&released::VERSION) {
             true => self.released.catch_up(&network)?.then(|| self.released.upgraded(&self.network)),
             false => self.network.patched(&network)?,
         };
         if let Some(network) = next {
+            let facts = facts.iter().filter_map(|bytes| Fact::from_bytes(bytes));
+            self.decided.add(facts.chain(swarmpost_facts::published_in(&network.roster)));
             self.network = network;
             if let Some(ledger) = ledger {
                 self.ledger = ledger;

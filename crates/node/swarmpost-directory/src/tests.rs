@@ -6,6 +6,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use swarmpost_base::{Moment, NodeId, Now, ShardId, SigningKey, WallTime, codec};
+use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::testing::{node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport};
@@ -127,14 +128,19 @@ impl Bench {
     }
 
     fn replace_after(&mut self, seconds: u32) {
-        let replace_after = Some(SECOND * seconds);
-        let change = Request::SetPolicy {
-            replace_after,
-            retention: None,
-            mailbox_bytes_max: None,
-            copy_bytes_per_second: None,
-        };
-        self.decide(Some(change)).unwrap();
+        let change = self.state.decided.rulings.set(Setting::ReplaceAfter(SECOND * seconds));
+        self.carry_out([change]).unwrap();
+    }
+
+    fn carry_out(&mut self, decisions: impl IntoIterator<Item = Decision>) -> Result<Response, String> {
+        let facts =
+            self.state.decided.facts.sign(&SigningKey::from_seed([1; 32]), &[0; 32], WallTime(0), decisions);
+        self.decide(Some(Request::Decide(facts)))
+    }
+
+    fn evict(&mut self, nodes: &[NodeId]) -> Result<Response, String> {
+        let keys = nodes.iter().map(|node| self.state.network.roster.nodes[node].contact.key.into());
+        self.carry_out(Vec::from_iter(keys.map(Decision::Evict)))
     }
 
     fn moving(&self) -> Vec<usize> {
@@ -367,10 +373,11 @@ fn a_cancelled_retirement_keeps_the_node() {
 #[test]
 fn a_revoked_pass_never_returns() {
     let mut bench = Bench::new(5, 1);
-    let pass = |epoch| Some(Request::AddPass(PassRecord::derive(&SigningKey::from_seed([1; 32]), epoch)));
-    bench.decide(pass(2)).unwrap();
-    bench.decide(Some(Request::RevokePass(1))).unwrap();
-    assert!(bench.decide(pass(1)).is_err() && bench.decide(pass(2)).is_ok());
+    let pass = |epoch| PassRecord::derive(&SigningKey::from_seed([1; 32]), epoch);
+    let start = |epoch| [Decision::StartPass(pass(epoch))];
+    bench.carry_out(start(2)).unwrap();
+    bench.carry_out([Decision::RevokePass(pass(1))]).unwrap();
+    assert!(bench.carry_out(start(1)).is_err() && bench.carry_out(start(2)).is_ok());
     assert_eq!(bench.state.network.roster.passes.len(), 1);
 }
 
@@ -379,7 +386,7 @@ proptest! {
 
     #[test]
     fn any_request_that_decodes_is_granted_or_changes_nothing(
-        requests in prop::collection::vec((0..18u8, prop::collection::vec(0..16u8, 0..5)), 100),
+        requests in prop::collection::vec((0..34u8, prop::collection::vec(0..16u8, 0..5)), 100),
     ) {
         let mut bench = Bench::new(6, 2);
         for (variant, rest) in requests {

@@ -2,7 +2,6 @@
 //!
 //! It sets nodes up and signals them as an operator would, and reaches inside none of them.
 
-mod kept_maps;
 mod network;
 mod operator;
 mod process;

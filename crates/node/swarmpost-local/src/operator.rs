@@ -8,7 +8,7 @@ use swarmpost_agent::cached_network;
 use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status};
 use swarmpost_disk::RealDisk;
-use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, PassRecord, Renumbering};
+use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, Renumbering};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 use swarmpost_wire::report::{Call, Description, decode_call, encode_call};
@@ -179,38 +179,6 @@ impl Operator {
     pub async fn ask_at(&self, node: Contact, request: &Request) -> Result<Response, AdminError> {
         let answer = swarmpost_net::call(&self.key, node, request.to_call()).await;
         Response::from_answer(&answer.map_err(|error| AdminError::Unavailable(error.to_string()))?)
-    }
-
-    /// Makes `key` the network's operator, and this one's key. It is safe to repeat, even if it has already worked.
-    pub async fn hand_over(&mut self, key: &SigningKey) -> Result<(), AdminError> {
-        self.hand_over_with(key, None).await
-    }
-
-    /// As [`Operator::hand_over`], with a pass that `key` has started before, in place of a new one.
-    pub async fn hand_over_with(
-        &mut self,
-        key: &SigningKey,
-        pass: Option<PassRecord>,
-    ) -> Result<(), AdminError> {
-        let asked = async {
-            let epoch = self.network().await?.next_pass_epoch();
-            self.ask(&Request::ReplaceOperator {
-                key: key.public(),
-                pass: pass.unwrap_or(PassRecord::derive(key, epoch)),
-            })
-            .await
-        }
-        .await;
-        // The old key is refused once the change is made, so only the new one can learn whether it was.
-        let mut successor = Self { key: key.clone(), ..self.clone() };
-        match (successor.network().await, asked) {
-            (Ok(network), _) if network.operator() == Some(key.public()) => {
-                *self = successor;
-                Ok(())
-            }
-            (Err(AdminError::Refused(_)), Err(error)) => Err(error),
-            _ => Err(AdminError::Unavailable("it has not confirmed the new key".to_owned())),
-        }
     }
 
     /// The pass that goes in new invites.

@@ -39,7 +39,8 @@ pub fn read_text_from(source: impl Read) -> anyhow::Result<String> {
     decode_text(&bytes).context("it is not UTF-8 or UTF-16 text")
 }
 
-fn decode_text(bytes: &[u8]) -> Option<String> {
+/// The text that [`read_text`] would find in `bytes`.
+pub fn decode_text(bytes: &[u8]) -> Option<String> {
     let utf16 = |bytes: &[u8], unit: fn([u8; 2]) -> u16| match bytes.as_chunks() {
         (pairs, []) => char::decode_utf16(pairs.iter().copied().map(unit)).map(Result::ok).collect(),
         _ => None,

@@ -10,7 +10,7 @@ use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
 
 use super::session::{self, Session};
-use super::{cards::Cards, recovery, words};
+use super::{cards::Cards, words};
 use crate::{exit::Exit, output::Output};
 
 const CALLS_AT_ONCE: usize = 64;
@@ -22,8 +22,6 @@ pub async fn admit(
     output: Output,
 ) -> anyhow::Result<()> {
     let cards = source.read()?;
-    // A network that begins again from its first cards may need nodes before it can be given a new history.
-    session.fall_back_to_earlier_key().await?;
     admit_cards(&mut session, source, cards, duty, output).await
 }
 
@@ -34,15 +32,8 @@ async fn admit_cards(
     duty: Option<Duty>,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut before = session.network().await?;
-    // The network may have been restored, and not yet have been given a new history.
-    for lost in session.remembered()? {
-        let missing = before.roster.exclusions_missing_from(&lost.roster);
-        if !missing.is_empty() {
-            recovery::exclude(session, &missing).await?;
-            before = session.network().await?;
-        }
-    }
+    session.merge(Exit::Unreachable).await?;
+    let before = session.network().await?;
     cards.retain(|card| {
         let Some(departure) = before.roster.departure(card.contact.key) else { return true };
         let how = if departure == Departure::Evicted { "evicted" } else { "retired" };
@@ -70,8 +61,9 @@ async fn admit_cards(
         };
         nodes.extend(admitted);
     }
-    let after = session.network().await?;
-    session.try_to_remember(&after, output);
+    // The folder learns of the nodes, and of the duties that the directory chose.
+    session.merge(Exit::Unknown).await?;
+    let after = session.noted_network().await?;
     nodes
         .into_iter()
         .zip(&cards)

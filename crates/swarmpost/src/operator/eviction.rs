@@ -2,36 +2,39 @@
 
 use std::collections::BTreeSet;
 
-use data_encoding::HEXLOWER;
 use serde_json::json;
+use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
-use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
+use swarmpost_facts::{Decision, Name};
 use swarmpost_local::Operator;
-use swarmpost_map::{Contact, Departure, Exclusion, NodeRole, NodeState, Signers};
+use swarmpost_map::{Contact, Network, NodeRole, NodeState, Signers};
 use tokio::task::JoinSet;
 
-use super::{nodes::Selection, recovery, session::Session, words};
+use super::{nodes::Selection, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
-/// In the operator's folder: the nodes and hosts that were evicted. A map shows one that had left already only as retired.
-pub const EVICTED_FILE: &str = "evicted";
-
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open_to_remove().await?;
-    let forgotten = forgotten_keys(&mut session, selection).await?;
-    if nodes.is_empty() && !forgotten.is_empty() && !confirmed {
+    let (mut session, nodes) = selection.open_to_remove(output).await?;
+    let (network, rulings) = (session.network().await?, session.facts.rulings());
+    let hosts =
+        selection.given().filter_map(|name| if let Name::Host(host) = name { Some(host) } else { None });
+    let mut decisions: Vec<_> =
+        hosts.flat_map(|host| rulings.evict_forgotten(&host, &network.roster)).collect();
+    if nodes.is_empty() && !decisions.is_empty() && !confirmed {
         return Err(Exit::Refused.because(
             "A node there joined after the backup. Barring its key cannot be undone.\nTo go ahead, add --yes.",
         ));
     }
-    if nodes.is_empty() {
-        bar(&mut session, &forgotten, output).await?;
-        if confirmed {
-            note_evicted(&mut session, selection).await?;
+    if confirmed {
+        if !decisions.is_empty() {
+            output.note("Barring the keys of the nodes that joined there after the backup.");
         }
-        // An earlier run may have ended before every node had the map, or before it was noted.
-        session.ask(Request::Evict(Vec::new())).await?;
+        decisions.extend(selection.given().filter_map(|name| rulings.evict_retired(&name, &network)));
+    }
+    if nodes.is_empty() {
+        // Even with nothing to decide: an earlier run may have ended before every node had the map.
+        session.decide(decisions).await?;
         session.remember().await?;
         return output.result(
             "evicted",
@@ -46,10 +49,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
         return Err(Exit::Refused.because(format!("{warning}\nTo go ahead, add --yes.")));
     }
     output.note(warning);
-    take_off_roster(&mut session, &nodes).await?;
-    bar(&mut session, &forgotten, output).await?;
-    session.remember().await?;
-    note_evicted(&mut session, selection).await?;
+    take_off_roster(&mut session, &network, &nodes, decisions).await?;
     let text = format!(
         "Evicted {}. No running node talks to it any more, any other learns that when it starts, and its key is never admitted again.",
         words::some(&nodes)
@@ -59,8 +59,17 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
 
 /// A directory node that is to go may lie. So the others stop hearing it and are asked in its place, and only a signed map
 /// shows that it is done.
-async fn take_off_roster(session: &mut Session, nodes: &[NodeId]) -> anyhow::Result<()> {
-    let network = session.network().await?;
+async fn take_off_roster(
+    session: &mut Session,
+    network: &Network,
+    nodes: &[NodeId],
+    mut decisions: Vec<Decision>,
+) -> anyhow::Result<()> {
+    if let Some(node) = nodes.iter().find(|node| !(1..=network.roster.nodes_admitted).contains(&node.0)) {
+        return Err(Exit::Refused.because(format!("there is no node {node}")));
+    }
+    let listed = nodes.iter().filter_map(|node| network.roster.nodes.get(node));
+    decisions.extend(listed.map(|record| Decision::Evict(record.contact.key.into())));
     let (leaving, staying): (Vec<_>, Vec<_>) =
         network.roster.with_role(NodeRole::Directory).partition(|(node, _)| nodes.contains(node));
     if !leaving.is_empty() {
@@ -68,8 +77,8 @@ async fn take_off_roster(session: &mut Session, nodes: &[NodeId]) -> anyhow::Res
         let staying = staying.iter().map(|(_, record)| record.contact).collect();
         shun(&mut session.operator, network.signers(), staying, nodes).await;
     }
-    session.ask(Request::Evict(nodes.to_vec())).await?;
-    if session.network().await?.roster.nodes.keys().any(|node| nodes.contains(node)) {
+    session.decide(decisions).await?;
+    if session.remember().await?.roster.nodes.keys().any(|node| nodes.contains(node)) {
         return Err(Exit::Unknown.because(
             "a directory node has called the eviction done, but the signed map does not show it. \
              If that node is seized, block its address here and at the other directory nodes. Then run this again",
@@ -94,53 +103,6 @@ async fn shun(operator: &mut Operator, signers: &Signers, staying: Vec<Contact>,
     {
         operator.keep_to(staying);
     }
-}
-
-pub fn node_name(node: NodeId) -> String {
-    format!("node {node}")
-}
-
-pub fn host_name(host: &str) -> String {
-    format!("host {}", host.to_ascii_lowercase())
-}
-
-/// Whether the `noted` evictions include this node of a restored roster, which a later map shows as retired.
-pub fn is_noted(noted: &str, node: NodeId, key: PublicKey, host: &str) -> bool {
-    let (names, key) = ([node_name(node), host_name(host)], HEXLOWER.encode(&key.0));
-    noted.lines().any(|line| {
-        let (name, retired) = line.split_once('\t').unwrap_or((line, ""));
-        names.iter().any(|own| own == name) && retired.split(' ').any(|start| key.starts_with(start))
-    })
-}
-
-/// A restore gives numbers out again, and a host gets new nodes, so a name means only a key that has retired by now.
-async fn note_evicted(session: &mut Session, selection: &Selection) -> anyhow::Result<()> {
-    let departed = session.network().await?.roster.departed;
-    let retired = departed.iter().filter(|(_, how)| **how == Departure::Retired);
-    let keys: Vec<_> = retired.map(|(key, _)| HEXLOWER.encode(key)).collect();
-    if keys.is_empty() {
-        return Ok(());
-    }
-    session.note(EVICTED_FILE, selection.given().map(|name| format!("{name}\t{}", keys.join(" "))))
-}
-
-/// The keys that the folder's maps list on the selected hosts, and that a restore has made the roster forget.
-async fn forgotten_keys(session: &mut Session, selection: &Selection) -> anyhow::Result<Vec<Exclusion>> {
-    let (roster, mut keys) = (session.network().await?.roster, Vec::new());
-    for lost in session.remembered()? {
-        let forgotten = roster.forgotten_from(&lost.roster);
-        let selected = forgotten.filter(|record| selection.names(&lost.roster.hosts[&record.host].name));
-        keys.extend(selected.map(|record| Exclusion::departed(record.contact.key, Departure::Evicted)));
-    }
-    Ok(keys)
-}
-
-async fn bar(session: &mut Session, keys: &[Exclusion], output: Output) -> anyhow::Result<()> {
-    if !keys.is_empty() {
-        recovery::exclude(session, keys).await?;
-        output.note("Barred the keys of the nodes that joined there after the backup.");
-    }
-    Ok(())
 }
 
 fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {
@@ -195,18 +157,4 @@ fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {
     }
     costs.extend(status.why_not_stop(nodes).map(|why| format!("Service is at risk: {why}.")));
     costs
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_line_that_lists_no_keys_still_names_its_node() {
-        let key = PublicKey([7; 32]);
-        assert!(is_noted("node n15\n", NodeId(15), key, "h15"));
-        assert!(is_noted("host h15\r\n", NodeId(15), key, "H15"));
-        assert!(!is_noted("node n1\nhost h1\n", NodeId(15), key, "h15"));
-        assert!(!is_noted("host h15\t0808080808080808\n", NodeId(15), key, "h15"));
-    }
 }

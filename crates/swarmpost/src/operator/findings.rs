@@ -73,6 +73,18 @@ impl Findings {
         self.0.sort_by_key(|finding| finding.verdict);
     }
 
+    /// For nodes that a restore has brought back.
+    pub fn add_evicted(&mut self, nodes: Vec<NodeId>) {
+        if !nodes.is_empty() {
+            let message = format!(
+                "evicted, but on the roster until replaced: {}. Admit nodes in their place, or run `swarmpost node evict`",
+                words::some(nodes)
+            );
+            self.add(Verdict::Degraded, "evicted", message);
+            self.0.sort_by_key(|finding| finding.verdict);
+        }
+    }
+
     pub fn add_restore(&mut self) {
         let message = "the network has gone back to a backup, and later mail is lost: this folder has seen a later map, or more mail. \
                        To tell workers, run `swarmpost network new-history`";

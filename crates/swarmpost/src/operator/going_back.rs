@@ -1,7 +1,8 @@
 //! Noticing a restore of everything. Nothing inside the network can, but this folder may have seen a map or mail that is now lost.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, io, path::Path};
 
+use anyhow::Context;
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::ShardId;
 use swarmpost_directory::admin::{Request, Response, Status};
@@ -10,11 +11,11 @@ use swarmpost_net::{OTHERS_REQUEST_BYTES_MAX, REQUEST_BYTES_MAX};
 use swarmpost_node::files;
 use swarmpost_wire::report::Reached;
 
-use super::session::{MONITOR_KEY_FILE, Session};
+use super::{released, session::Session};
 
 /// The highest version of the map that a status has shown.
 const VERSION_FILE: &str = "version-seen";
-/// The map that a status last found.
+/// The latest map that a command has found.
 const MAP_FILE: &str = "map-seen";
 /// The start of a history of maps, and how far each shard has been seen to get in it.
 const COMMITS_FILE: &str = "commits-seen";
@@ -28,19 +29,35 @@ const RESTORE_FILE: &str = "restore-seen";
 type Commits = BTreeMap<ShardId, (u64, u64)>;
 type Entries = BTreeMap<ShardId, Reached>;
 
-/// The maps that the folder has kept, and the one that a status last found, by rising version.
+/// The latest map that the folder has seen, and any that an earlier release kept, by rising version.
 pub fn known_maps(session: &Session) -> anyhow::Result<Vec<Network>> {
-    let mut maps = session.remembered()?;
-    maps.extend(read_map(session));
+    let kept = released::map_files(session)
+        .and_then(|paths| paths.iter().map(|path| map_at(session, path)).collect::<io::Result<Vec<_>>>());
+    let kept = kept.with_context(|| format!("cannot read the maps in {}", session.folder.display()))?;
+    let mut maps: Vec<_> = kept.into_iter().flatten().chain(read_map(session)).collect();
     maps.sort_by_key(|map| map.version);
     Ok(maps)
 }
 
+/// Counts `network` as seen, unless that would put away the evidence of a restore.
+pub fn note_map(session: &Session, network: &Network) {
+    let _lock = files::lock_folder(&session.folder);
+    if read_map(session).is_none_or(|last| last.version < network.version && !network.has_forked_from(&last))
+    {
+        store(session, MAP_FILE, &network.update_for_node(0));
+    }
+}
+
 fn read_map(session: &Session) -> Option<Network> {
+    map_at(session, &session.folder.join(MAP_FILE)).ok()?
+}
+
+fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
     let genesis = &session.operator.genesis;
-    genesis
-        .updated(&Network::blank(genesis.signers()), &fs::read(session.folder.join(MAP_FILE)).ok()?)
-        .ok()?
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Ok(genesis.updated(&Network::blank(genesis.signers()), &read?).ok().flatten()),
+    }
 }
 
 /// Whether the folder has seen a map from which the network's does not follow, or an entry that a shard's log lacks.
@@ -106,8 +123,7 @@ async fn ask_commits(session: &mut Session) -> Option<Commits> {
 /// The shards that lack their noted entries, and how far others have got.
 async fn compare(session: &mut Session, start: u64) -> (Vec<ShardId>, Entries) {
     let noted: Entries = read_marks(session, ENTRIES_FILE, start);
-    let is_monitor = session.folder.join(MONITOR_KEY_FILE).exists();
-    let bytes_max = if is_monitor { OTHERS_REQUEST_BYTES_MAX } else { REQUEST_BYTES_MAX };
+    let bytes_max = if session.is_monitor() { OTHERS_REQUEST_BYTES_MAX } else { REQUEST_BYTES_MAX };
     let (mut all_lacking, mut all_reached) = (Vec::new(), Entries::new());
     for batch in batches(noted.clone(), bytes_max) {
         let answer = session.operator.ask(&Request::Compare(batch.clone())).await;

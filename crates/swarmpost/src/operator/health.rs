@@ -1,5 +1,6 @@
 //! `network status`: a verdict, and then only the exceptions, so that any fleet fits one screen.
 
+use std::mem;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
@@ -8,14 +9,13 @@ use swarmpost_local::Operator;
 use swarmpost_map::NodeRole;
 
 use super::findings::{Findings, Verdict};
-use super::session::{MONITOR_KEY_FILE, Session};
+use super::session::Session;
 use super::{going_back, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
-    session.fall_back_to_earlier_key().await?;
     let (start, timeout) = (Instant::now(), session.timeout);
     // The directory's own nodes may be the ones that have yet to start.
     session.timeout = timeout.max(wait.unwrap_or_default());
@@ -24,7 +24,12 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let waits = |status: &Status| {
         !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
     };
-    while waits(&status) {
+    let mut has_merged = false;
+    loop {
+        // The directory may have been unable to merge until now, and what it is given may move shards.
+        if !waits(&status) && (mem::replace(&mut has_merged, true) || !session.try_to_merge().await) {
+            break;
+        }
         while waits(&overview::glance(&mut session).await?) {
             tokio::time::sleep(LOOK_GAP).await;
         }
@@ -33,10 +38,13 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let overloaded = overview::overloaded(&mut session, &status).await?;
     let mut findings = Findings::of(&status).with_overloaded(&overloaded);
     if Operator::read_key(&session.folder).is_ok_and(|key| key.public() != session.operator.key.public())
-        && !session.folder.join(MONITOR_KEY_FILE).exists()
+        && !session.is_monitor()
     {
         findings.add_earlier_key();
     }
+    let rulings = session.facts.rulings();
+    let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
+    findings.add_evicted(evicted.map(|node| node.node).collect());
     if going_back::is_seen(&mut session, &status).await {
         findings.add_restore();
     }

@@ -34,13 +34,12 @@ pub fn group(text: &str) -> Result<Group, String> {
 }
 
 pub async fn accept(
-    mut session: Session,
+    session: Session,
     group: Group,
     confirmed: bool,
     switched_off: bool,
     output: Output,
 ) -> anyhow::Result<()> {
-    session.fall_back_to_earlier_key().await?;
     match group {
         Group::Directory => in_directory(session, confirmed, output).await,
         Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, switched_off, output).await,

@@ -4,6 +4,8 @@ mod admission;
 mod cards;
 mod check;
 mod eviction;
+mod fact_file;
+mod facts;
 mod findings;
 mod going_back;
 mod health;
@@ -16,6 +18,7 @@ mod orphans;
 mod overview;
 mod passes;
 mod recovery;
+mod released;
 mod restart;
 mod session;
 mod setup;
@@ -191,12 +194,12 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         match command {
             Command::Network { folder, command } => run_network(&folder, command, output).await,
             Command::Swarm { folder, command: SwarmCommand::List } => {
-                swarms::list(folder.open_to_look()?, output).await
+                swarms::list(folder.open_to_look(output).await?, output).await
             }
             Command::Swarm { folder, command: SwarmCommand::Show { swarm } } => {
-                swarms::show(folder.open_to_look()?, swarm, output).await
+                swarms::show(folder.open_to_look(output).await?, swarm, output).await
             }
-            Command::Check(folder) => check::run(folder.open()?, output).await,
+            Command::Check(folder) => check::run(folder.open(output).await?, output).await,
         }
     })
 }
@@ -204,23 +207,37 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Init(init) => setup::init(&folder.dir, init, output),
-        NetworkCommand::Admit { cards, duty } => admission::admit(folder.open()?, &cards, duty, output).await,
-        NetworkCommand::Renumber(cards) => admission::renumber(folder.open()?, &cards, output).await,
-        NetworkCommand::Find { node } => recovery::find(folder, &node, output).await,
-        NetworkCommand::Log => log::list(folder.open()?, output).await,
-        NetworkCommand::NewHistory { yes } => recovery::new_history(folder.open()?, yes, output).await,
-        NetworkCommand::StartOver { yes } => recovery::start_over(folder.open()?, yes, output).await,
-        NetworkCommand::Invite => passes::invite(folder.open()?, output).await,
-        NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
-        NetworkCommand::ReplaceKey => key::replace(folder.open()?, output).await,
-        NetworkCommand::Set { settings, dns_name, yes } => {
-            setup::set(folder.open()?, settings, dns_name, yes, output).await
+        NetworkCommand::Admit { cards, duty } => {
+            admission::admit(folder.open_unmerged(output).await?, &cards, duty, output).await
         }
-        NetworkCommand::Status { wait } => health::status(folder.open_to_look()?, wait, output).await,
-        NetworkCommand::MonitorKey { target } => monitor::make_key(folder.open()?, &target, output).await,
-        NetworkCommand::Monitor { listen } => monitor::run(folder.open_to_look()?, listen, output).await,
+        NetworkCommand::Renumber(cards) => {
+            admission::renumber(folder.open_unmerged(output).await?, &cards, output).await
+        }
+        NetworkCommand::Find { node } => recovery::find(folder, &node, output).await,
+        NetworkCommand::Log => log::list(folder.open(output).await?, output).await,
+        NetworkCommand::NewHistory { yes } => {
+            recovery::new_history(folder.open_unmerged(output).await?, yes, output).await
+        }
+        NetworkCommand::StartOver { yes } => {
+            recovery::start_over(folder.open_unmerged(output).await?, yes, output).await
+        }
+        NetworkCommand::Invite => passes::invite(folder.open(output).await?, output).await,
+        NetworkCommand::Pass(command) => passes::run(folder.open(output).await?, command, output).await,
+        NetworkCommand::ReplaceKey => key::replace(folder.open_unmerged(output).await?, output).await,
+        NetworkCommand::Set { settings, dns_name, yes } => {
+            setup::set(folder.open_unmerged(output).await?, settings, dns_name, yes, output).await
+        }
+        NetworkCommand::Status { wait } => {
+            health::status(folder.open_to_look(output).await?, wait, output).await
+        }
+        NetworkCommand::MonitorKey { target } => {
+            monitor::make_key(folder.open_unmerged(output).await?, &target, output).await
+        }
+        NetworkCommand::Monitor { listen } => {
+            monitor::run(folder.open_to_look(output).await?, listen, output).await
+        }
         NetworkCommand::AcceptLoss { group, yes, switched_off } => {
-            loss::accept(folder.open()?, group, yes, switched_off, output).await
+            loss::accept(folder.open(output).await?, group, yes, switched_off, output).await
         }
     }
 }
@@ -228,8 +245,10 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
 pub fn run_node(command: NodeCommand, output: Output) -> anyhow::Result<()> {
     block_on(async {
         match command {
-            NodeCommand::List(folder) => nodes::list(folder.open_to_look()?, output).await,
-            NodeCommand::Show { folder, node } => nodes::show(folder.open_to_look()?, node, output).await,
+            NodeCommand::List(folder) => nodes::list(folder.open_to_look(output).await?, output).await,
+            NodeCommand::Show { folder, node } => {
+                nodes::show(folder.open_to_look(output).await?, node, output).await
+            }
             NodeCommand::Retire { selection, cancel: true, .. } => {
                 nodes::cancel_retire(&selection, output).await
             }

@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::get};
-use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
-use swarmpost_base::{NodeId, PublicKey, SigningKey, system_random};
-use swarmpost_directory::admin::{Request, Status};
+use swarmpost_base::{NodeId, SigningKey, system_random};
+use swarmpost_directory::admin::Status;
+use swarmpost_facts::Setting;
 use swarmpost_map::NodeState;
 use swarmpost_node::files::{self, NETWORK_FILE};
 use tokio::net::TcpListener;
@@ -23,11 +23,9 @@ use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{going_back, log, overview, swarms};
+use super::{going_back, overview, swarms};
 use crate::{exit::Exit, output::Output};
 
-/// Public keys, in the operator's folder. Versions cannot say which is the later, since a restored directory may skip some.
-const KEYS_SO_FAR_FILE: &str = "monitor-keys";
 /// The pages are never older than this and the gap together.
 const LOOK_WAIT: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_secs(5);
@@ -53,39 +51,12 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
     if !files::is_written(&network_file) {
         files::write_text(&network_file, &session.operator.genesis.to_toml())?;
     }
-    let (old, new) = (session.network().await?.roster.monitor, files::read_key(&key_file)?.public());
-    session.ask(Request::SetMonitor(Some(new))).await?;
-    session.note(KEYS_SO_FAR_FILE, old.into_iter().chain([new]).map(|key| HEXLOWER.encode(&key.0)))?;
+    session.merge(Exit::Unreachable).await?;
+    let setting = Setting::Monitor(Some(files::read_key(&key_file)?.public()));
+    session.decide([session.facts.rulings().set(setting)]).await?;
     session.remember().await?;
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
-}
-
-/// The keys for monitoring that the operator's folder has known, the present one last.
-fn keys_so_far(session: &Session) -> anyhow::Result<Vec<PublicKey>> {
-    Ok(session
-        .noted(KEYS_SO_FAR_FILE)?
-        .lines()
-        .filter_map(|line| HEXLOWER.decode(line.as_bytes()).ok()?.try_into().ok().map(PublicKey))
-        .collect())
-}
-
-/// Puts the present key back, if a restore has brought back one that this folder replaced, or none.
-pub async fn set_key_again(session: &mut Session) -> anyhow::Result<()> {
-    let (keys, restored) = (keys_so_far(session)?, session.network().await?.roster.monitor);
-    let Some(&present) = keys.last().filter(|&&present| Some(present) != restored) else { return Ok(()) };
-    if restored.is_none_or(|key| keys.contains(&key)) || is_later_than_restored(session, present).await? {
-        session.ask(Request::SetMonitor(Some(present))).await?;
-    }
-    Ok(())
-}
-
-/// Whether a kept map has `key`, and is later than the change that set the restored network's, which this folder never listed.
-async fn is_later_than_restored(session: &mut Session, key: PublicKey) -> anyhow::Result<bool> {
-    let changes = log::fetch(session).await?.changes;
-    let set = changes.iter().rfind(|change| change.what == "set the key for monitoring");
-    let is_later = |version| set.is_some_and(|change| version > change.version);
-    Ok(session.remembered()?.iter().any(|map| map.roster.monitor == Some(key) && is_later(map.version)))
 }
 
 pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> anyhow::Result<()> {
@@ -107,6 +78,7 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     session.timeout = session.timeout.min(LOOK_WAIT);
     let (mut addresses, mut is_blind) = (BTreeMap::new(), false);
     loop {
+        session.try_to_merge().await;
         match overview::glance(&mut session).await {
             // To a new leader, running nodes look silent.
             Ok(status) if status.listening => {}

@@ -7,10 +7,11 @@ use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
 use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
+use swarmpost_facts::Name;
 use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState};
 
 use super::session::{Folder, Session};
-use super::{eviction, orphans, overview, words};
+use super::{orphans, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -30,19 +31,18 @@ pub struct Selection {
 }
 
 impl Selection {
-    pub async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
-        self.select(false).await
+    pub async fn open(&self, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        self.select(false, output).await
     }
 
     /// For a command that takes nodes off the roster, and may have done so already. A host that has none left is no mistake.
-    pub async fn open_to_remove(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
-        self.select(true).await
+    pub async fn open_to_remove(&self, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        self.select(true, output).await
     }
 
-    /// Each node and host that was given, as the list of evictions names it.
-    pub fn given(&self) -> impl Iterator<Item = String> {
-        let nodes = self.nodes.iter().map(|&node| eviction::node_name(node));
-        nodes.chain(self.host.iter().map(|host| eviction::host_name(host)))
+    /// Each node and host that was given.
+    pub fn given(&self) -> impl Iterator<Item = Name> {
+        self.nodes.iter().copied().map(Name::Node).chain(self.host.iter().cloned().map(Name::Host))
     }
 
     /// Whether `host` was given by name.
@@ -50,9 +50,8 @@ impl Selection {
         self.host.iter().any(|named| Host::same_name(named, host))
     }
 
-    async fn select(&self, may_have_left: bool) -> anyhow::Result<(Session, Vec<NodeId>)> {
-        let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
-        session.fall_back_to_earlier_key().await?;
+    async fn select(&self, may_have_left: bool, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        let (mut session, mut nodes) = (self.folder.open(output).await?, self.nodes.clone());
         if !self.host.is_empty() {
             let status = overview::glance(&mut session).await?;
             let mut empty: Vec<_> = self
@@ -133,7 +132,6 @@ pub fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
 }
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
-    session.fall_back_to_earlier_key().await?;
     overview::status(&mut session)
         .await?
         .nodes
@@ -180,13 +178,13 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
 }
 
 pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, mut nodes) = selection.open_to_remove().await?;
+    let (mut session, mut nodes) = selection.open_to_remove(output).await?;
     if nodes.is_empty() {
         output.note("Every node there has left already.");
     }
     session.ask(Request::Retire(nodes.clone())).await?;
-    let network = session.network().await?;
-    session.try_to_remember(&network, output);
+    session.try_to_merge().await;
+    session.try_to_remember().await?;
     if !wait && !nodes.is_empty() {
         let text = format!("Retiring {}. Run this without --no-wait to follow it.", words::some(&nodes));
         return output.result("retiring", &json!({ "nodes": nodes }), text);
@@ -202,8 +200,8 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
             )?;
         }
         if nodes.is_empty() {
-            let network = session.network().await?;
-            session.try_to_remember(&network, output);
+            session.try_to_merge().await;
+            session.try_to_remember().await?;
             return Ok(());
         }
         if let Some(kept) =
@@ -243,15 +241,15 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
 }
 
 pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open().await?;
+    let (mut session, nodes) = selection.open(output).await?;
     session.ask(Request::CancelRetire(nodes.clone())).await?;
-    let network = session.network().await?;
-    session.try_to_remember(&network, output);
+    session.try_to_merge().await;
+    session.try_to_remember().await?;
     output.result("kept", &json!({ "nodes": nodes }), format!("Keeping {}.", words::some(&nodes)))
 }
 
 pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open().await?;
+    let (mut session, nodes) = selection.open(output).await?;
     let answer = session.ask(Request::DeclareLost(nodes.clone())).await;
     if answer.as_ref().is_err_and(|error| Exit::of(error) == Exit::Unknown)
         && nodes.len() >= DIRECTORY_NODES_MIN

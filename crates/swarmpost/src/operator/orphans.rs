@@ -51,7 +51,7 @@ pub async fn release(session: &mut Session, lost: &[NodeId]) -> anyhow::Result<O
 
 /// Asks every node that the folder knows of, and then every node that their maps name.
 async fn newest_map(session: &Session) -> anyhow::Result<Option<Network>> {
-    let (operator, mut newest) = (&session.operator, session.remembered()?.pop());
+    let (operator, mut newest) = (&session.operator, super::going_back::known_maps(session)?.pop());
     let (keys, mut asked) = (session::keys_in(&session.folder)?, BTreeSet::new());
     loop {
         let first = operator.genesis.nodes.iter().map(|card| card.contact);

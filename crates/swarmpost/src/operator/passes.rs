@@ -2,10 +2,10 @@
 
 use clap::Subcommand;
 use serde_json::json;
-use swarmpost_directory::admin::Request;
-use swarmpost_map::PassRecord;
+use swarmpost_facts::Decision;
+use swarmpost_map::{Network, PassRecord};
 
-use super::{going_back, log, recovery, session::Session};
+use super::{log, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -29,10 +29,10 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             })
         }
         Command::Rotate => {
-            recovery::catch_up_passes(&mut session, output).await?;
+            session.merge(Exit::Unreachable).await?;
             let network = session.network().await?;
             let (old, new) = (network.roster.newest_pass_epoch(), network.next_pass_epoch());
-            session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, new))).await?;
+            session.decide([Decision::StartPass(PassRecord::derive(&session.operator.key, new))]).await?;
             session.remember().await?;
             output.note(format!(
                 "This invite has pass {new}. Once workers have it, run `swarmpost network pass revoke {old}`."
@@ -40,38 +40,39 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             invite(session, output).await
         }
         Command::Revoke { number } => {
-            if is_skipped(&mut session, number).await? {
+            session.merge(Exit::Unreachable).await?;
+            let network = session.network().await?;
+            if !was_a_pass(&mut session, &network, number).await? {
                 return Err(Exit::Refused
                     .because(format!("there is no pass {number}; see `swarmpost network pass list`")));
             }
-            session.ask(Request::RevokePass(number)).await?;
+            let passes = network.roster.passes.iter().filter(|pass| pass.epoch == number);
+            session.decide(passes.copied().map(Decision::RevokePass)).await?;
             session.remember().await?;
             output.result("revoked", &json!({ "pass": number }), format!("Pass {number} is revoked."))
         }
     }
 }
 
-/// After a new history the numbers leap, and the directory takes any in the gap for a pass that is revoked already.
-async fn is_skipped(session: &mut Session, number: u32) -> anyhow::Result<bool> {
-    let network = session.network().await?;
-    if network.map.about.history.is_none() || network.roster.passes.iter().any(|pass| pass.epoch == number) {
-        return Ok(false);
+/// Passes count up from 1, until a new history makes their numbers leap.
+async fn was_a_pass(session: &mut Session, network: &Network, number: u32) -> anyhow::Result<bool> {
+    if network.map.about.history.is_none() {
+        return Ok((1..=network.roster.newest_pass_epoch()).contains(&number));
     }
     let revocation = format!("revoked pass {number}");
-    Ok(log::fetch(session).await?.changes.iter().all(|change| change.what != revocation))
+    Ok(network.roster.passes.iter().any(|pass| pass.epoch == number)
+        || session.facts.rulings().knows_pass(number)
+        || log::fetch(session).await?.changes.iter().any(|change| change.what == revocation))
 }
 
 pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {
-    // Before the network's map, so that another command's change is not taken for a lost one.
-    let known = going_back::known_maps(&session).unwrap_or_default();
-    let network = session.network().await?;
-    let pass = PassRecord::derive(&session.operator.key, network.roster.newest_pass_epoch());
-    if known.iter().any(|map| map.roster.has_revoked(&pass)) {
-        return Err(Exit::Refused.because(format!(
-            "pass {} was revoked, and the network has gone back to a backup; run `swarmpost network new-history`",
-            pass.epoch
-        )));
+    let mut network = session.noted_network().await?;
+    // It has gone back to a backup, and could not be told yet.
+    if network.roster.passes.iter().any(|pass| session.facts.rulings().revokes(pass)) {
+        session.merge(Exit::Unreachable).await?;
+        network = session.network().await?;
     }
+    let pass = PassRecord::derive(&session.operator.key, network.roster.newest_pass_epoch());
     if !network.roster.passes.contains(&pass) {
         return Err(
             Exit::Refused.because("another key started the newest pass; run `swarmpost network pass rotate`")
@@ -81,7 +82,6 @@ pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> 
     if invite.relays.is_empty() {
         return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));
     }
-    session.try_to_remember(&network, output);
     output.result(
         "invite",
         &json!({ "invite": invite.to_string(), "pass": network.roster.newest_pass_epoch() }),

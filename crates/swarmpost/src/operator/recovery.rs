@@ -2,18 +2,15 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::Context;
 use serde_json::json;
-use swarmpost_base::{NodeId, SigningKey, WallTime};
-use swarmpost_directory::admin::{AdminError, CARDS_MAX, Outlook, Request};
+use swarmpost_directory::admin::{Outlook, Request, Response};
 use swarmpost_local::Operator;
-use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole, NodeState, PassRecord};
+use swarmpost_map::{History, NodeRole};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{self, Folder, Session};
-use super::{eviction, going_back, loss, monitor, words};
+use super::{facts, going_back, loss, words};
 use crate::{exit::Exit, output::Output};
 
 /// Writes the network file again, from what one node knows.
@@ -32,7 +29,7 @@ pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result
     if files::read_network(&file).is_ok_and(|held| held.salt != genesis.salt) {
         return Err(Exit::BadInput.because(format!("{node} is in another network than {}", file.display())));
     }
-    let mut session = folder.session(Operator::new(keys[0].clone(), genesis));
+    let mut session = folder.session(Operator::new(keys[0].clone(), genesis), output);
     if !session.take_key_of(&network)? {
         return Err(Exit::Refused.because(format!("{node} knows another key as its operator's")));
     }
@@ -62,7 +59,6 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
              mount it. To go ahead, start the nodes and add --yes.",
         ));
     }
-    session.fall_back_to_earlier_key().await?;
     if !session.finds_leader().await? {
         loss::revive_directory(&mut session).await?;
     }
@@ -83,154 +79,42 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
 }
 
 async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
+    if let Some(start) = unbroken_history(session).await? {
+        let text = "A new history of maps has begun already, and the directory has run ever since. Nothing was changed.";
+        session.merge(Exit::Unreachable).await?;
+        return output.result("new_history", &json!({ "start": start }), text);
+    }
+    // Only the first few keys sign. Workers may know the newest, or that of the backup.
     let mut keys = session::keys_in(&session.folder)?;
-    let present = keys[0].clone();
-    let answered = find_answered_key(session, &keys).await?;
-    // Only the first few sign, and workers may know the newest.
-    keys[..=answered].rotate_right(1);
-    session.operator.key = keys[0].clone();
+    keys.sort_by_key(|key| key.public() != session.operator.key.public());
+    // Before the history, so that no worker is given a map from which a decision is missing.
+    session.merge(Exit::Unreachable).await?;
 
-    // Before the history, so that no worker is given a map from which these are missing.
-    let lost = going_back::known_maps(session)?;
-    // The newest may be the restored network's own, so the last of each line counts.
-    for (place, map) in lost.iter().enumerate().rev() {
-        if lost[place + 1..].iter().all(|later| later.has_forked_from(map)) {
-            set_again(session, map, output).await?;
-        }
-    }
-    for lost in &lost {
-        shut_out_again(session, lost, output).await?;
-    }
-    monitor::set_key_again(session).await?;
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
-    let last_version = lost.last().map_or(0, |lost| lost.version);
-    let now = History::time_above(last_version, WallTime(0) + now);
+    let last_version = going_back::known_maps(session)?.last().map_or(0, |lost| lost.version);
+    let now = History::time_above(last_version, facts::now());
     let history = History::new(&session.network().await?, now, keys.iter().take(History::KEYS_MAX));
     let start = history.start;
-    session.ask(Request::NewHistoryAbove(last_version, history)).await?;
-    if answered > 0 {
-        take_back(session, present, &lost).await?;
-        output.note("The restored network answered an earlier key. It now answers only operator.key again.");
-    }
+    session.ask(Request::NewHistory(last_version, history)).await?;
+    // A directory that has only now heard from every node took no settings before.
+    session.merge(Exit::Unknown).await?;
     session.remember().await?;
     output.result(
         "new_history",
         &json!({ "start": start }),
         "A new history of maps has begun. Workers follow it when they next connect.\n\
-         Check `network pass list`, `node list` and `network set` for changes that you made after the backup.",
+         If you made changes from another folder after the backup, run `swarmpost network status` there too.",
     )
 }
 
-/// The place of the key that the directory answers. A backup may be older than the present one.
-async fn find_answered_key(session: &mut Session, keys: &[SigningKey]) -> anyhow::Result<usize> {
-    let find = async |operator: &mut Operator| {
-        let mut refusal = AdminError::Unavailable("there is no key".to_owned());
-        for (place, key) in keys.iter().enumerate() {
-            operator.key = key.clone();
-            match operator.status().await {
-                Err(error @ AdminError::Refused(_)) => refusal = error,
-                answer => return answer.map(|_| place),
-            }
-        }
-        Err(refusal)
-    };
-    session.persist(Exit::Unreachable, find).await
-}
-
-/// Has the directory rule these out.
-pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow::Result<()> {
-    for batch in exclusions.chunks(CARDS_MAX) {
-        session.ask(Request::Exclude(batch.to_vec())).await?;
-    }
-    Ok(())
-}
-
-/// Puts back what a lost map allowed mail and workers. Nothing is taken away, since it may have been set after the restore.
-async fn set_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
-    let restored = session.network().await?;
-    if lost.version <= restored.version && !restored.has_forked_from(lost) {
-        return Ok(());
-    }
-    let (then, now) = (&lost.roster.policy, &restored.roster.policy);
-    let retention = Some(then.retention).filter(|time| *time > now.retention);
-    let mailbox_bytes_max = Some(then.mailbox_bytes_max).filter(|bytes| *bytes > now.mailbox_bytes_max);
-    if retention.is_some() || mailbox_bytes_max.is_some() {
-        output.note("Raising the retention and the mailboxes' size to what this folder last saw.");
-        let (replace_after, copy_bytes_per_second) = (None, None);
-        session
-            .ask(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second })
-            .await?;
-    }
-    if restored.map.about.dns_name.is_none() && lost.map.about.dns_name.is_some() {
-        output.note("Putting the DNS name back.");
-        session.ask(Request::SetDnsName(lost.map.about.dns_name.clone())).await?;
-    }
-    Ok(())
-}
-
-/// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
-async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
-    let restored = session.network().await?.roster;
-    let mut missing = restored.exclusions_missing_from(&lost.roster);
-    // The folder sees the end of a retirement only if it was followed.
-    let retiring = restored.forgotten_from(&lost.roster).filter(|record| record.state == NodeState::Retiring);
-    missing.extend(retiring.map(|record| Exclusion::departed(record.contact.key, Departure::Retired)));
-    exclude(session, &missing).await?;
-    let noted = session.noted(eviction::EVICTED_FILE)?;
-    let is_evicted = |node: NodeId, record: &NodeRecord| match lost.roster.departure(record.contact.key) {
-        Some(Departure::Evicted) => true,
-        Some(_) => eviction::is_noted(&noted, node, record.contact.key, &restored.hosts[&record.host].name),
-        None => false,
-    };
-    let evicted: Vec<_> = restored
-        .nodes
-        .iter()
-        .filter(|(node, record)| is_evicted(**node, record))
-        .map(|(&node, _)| node)
-        .collect();
-    if !evicted.is_empty() {
-        output.note(format!("Evicting {} again.", words::some(&evicted)));
-        session.ask(Request::Evict(evicted)).await?;
-    }
-    put_passes_back(session, lost, output).await
-}
-
-/// Comes before a new pass. A network that has been restored would give it a number that is used, and perhaps revoked.
-pub async fn catch_up_passes(session: &mut Session, output: Output) -> anyhow::Result<()> {
-    // Repeating the lost changes can make the very same maps, so a restore is noted first.
+/// The start of the present history, if nothing can have been restored since. Another would tell workers of a loss that did not happen.
+async fn unbroken_history(session: &mut Session) -> anyhow::Result<Option<u64>> {
+    let ask = async |operator: &mut Operator| operator.ask(&Request::HasRunSinceNewHistory).await;
+    // A new leader has heard the other directory nodes by then.
     let status = session.glance().await?;
-    going_back::is_seen(session, &status).await;
-    for map in going_back::known_maps(session)? {
-        put_passes_back(session, &map, output).await?;
+    if !matches!(session.persist(Exit::Unreachable, ask).await?, Response::HasRunSinceNewHistory(true))
+        || going_back::is_seen(session, &status).await
+    {
+        return Ok(None);
     }
-    Ok(())
-}
-
-async fn put_passes_back(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
-    let restored = session.network().await?.roster;
-    let newest = restored.newest_pass_epoch();
-    let is_revoked = |pass: &&PassRecord| lost.roster.has_revoked(pass);
-    // Room is made first, but the newest pass can go only once another follows it.
-    let (early, late): (Vec<_>, Vec<_>) =
-        restored.passes.iter().filter(is_revoked).map(|pass| pass.epoch).partition(|epoch| *epoch < newest);
-    let mut started =
-        lost.roster.passes.iter().filter(|pass| pass.epoch > newest).map(|&pass| Request::AddPass(pass));
-    let mut requests: Vec<_> = early.into_iter().map(Request::RevokePass).chain(started.next()).collect();
-    requests.extend(late.into_iter().map(Request::RevokePass).chain(started));
-    if !requests.is_empty() {
-        output.note("Putting the passes back as they were before the restore.");
-    }
-    for request in requests {
-        session.ask(request).await?;
-    }
-    Ok(())
-}
-
-/// Hands the network to `key` again. Its pass is back already if the folder remembered it.
-async fn take_back(session: &mut Session, key: SigningKey, lost: &[Network]) -> anyhow::Result<()> {
-    let remembered = lost
-        .iter()
-        .rfind(|lost| lost.operator() == Some(key.public()))
-        .and_then(|lost| lost.roster.passes.last().copied());
-    session.persist(Exit::Unknown, async |operator| operator.hand_over_with(&key, remembered).await).await
+    Ok(Some(session.network().await?.map.about.history_start()))
 }

@@ -27,9 +27,10 @@ impl Question {
     async fn ask(
         &self,
         why_not: fn(&Status, &[NodeId]) -> Option<String>,
+        output: Output,
     ) -> anyhow::Result<(Vec<NodeId>, Option<String>)> {
         let (start, wait) = (Instant::now(), self.wait.unwrap_or_default());
-        let (mut session, nodes) = self.selection.open().await?;
+        let (mut session, nodes) = self.selection.open(output).await?;
         loop {
             let status = session.status().await?;
             nodes.iter().try_for_each(|&node| find(&status, node).map(drop))?;
@@ -46,7 +47,7 @@ impl Question {
 }
 
 pub async fn ok_to_stop(question: &Question, output: Output) -> anyhow::Result<()> {
-    let (nodes, objection) = question.ask(Status::why_not_stop).await?;
+    let (nodes, objection) = question.ask(Status::why_not_stop, output).await?;
     let named = words::some(&nodes);
     match objection {
         Some(why) => Err(Exit::Unhealthy.because(format!("do not stop {named} now: {why}"))),
@@ -55,7 +56,7 @@ pub async fn ok_to_stop(question: &Question, output: Output) -> anyhow::Result<(
 }
 
 pub async fn ready(question: &Question, output: Output) -> anyhow::Result<()> {
-    let (nodes, objection) = question.ask(Status::why_not_ready).await?;
+    let (nodes, objection) = question.ask(Status::why_not_ready, output).await?;
     match objection {
         Some(why) => Err(Exit::Unhealthy.because(why)),
         None => {

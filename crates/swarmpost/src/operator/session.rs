@@ -8,10 +8,12 @@ use anyhow::Context;
 use clap::Args;
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, NOT_THE_OPERATOR, Outlook, Request, Response, Status};
+use swarmpost_facts::Facts;
 use swarmpost_local::Operator;
 use swarmpost_map::{Genesis, Network};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
+use super::going_back;
 use crate::{exit::Exit, output::Output};
 
 pub const MONITOR_KEY_FILE: &str = "monitor.key";
@@ -33,45 +35,64 @@ pub struct Session {
     pub operator: Operator,
     pub timeout: Duration,
     pub folder: PathBuf,
-    /// Whether the earlier keys were tried while no node gave a verdict on them.
+    pub output: Output,
+    /// As of the last merge, with what has been decided since.
+    pub facts: Facts,
+    /// Whether another of the folder's keys may be the one to use: no node has given a verdict, or it was for an earlier key.
     is_key_in_doubt: bool,
 }
 
 impl Folder {
-    pub fn session(&self, operator: Operator) -> Session {
-        Session { operator, timeout: self.timeout, folder: self.dir.clone(), is_key_in_doubt: false }
+    pub fn session(&self, operator: Operator, output: Output) -> Session {
+        let (timeout, folder) = (self.timeout, self.dir.clone());
+        Session { operator, timeout, folder, output, facts: Facts::default(), is_key_in_doubt: false }
     }
 
-    pub fn open(&self) -> anyhow::Result<Session> {
+    /// Finds the key that the network answers, and merges the facts if it can.
+    pub async fn open(&self, output: Output) -> anyhow::Result<Session> {
+        let mut session = self.open_unmerged(output).await?;
+        session.try_to_merge().await;
+        Ok(session)
+    }
+
+    /// For a command that cannot go on without [`Session::merge`].
+    pub async fn open_unmerged(&self, output: Output) -> anyhow::Result<Session> {
         let operator = Operator::open(&self.dir).map_err(|error| {
             Exit::BadInput.because(format!("{error:#}; --dir names the operator's folder"))
         })?;
-        Ok(self.session(operator))
+        let mut session = self.session(operator, output);
+        session.fall_back_to_earlier_key().await?;
+        Ok(session)
     }
 
     /// For a command that changes nothing, which a folder from `network monitor-key` may run too.
-    pub fn open_to_look(&self) -> anyhow::Result<Session> {
+    pub async fn open_to_look(&self, output: Output) -> anyhow::Result<Session> {
         let key = self.dir.join(MONITOR_KEY_FILE);
         if !key.exists() {
-            return self.open();
+            return self.open(output).await;
         }
         let open =
             || anyhow::Ok((files::read_key(&key)?, files::read_network(&self.dir.join(NETWORK_FILE))?));
         let (key, genesis) = open().map_err(|error| Exit::BadInput.because(error))?;
-        Ok(self.session(Operator::new(key, genesis)))
+        Ok(self.session(Operator::new(key, genesis), output))
     }
 }
 
 impl Session {
+    pub fn is_monitor(&self) -> bool {
+        self.folder.join(MONITOR_KEY_FILE).exists()
+    }
+
     /// Asks for a change.
     pub async fn ask(&mut self, request: Request) -> anyhow::Result<Response> {
         // A directory that is set up from its keys takes itself for a new one, until a node brings it the map and its own
         // changes are dropped. Only this folder can tell. What it takes to found the network again must get through.
         let is_for_founding = matches!(
             request,
-            Request::Admit(_) | Request::AdmitAs(..) | Request::Exclude(_) | Request::DeclareLost(_)
+            Request::Admit(_) | Request::AdmitAs(..) | Request::Merge(_) | Request::DeclareLost(_)
         );
-        let was_founded = !is_for_founding && self.remembered()?.iter().any(|map| map.roster.founded);
+        let was_founded =
+            !is_for_founding && going_back::known_maps(self)?.iter().any(|map| map.roster.founded);
         let ask = async |operator: &mut Operator| {
             if was_founded && !operator.status().await?.founded {
                 return Err(AdminError::Unavailable(
@@ -109,12 +130,11 @@ impl Session {
     /// Takes up the newest of the folder's keys that any directory node answers. A restored network knows only an earlier one,
     /// and may need nodes declared lost before it can be given a new history.
     pub async fn fall_back_to_earlier_key(&mut self) -> anyhow::Result<()> {
-        let earlier = Operator::replaced_keys(&self.folder)?;
-        if earlier.is_empty() {
+        if self.is_monitor() || Operator::replaced_keys(&self.folder)?.is_empty() {
             return Ok(());
         }
         let mut asks = Vec::new();
-        for key in [self.operator.key.clone()].into_iter().chain(earlier.into_iter().rev()) {
+        for key in keys_in(&self.folder)? {
             let mut operator = self.operator.clone();
             operator.key = key;
             asks.push(tokio::spawn(async move {
@@ -122,10 +142,10 @@ impl Session {
             }));
         }
         self.is_key_in_doubt = false;
-        for ask in asks {
+        for (place, ask) in asks.into_iter().enumerate() {
             match ask.await? {
                 Ok(operator) => {
-                    (self.operator, self.is_key_in_doubt) = (operator, false);
+                    (self.operator, self.is_key_in_doubt) = (operator, place > 0);
                     break;
                 }
                 Err(error) => self.is_key_in_doubt |= !matches!(error, AdminError::Refused(_)),
@@ -162,45 +182,6 @@ impl Session {
     pub fn write_network_file(&self) -> anyhow::Result<()> {
         let _lock = files::lock_folder(&self.folder)?;
         files::rewrite_text(&self.folder.join(NETWORK_FILE), &self.operator.genesis.to_toml())
-    }
-
-    /// The text of one of the folder's lists, which may not have been begun.
-    pub fn noted(&self, name: &str) -> anyhow::Result<String> {
-        let path = self.folder.join(name);
-        if path.exists() { files::read_text(&path) } else { Ok(String::new()) }
-    }
-
-    /// Adds to the end of one of the folder's lists, after a change has been made.
-    pub fn note(&self, name: &str, lines: impl IntoIterator<Item = String>) -> anyhow::Result<()> {
-        let note = || {
-            let _lock = files::lock_folder(&self.folder)?;
-            let (old, new) = (self.noted(name)?, Vec::from_iter(lines));
-            let kept = old.lines().filter(|line| new.iter().all(|again| again != line));
-            let text: String =
-                kept.chain(new.iter().map(String::as_str)).flat_map(|line| [line, "\n"]).collect();
-            files::rewrite_text(&self.folder.join(name), &text)
-        };
-        note().context("the change is made, but cannot be noted")
-    }
-
-    /// Keeps the map in the folder, so that what it revokes can be revoked again after a restore of the whole network.
-    pub async fn remember(&mut self) -> anyhow::Result<()> {
-        let network = self.network().await?;
-        let kept = self.operator.remember(&self.folder, &network);
-        kept.with_context(|| format!("the change is made, but cannot be noted in {}", self.folder.display()))
-    }
-
-    /// As [`Session::remember`], for a command that must also work from a folder that cannot be written.
-    pub fn try_to_remember(&self, network: &Network, output: Output) {
-        if let Err(error) = self.operator.remember(&self.folder, network) {
-            output.note(format!("The map cannot be noted in {}: {error:#}", self.folder.display()));
-        }
-    }
-
-    /// The maps that the folder has kept, by rising version.
-    pub fn remembered(&self) -> anyhow::Result<Vec<Network>> {
-        let maps = self.operator.remembered(&self.folder);
-        maps.with_context(|| format!("cannot read the maps in {}", self.folder.display()))
     }
 
     /// Repeats `attempt` until it is answered or refused, or the time is up.

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, path::Path, time::Duration};
 use clap::Args;
 use serde_json::json;
 use swarmpost_base::{SigningKey, system_random};
-use swarmpost_directory::admin::Request;
 use swarmpost_directory::shortages;
+use swarmpost_facts::Setting;
 use swarmpost_local::Operator;
 use swarmpost_map::{Genesis, NodeRole, Roster};
 use swarmpost_node::files::NETWORK_FILE;
@@ -110,10 +110,11 @@ pub async fn set(
     confirmed: bool,
     output: Output,
 ) -> anyhow::Result<()> {
-    let Settings { retention, replace_after, mailbox_bytes: mailbox_bytes_max, copy_bytes_per_second } =
-        settings;
+    let Settings { retention, replace_after, mailbox_bytes, copy_bytes_per_second } = settings;
+    session.merge(Exit::Unknown).await?;
+    let before = session.network().await?;
     if let Some(wanted) = retention.filter(|_| !confirmed) {
-        let present = session.network().await?.roster.policy.retention;
+        let present = before.roster.policy.retention;
         if wanted < present {
             return Err(Exit::Refused.because(format!(
                 "mail now waits for {}. All that is older than {} would be deleted, read or not. To accept that, add --yes.",
@@ -122,14 +123,21 @@ pub async fn set(
             )));
         }
     }
-    session
-        .ask(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second })
-        .await?;
-    if let Some(name) = dns_name {
-        session.ask(Request::SetDnsName(Some(name).filter(|name| name != NO_NAME))).await?;
+    let given = [
+        retention.map(Setting::Retention),
+        replace_after.map(Setting::ReplaceAfter),
+        mailbox_bytes.map(Setting::MailboxBytes),
+        copy_bytes_per_second.map(Setting::CopyBytesPerSecond),
+        dns_name.map(|name| Setting::DnsName(Some(name).filter(|name| name != NO_NAME))),
+    ];
+    let rulings = session.facts.rulings();
+    // A script may repeat this command for years, and facts are kept for good.
+    let news = given.into_iter().flatten().filter(|setting| !rulings.has_settled(setting, &before));
+    let decisions: Vec<_> = news.map(|setting| rulings.set(setting)).collect();
+    if !decisions.is_empty() {
+        session.decide(decisions).await?;
     }
-    let network = session.network().await?;
-    session.try_to_remember(&network, output);
+    let network = session.try_to_remember().await?;
     let (policy, dns_name) = (network.roster.policy, network.map.about.dns_name);
     output.result(
         "settings",

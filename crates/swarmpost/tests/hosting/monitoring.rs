@@ -119,7 +119,9 @@ async fn the_monitors_key_can_look_and_do_nothing_else_until_it_is_replaced() {
     expect("network invite", &monitor.folder, 2, "operator.key");
     let key = files::read_key(&monitor.folder.join("monitor.key")).unwrap();
     let mut thief = Operator::new(key, fleet.network.operator.genesis.clone());
-    for request in [Request::SetMonitor(None), Request::DeclareLost(fleet.storage())] {
+    for request in
+        [Request::Decide(Vec::new()), Request::Merge(Vec::new()), Request::DeclareLost(fleet.storage())]
+    {
         assert!(
             matches!(thief.ask(&request).await, Err(AdminError::Refused(why)) if why.contains("operator"))
         );

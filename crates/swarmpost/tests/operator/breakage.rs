@@ -3,10 +3,10 @@
 use std::net::TcpListener;
 use std::process::Command;
 
-use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_local::Operator;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services};
+use swarmpost_wire::report::{Call, decode_call};
 
 use crate::{PROGRAM, Site};
 
@@ -108,8 +108,10 @@ fn seize(site: &mut Site, number: usize, runtime: &tokio::runtime::Runtime) {
     runtime.spawn(async move {
         while let Some(event) = events.recv().await {
             let swarmpost_service::Event::Called { call, caller, mut request } = event else { continue };
-            if request == Request::Evict(vec![NodeId(number as u32)]).to_call() {
-                request = Request::Evict(Vec::new()).to_call();
+            if let Ok(Call::Admin(asked)) = decode_call(&request)
+                && let Ok(Request::Decide(_)) = swarmpost_base::codec::decode(&asked)
+            {
+                request = Request::Decide(Vec::new()).to_call();
             }
             for &other in others.iter().filter(|_| caller == operator.key.public()) {
                 let answer = swarmpost_net::call(&operator.key, other, request.clone()).await.unwrap();

@@ -69,8 +69,7 @@ fn a_new_history_replaces_a_monitors_key_that_the_folder_never_listed() {
     site.ok("network monitor-key first");
     site.back_up(ALL);
     site.ok("network monitor-key second");
-    // As an earlier release leaves the folder.
-    std::fs::remove_file(site.path("monitor-keys")).unwrap();
+    std::fs::remove_file(site.path("facts")).unwrap();
     site.ok("network monitor-key third");
     site.restore(ALL);
     site.start(ALL);

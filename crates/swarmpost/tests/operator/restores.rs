@@ -437,7 +437,9 @@ fn a_network_that_starts_over_on_new_disks_keeps_its_settings_and_takes_nodes_fr
     site.until("network status", "not founded");
     site.ok("network admit h15 --timeout 60s");
     site.ok("network start-over --yes --timeout 60s");
-    assert_eq!(site.ok("network set"), settings);
+    // The feature level waits for n10, which is on the first roster and never starts.
+    let chosen = |text: &str| String::from_iter(text.lines().filter(|line| !line.starts_with("feature")));
+    assert_eq!(chosen(&site.ok("network set")), chosen(&settings));
 }
 
 #[test]
@@ -484,7 +486,7 @@ fn a_new_pass_or_key_before_the_new_history_brings_back_no_revoked_pass_and_outl
         (1..=2).for_each(|pass| _ = site.ok(&format!("network pass revoke {pass}")));
         site.restore(ALL);
         site.start(ALL);
-        site.fails("network invite --timeout 60s", 3, "new-history");
+        assert_eq!(site.json("network invite --timeout 60s")[0]["pass"], 3);
         let handed_out = site.ok(&format!("network {change} --timeout 60s"));
         assert!(!is_let_in(&stolen));
         site.until("network status", "gone back to a backup");

@@ -13,6 +13,7 @@ use swarmpost_client::{Client, Home, Identity, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_envelope::Content;
 use swarmpost_envelope::MailboxKeys;
+use swarmpost_facts::{Decision, Fact};
 use swarmpost_map::{Duty, NodeRole, PassRecord};
 use swarmpost_wire::mail::Item;
 use tempfile::TempDir;
@@ -105,10 +106,10 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
 fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
     for (folder, relays) in RELEASES.map(|release| (unpack(release), duties(release))) {
         let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Directory);
-        assert_eq!(
-            nodes.administer(&Request::AddPass(PassRecord { epoch: 2, digest: [2; 32] })),
-            Response::Done
-        );
+        let operator = swarmpost_local::Operator::open(&folder.path().join("network")).unwrap();
+        let decision = Decision::StartPass(PassRecord { epoch: 2, digest: [2; 32] });
+        let fact = Fact::sign(&operator.key, &operator.genesis.salt, swarmpost_base::WallTime(1), &decision);
+        assert_eq!(nodes.administer(&Request::Decide(vec![fact])), Response::Done);
         let Response::Status(status) = nodes.administer(&Request::Status) else { panic!("not a status") };
         assert!(status.founded && status.signers.len() == 3);
         assert!(status.nodes.iter().all(|node| node.host == format!("host-{}", node.node.0)));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, PublicKey, SigningKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_facts::{Decision, Facts, Setting};
 use swarmpost_map::{History, NodeRole, NodeState, PassRecord};
 
 use crate::{World, node::Node};
@@ -16,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Operator {
     pub key: SigningKey,
+    /// What the operator's folder holds.
+    facts: Facts,
     /// The first is under way.
     waiting: VecDeque<Request>,
     last_answer: Option<Result<Response, String>>,
@@ -24,7 +27,7 @@ pub(crate) struct Operator {
 
 impl Operator {
     pub fn new(key: SigningKey) -> Self {
-        Self { key, waiting: VecDeque::new(), last_answer: None, turn: 0 }
+        Self { key, facts: Facts::default(), waiting: VecDeque::new(), last_answer: None, turn: 0 }
     }
 }
 
@@ -34,10 +37,47 @@ impl World {
         self.operator.key.public()
     }
 
+    fn decision(&self, key: &SigningKey, decisions: impl IntoIterator<Item = Decision>) -> Request {
+        Request::Decide(self.operator.facts.sign(key, &self.genesis.salt, self.wall(), decisions))
+    }
+
+    /// The request that evicts `nodes`.
+    pub fn eviction(&self, nodes: &[NodeId]) -> Request {
+        let keys = nodes.iter().map(|&node| self.node(node).card.contact.key.into());
+        self.decision(&self.operator.key, keys.map(Decision::Evict))
+    }
+
+    /// The request that revokes a pass.
+    pub fn revocation(&self, epoch: u32) -> Request {
+        let key = &self.operator.key;
+        self.decision(key, [Decision::RevokePass(PassRecord::derive(key, epoch))])
+    }
+
+    /// The request that changes a setting.
+    pub fn setting(&self, setting: Setting) -> Request {
+        self.decision(&self.operator.key, [self.operator.facts.rulings().set(setting)])
+    }
+
+    /// The request that hands the network from `earlier` to `key`, with a pass of this epoch.
+    pub fn handover(&self, earlier: PublicKey, key: &SigningKey, epoch: u32) -> Request {
+        self.decision(key, [Decision::Succeed(earlier), Decision::StartPass(PassRecord::derive(key, epoch))])
+    }
+
+    /// Gives the directory every decision that it has ever confirmed, as any command from the operator's folder does.
+    pub fn merge_facts(&mut self) {
+        if self.operator.facts != Facts::default() {
+            self.insist(Request::Merge(self.operator.facts.iter().cloned().collect()));
+        }
+    }
+
     /// Queues a request for the directory. No time passes.
     pub fn order(&mut self, request: Request) {
-        if let Request::SetPolicy { retention: Some(retention), .. } = request {
-            self.ledger.retention = self.ledger.retention.min(retention);
+        if let Request::Decide(facts) = &request {
+            for fact in facts {
+                if let Some(Decision::Set { setting: Setting::Retention(retention), .. }) = fact.decision() {
+                    self.ledger.retention = self.ledger.retention.min(retention);
+                }
+            }
         }
         self.operator.waiting.push_back(request);
         if self.operator.waiting.len() == 1 {
@@ -65,26 +105,23 @@ impl World {
     /// Adds a pass for new invites, waits until a node has it, and returns its epoch.
     pub fn add_pass(&mut self) -> u32 {
         let epoch = self.network.roster.newest_pass_epoch() + 1;
-        self.insist(Request::AddPass(PassRecord::derive(&self.operator.key, epoch)));
+        let key = &self.operator.key;
+        self.insist(self.decision(key, [Decision::StartPass(PassRecord::derive(key, epoch))]));
         self.wait_for("a new pass", PATIENCE, |world| world.network.roster.newest_pass_epoch() == epoch);
         epoch
     }
 
     /// Sets the pace of copies to new members.
     pub fn set_copy_pace(&mut self, bytes_per_second: u64) {
-        self.insist(Request::SetPolicy {
-            retention: None,
-            replace_after: None,
-            mailbox_bytes_max: None,
-            copy_bytes_per_second: Some(bytes_per_second),
-        });
+        self.insist(self.setting(Setting::CopyBytesPerSecond(bytes_per_second)));
     }
 
     /// Starts a new history of maps, as after restoring everything.
     pub fn start_new_history(&mut self) {
+        self.merge_facts();
         let history = History::new(&self.network, self.wall(), [&self.operator.key]);
         self.maps.first_version = history.start;
-        self.insist(Request::NewHistory(history));
+        self.insist(Request::NewHistory(0, history));
     }
 
     /// The directory's view.
@@ -177,6 +214,8 @@ impl World {
             let request = world.operator.waiting.pop_front();
             if let Err(why) = &answer {
                 world.note(format_args!("the directory refused {request:?}: {why}"));
+            } else if let Some(Request::Decide(facts)) = request {
+                world.operator.facts.extend(facts);
             }
             world.operator.last_answer = Some(answer);
             world.call_directory();

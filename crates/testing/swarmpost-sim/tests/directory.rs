@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, ShardId, SigningKey, codec};
 use swarmpost_directory::admin::{Outlook, Request, Response, Status};
-use swarmpost_map::{Network, NodeRole, NodeState, PassRecord, Policy, WorkerMap};
+use swarmpost_facts::Setting;
+use swarmpost_map::{Network, NodeRole, NodeState, Policy, WorkerMap};
 use swarmpost_service::{CallId, Event};
 use swarmpost_sim::{Layout, World};
 use swarmpost_wire::peer::PeerFrame;
@@ -250,14 +251,7 @@ fn the_directory_survives_a_power_cut_after_many_versions() {
     let mut world = World::new(11, layout(5, 2));
     world.kill(NodeId(3));
     for quota in 1..=300 {
-        let mailbox_bytes_max = Some(quota * 1_000_000);
-        let change = Request::SetPolicy {
-            mailbox_bytes_max,
-            retention: None,
-            replace_after: None,
-            copy_bytes_per_second: None,
-        };
-        world.admin(change).unwrap();
+        world.admin(world.setting(Setting::MailboxBytes(quota * 1_000_000))).unwrap();
     }
     world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
     world.heal();
@@ -469,15 +463,15 @@ fn a_directory_that_waits_for_a_node_with_the_best_log_accepts_no_loss() {
 fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
     let mut world = World::new(30, layout(5, 2));
     let [second, third] = [2, 3].map(|seed| SigningKey::from_seed([seed; 32]));
-    let replace = |key: &SigningKey, epoch| Request::ReplaceOperator {
-        key: key.public(),
-        pass: PassRecord::derive(key, epoch),
-    };
     let leader = world.status().leader;
-    world.admin(replace(&second, 2)).unwrap();
+    world.admin(world.handover(world.operator_key(), &second, 2)).unwrap();
     assert!(world.admin(Request::Status).unwrap_err().contains("operator's key"));
     // The first request starts a round, so the other two wait for the next one together.
-    for (call, request) in (1..).zip([Request::RevokePass(1), replace(&third, 3), replace(&second, 4)]) {
+    for (call, request) in (1..).zip([
+        world.revocation(1),
+        world.handover(second.public(), &third, 3),
+        world.handover(third.public(), &second, 4),
+    ]) {
         let (call, caller) = (CallId(u64::MAX - call), second.public());
         world.inject(leader, Event::Called { call, caller, request: request.to_call() });
     }

@@ -317,7 +317,7 @@ fn a_directory_that_is_set_up_from_its_keys_waits_for_the_whole_fleet() {
     world.run(seconds(3));
     let stale = fleet.remove(0);
     world.kill(stale);
-    world.insist(Request::RevokePass(revoked));
+    world.insist(world.revocation(revoked));
     world.run(seconds(3));
 
     each(&mut world, &fleet, World::kill);

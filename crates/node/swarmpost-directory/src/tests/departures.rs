@@ -65,7 +65,7 @@ fn a_new_relay_gets_the_duty_most_needed_unless_its_address_has_had_one() {
     let Ok(Response::Admitted(guard)) = bench.decide(Some(Request::AdmitAs(Duty::Send, vec![guard]))) else {
         panic!("refused")
     };
-    bench.decide(Some(Request::Evict(guard))).unwrap();
+    bench.evict(&guard).unwrap();
     let renamed = admit(&mut bench, NodeCard { public_address, ..card(201, NodeRole::Relay) });
     assert_eq!(duty(&bench, renamed), Duty::Send);
     bench.silent.insert(NodeId(4));
@@ -86,7 +86,7 @@ fn entries_stay_small_however_many_hosts_have_come_and_gone_and_a_full_roster_is
     let mut numbers = 1..;
     let refusal = loop {
         match bench.decide(Some(Request::Admit(numbers.by_ref().take(2_000).map(passer_by).collect()))) {
-            Ok(Response::Admitted(nodes)) => bench.decide(Some(Request::Evict(nodes))).unwrap(),
+            Ok(Response::Admitted(nodes)) => bench.evict(&nodes).unwrap(),
             other => break other.unwrap_err(),
         };
     };

@@ -50,7 +50,7 @@ fn a_history_may_start_far_ahead_only_to_pass_a_lost_one() {
     let lost = History::start_at(WallTime(day));
     let mut begin = |lost, now| {
         let history = History::new(&bench.state.network, WallTime(now), [&SigningKey::from_seed([1; 32])]);
-        bench.decide(Some(Request::NewHistoryAbove(lost, history)))
+        bench.decide(Some(Request::NewHistory(lost, history)))
     };
     assert!(begin(7, day).is_err_and(|why| why.contains("clock")));
     assert!(begin(lost, 2 * day).is_err_and(|why| why.contains("clock")));

@@ -3,8 +3,9 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{MessageId, NodeId, ShardId, SigningKey, codec};
+use swarmpost_base::{MessageId, NodeId, ShardId, SigningKey, WallTime, codec};
 use swarmpost_directory::admin;
+use swarmpost_facts::{Decision, Facts, Setting};
 use swarmpost_map::{NodeRole, PassRecord};
 use swarmpost_service::{CallId, Event};
 use swarmpost_sim::{Layout, Mailbox, World};
@@ -121,20 +122,19 @@ pub struct DirectoryCalls;
 
 impl Target for DirectoryCalls {
     fn samples() -> Vec<Vec<u8>> {
-        let (retention, bytes) = (Some(Duration::from_secs(600)), Some(1 << 30));
+        let sign = |decision| {
+            Facts::default().sign(&SigningKey::from_seed([1; 32]), &[0; 32], WallTime(1), [decision])
+        };
+        let setting = Setting::Retention(Duration::from_secs(600));
         let requests = [
             admin::Request::Status,
             admin::Request::Network { from_version: 1 },
             admin::Request::Retire(vec![NodeId(4)]),
             admin::Request::DeclareLost(vec![NodeId(10)]),
             admin::Request::AcceptLoss(vec![ShardId(0)]),
-            admin::Request::AddPass(PassRecord { epoch: 2, digest: [1; 32] }),
-            admin::Request::SetPolicy {
-                retention,
-                replace_after: retention,
-                mailbox_bytes_max: bytes,
-                copy_bytes_per_second: bytes,
-            },
+            admin::Request::Decide(sign(Decision::StartPass(PassRecord { epoch: 2, digest: [1; 32] }))),
+            admin::Request::Merge(sign(Decision::Set { setting, replaces: Vec::new() })),
+            admin::Request::Facts { unless: [0; 32], skip: 1 },
         ];
         requests.iter().map(codec::encode).collect()
     }
@@ -227,7 +227,6 @@ fn a_seized_relay_cannot_keep_a_map_from_being_signed_or_make_a_shard_look_hot()
         }
     }
     world.run(SETTLING);
-    let pass = PassRecord { epoch: 2, digest: [1; 32] };
-    assert_eq!(world.admin(admin::Request::AddPass(pass)), Ok(admin::Response::Done));
+    assert_eq!(world.admin(world.setting(Setting::MailboxBytes(1 << 30))), Ok(admin::Response::Done));
     assert!(world.status().shards[0].requests_per_second < 10.0);
 }

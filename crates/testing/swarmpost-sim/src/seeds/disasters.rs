@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use rand::{RngExt, seq::SliceRandom};
 use swarmpost_base::{NodeId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, Response};
+use swarmpost_facts::Setting;
 use swarmpost_map::{Network, NodeRole};
 
 use super::{storm::Storm, traffic::Traffic};
@@ -121,7 +122,7 @@ fn restore_the_directory(world: &mut World, traffic: &mut Traffic, storm: &mut S
     let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
     traffic.work_for(world, 10);
     storm.keep_backups(world);
-    world.insist(Request::RevokePass(revoked));
+    world.insist(world.revocation(revoked));
     let leaver = world.pick(&world.nodes(NodeRole::Storage))?;
     if world.random.random_bool(0.7) {
         world.retire(leaver);
@@ -137,9 +138,8 @@ fn restore_the_directory(world: &mut World, traffic: &mut Traffic, storm: &mut S
     for (&node, backup) in directory.iter().zip(&backups) {
         world.restore_folder(node, backup);
     }
-    let replace_after = Some(world.draw(20 * MINUTE..40 * MINUTE));
-    let (retention, mailbox_bytes_max, copy_bytes_per_second) = (None, None, None);
-    world.order(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second });
+    let replace_after = world.draw(20 * MINUTE..40 * MINUTE);
+    world.order(world.setting(Setting::ReplaceAfter(replace_after)));
     traffic.work_for(world, 10);
     let alone = world.draw(Duration::ZERO..MINUTE / 2);
     world.run(alone);
@@ -194,7 +194,7 @@ fn evict_while_short(world: &mut World, traffic: &mut Traffic, _: &mut Storm) ->
     let member = world.pick(&world.nodes(NodeRole::Storage)).filter(|_| world.random.random_bool(0.5));
     let evicted = Vec::from_iter([signer].into_iter().chain(member));
     let leaves_a_majority = signer == absent || others.len() > world.layout.directory / 2;
-    if world.admin(Request::Evict(evicted.clone())).is_ok() != leaves_a_majority {
+    if world.admin(world.eviction(&evicted)).is_ok() != leaves_a_majority {
         world.fail(format!("evicting {evicted:?} without {absent} was judged wrongly"));
     }
     for node in world.all_nodes().into_iter().filter(|node| !evicted.contains(node)) {

@@ -386,7 +386,7 @@ impl Storm {
             world.join(NodeRole::Storage);
         }
         if how == Evict {
-            world.order(Request::Evict(vec![node]));
+            world.order(world.eviction(&[node]));
         } else if how == Destroy {
             world.destroy(node);
             self.destroyed.push(node);

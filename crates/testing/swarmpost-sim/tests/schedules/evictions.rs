@@ -24,13 +24,13 @@ fn no_eviction_leaves_too_few_running_nodes_to_sign() {
     world.kill(absent);
     for _ in 0..2 {
         for nodes in [vec![leader], vec![leader, member]] {
-            let refusal = world.admin(Request::Evict(nodes)).unwrap_err();
+            let refusal = world.admin(world.eviction(&nodes)).unwrap_err();
             assert!(refusal.contains(&format!("start {absent}")), "{refusal}");
         }
         world.insist(Request::DeclareLost(vec![absent]));
     }
-    world.admin(Request::Evict(vec![member])).unwrap();
-    world.admin(Request::Evict(vec![absent])).unwrap();
+    world.admin(world.eviction(&[member])).unwrap();
+    world.admin(world.eviction(&[absent])).unwrap();
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn an_eviction_is_done_only_once_every_running_node_has_taken_it_up() {
     let (member, slow) = (world.nodes(NodeRole::Storage)[0], world.nodes(NodeRole::Relay)[0]);
     world.kill(absent);
     world.all_nodes().into_iter().for_each(|node| world.delay(node, slow, Duration::from_millis(500)));
-    world.admin(Request::Evict(vec![leader, member])).unwrap();
+    world.admin(world.eviction(&[leader, member])).unwrap();
     for node in [world.nodes(NodeRole::Relay), world.nodes(NodeRole::Storage)]
         .concat()
         .into_iter()
@@ -54,7 +54,7 @@ fn an_eviction_is_done_only_once_every_running_node_has_taken_it_up() {
 fn a_leader_that_evicts_itself_publishes_that_before_it_leaves() {
     let (mut world, [leader, _, crashes]) = directory();
     let relay = world.nodes(NodeRole::Relay)[0];
-    world.order(Request::Evict(vec![leader]));
+    world.order(world.eviction(&[leader]));
     world.wait_for("its exit", seconds(5), |world| !world.is_running(leader));
     world.power_cut(crashes);
     world.run(seconds(5));

@@ -3,21 +3,12 @@
 use swarmpost_base::codec;
 use swarmpost_client::Message;
 use swarmpost_directory::admin::{Outlook, Request};
+use swarmpost_facts::Setting;
 use swarmpost_map::NodeRole;
 use swarmpost_sim::Backup;
 use swarmpost_wire::{peer::PeerFrame, report::Control};
 
 use crate::*;
-
-fn set_quota(bytes: u64) -> Request {
-    let mailbox_bytes_max = Some(bytes);
-    Request::SetPolicy {
-        retention: None,
-        replace_after: None,
-        mailbox_bytes_max,
-        copy_bytes_per_second: None,
-    }
-}
 
 #[test]
 fn a_restored_directory_signs_nothing_until_it_has_the_fleets_newest_map() {
@@ -27,12 +18,12 @@ fn a_restored_directory_signs_nothing_until_it_has_the_fleets_newest_map() {
     let revoked = world.add_pass();
     world.add_pass();
     let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
-    world.insist(Request::RevokePass(revoked));
+    world.insist(world.revocation(revoked));
     world.run(seconds(3));
 
     world.partition(&directory, &fleet);
     directory.iter().zip(&backups).for_each(|(node, backup)| world.restore_folder(*node, backup));
-    world.order(set_quota(1 << 30));
+    world.order(world.setting(Setting::MailboxBytes(1 << 30)));
     world.run(seconds(30));
     // Reports get through at once, and the map that they name takes a moment.
     world.filter_frames(|_, _, frame| {
@@ -52,18 +43,18 @@ fn a_restored_directory_signs_nothing_until_it_has_the_fleets_newest_map() {
 fn a_directory_node_forgets_what_it_read_from_a_log_that_is_set_aside() {
     let mut world = World::new(1, Layout::default());
     let (directory, backup) = (world.nodes(NodeRole::Directory), world.backup_everything());
-    (1..12).for_each(|quota| world.insist(set_quota(quota << 30)));
+    (1..12).for_each(|quota| world.insist(world.setting(Setting::MailboxBytes(quota << 30))));
     world.run(seconds(1));
     let lost_future = world.backup(directory[0]);
     world.restore_everything(&backup);
     world.start_new_history();
-    (12..24).for_each(|quota| world.insist(set_quota(quota << 30)));
+    (12..24).for_each(|quota| world.insist(world.setting(Setting::MailboxBytes(quota << 30))));
 
     world.power_cut(directory[0]);
     world.roll_back(directory[0], &lost_future);
     world.heal();
     world.kill(directory[1]);
-    world.insist(set_quota(1 << 29));
+    world.insist(world.setting(Setting::MailboxBytes(1 << 29)));
 }
 
 #[test]
@@ -475,4 +466,25 @@ fn a_follower_who_calls_before_the_new_history_with_a_lost_map_gets_the_whole_of
     world.wait_for("the new map", seconds(60), |world| {
         world.engine(worker).map().map().is_some_and(|map| map.about.history_start() > 0)
     });
+}
+
+#[test]
+fn no_restore_of_everything_undoes_a_decision_that_the_operator_still_has() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, Layout { relays: 9, ..Layout::default() });
+        let (seized, mut backups) = (world.nodes(NodeRole::Relay)[0], vec![world.backup_everything()]);
+        let newest = world.add_pass();
+        for change in [world.revocation(1), world.setting(Setting::MailboxBytes(1 << 29))] {
+            backups.push(world.backup_everything());
+            world.insist(change);
+        }
+        world.insist(world.eviction(&[seized]));
+        world.run(seconds(3));
+
+        world.restore_everything(&backups[seed as usize % backups.len()]);
+        world.start_new_history();
+        let status = world.status();
+        assert_eq!((&status.pass_epochs[..], status.policy.mailbox_bytes_max), (&[newest][..], 1 << 29));
+        assert!(status.node(seized).is_none());
+    }
 }

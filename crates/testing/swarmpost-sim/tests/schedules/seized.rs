@@ -2,14 +2,14 @@
 
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{Request, Response};
-use swarmpost_map::{NodeRole, PassRecord};
+use swarmpost_facts::Setting;
+use swarmpost_map::NodeRole;
 use swarmpost_service::{CallId, Event};
 
 use crate::*;
 
-fn hand_over_to(seed: u8) -> Request {
-    let key = SigningKey::from_seed([seed; 32]);
-    Request::ReplaceOperator { key: key.public(), pass: PassRecord::derive(&key, 2) }
+fn hand_over(world: &World) -> Request {
+    world.handover(world.operator_key(), &SigningKey::from_seed([2; 32]), 2)
 }
 
 #[test]
@@ -22,7 +22,7 @@ fn a_directory_leader_that_is_shunned_loses_the_lead_and_is_evicted() {
     }
     world.run(seconds(10));
     assert_ne!(world.status().leader, seized);
-    world.admin(Request::Evict(vec![seized])).unwrap();
+    world.admin(world.eviction(&[seized])).unwrap();
     assert!(!world.network().roster.nodes.contains_key(&seized));
 }
 
@@ -42,12 +42,7 @@ fn directory(world: &mut World) -> (NodeId, Vec<NodeId>) {
 #[test]
 fn a_new_leader_does_not_wait_to_hear_from_the_one_that_it_shuns() {
     let mut world = World::new(1, Layout::default());
-    world.insist(Request::SetPolicy {
-        retention: None,
-        replace_after: Some(seconds(1800)),
-        mailbox_bytes_max: None,
-        copy_bytes_per_second: None,
-    });
+    world.insist(world.setting(Setting::ReplaceAfter(seconds(1800))));
     let (leader, others) = directory(&mut world);
     shun(&mut world, &others, leader);
     world.run(seconds(5));
@@ -75,10 +70,12 @@ fn open_k38_a_seized_directory_leader_is_evicted_whatever_it_does_first() {
     let mut world = World::new(1, Layout::default());
     // Only the leader sees who called, so a seized one can take any request for the operator's.
     let (leader, caller) = (world.status().leader, world.operator_key());
-    world
-        .inject(leader, Event::Called { call: CallId(u64::MAX), caller, request: hand_over_to(2).to_call() });
+    world.inject(
+        leader,
+        Event::Called { call: CallId(u64::MAX), caller, request: hand_over(&world).to_call() },
+    );
     world.run(seconds(2));
-    let evicted = world.admin(Request::Evict(vec![leader]));
+    let evicted = world.admin(world.eviction(&[leader]));
     assert!(evicted.is_ok(), "a seized leader has taken the network: {evicted:?}");
 }
 
@@ -87,7 +84,7 @@ fn open_k38_a_seized_directory_leader_is_evicted_whatever_it_does_first() {
 fn open_k38_a_replaced_key_stays_refused_when_every_node_is_restored() {
     let mut world = World::new(1, Layout::default());
     let backup = world.backup_everything();
-    world.admin(hand_over_to(2)).unwrap();
+    world.admin(hand_over(&world)).unwrap();
     world.admin(Request::Status).unwrap_err();
     world.restore_everything(&backup);
     assert!(world.admin(Request::Status).is_err(), "the replaced key is answered");

@@ -1,6 +1,5 @@
 //! Whatever fails, and for however long, it costs under 300 kB in the first minute and 1 MB an hour after that.
 
-use swarmpost_directory::admin::Request;
 use swarmpost_map::NodeRole;
 use swarmpost_radio::Direction;
 
@@ -45,7 +44,7 @@ fn scene(seed: u64, relays: usize) -> (World, Worker, Worker) {
 fn a_revoked_invite() {
     let (mut world, alice, bob) = scene(900, 9);
     world.add_pass();
-    world.insist(Request::RevokePass(1));
+    world.insist(world.revocation(1));
     world.run(2 * SECOND);
     text(&mut world, alice, bob);
     assert_bounded(&mut world, alice, |_| {});

@@ -1,6 +1,6 @@
 //! Workers who were away while their relays were replaced.
 
-use swarmpost_directory::admin::Request;
+use swarmpost_facts::Setting;
 
 use super::*;
 
@@ -26,7 +26,7 @@ fn away(world: &mut World) -> (Worker, Worker, MessageId) {
 
 fn return_by_name(count: usize) {
     let mut world = world_of(860, Layout { relays: count, ..Layout::default() });
-    world.insist(Request::SetDnsName(Some("mail.example:443".to_owned())));
+    world.insist(world.setting(Setting::DnsName(Some("mail.example:443".to_owned()))));
     world.run(5 * SECOND);
     let ((alice, _, id), old) = (away(&mut world), world.nodes(NodeRole::Relay));
     replace(&mut world, &old);
@@ -88,7 +88,7 @@ fn a_map_that_takes_longer_than_any_link_lasts_comes_all_the_same() {
 #[test]
 fn commands_that_last_five_seconds_each_get_to_the_name() {
     let mut world = world_of(863, Layout { relays: 9, ..Layout::default() });
-    world.insist(Request::SetDnsName(Some("mail.example:443".to_owned())));
+    world.insist(world.setting(Setting::DnsName(Some("mail.example:443".to_owned()))));
     world.run(5 * SECOND);
     let ((alice, _, id), old) = (away(&mut world), world.nodes(NodeRole::Relay));
     replace(&mut world, &old);

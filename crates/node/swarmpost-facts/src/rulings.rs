@@ -1,0 +1,208 @@
+//! What a set of facts comes to, and what that does to a network.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::{NodeId, PublicKey};
+use swarmpost_map::{About, Departure, Host, Network, PassRecord, Roster};
+
+use crate::settings::{self, Claim};
+use crate::{Decision, Facts, HostUse, KeyStart, Listing, Name, Setting};
+
+/// The evictions, passes, settings and operator's key that follow from some [`Facts`].
+#[derive(Clone, Debug, Default)]
+pub struct Rulings {
+    pub(crate) evicted: BTreeSet<KeyStart>,
+    evicted_as: BTreeMap<KeyStart, Vec<Name>>,
+    pub(crate) retired: BTreeSet<KeyStart>,
+    /// For each key, oldest first.
+    pub(crate) listings: BTreeMap<KeyStart, Vec<Listing>>,
+    /// For each name in lower case, oldest first.
+    pub(crate) hosts: BTreeMap<String, Vec<HostUse>>,
+    /// By rising number.
+    started: Vec<PassRecord>,
+    /// Their numbers, by their digests.
+    revoked: BTreeMap<[u8; 32], u32>,
+    passes_seen: Vec<Vec<PassRecord>>,
+    claims: Vec<Claim>,
+    successors: BTreeMap<PublicKey, PublicKey>,
+}
+
+impl Rulings {
+    pub(crate) fn of(facts: &Facts) -> Self {
+        let mut all = Self::default();
+        for (fact, decision) in facts.iter().filter_map(|fact| Some((fact, fact.decision()?))) {
+            match decision {
+                Decision::Evict(key) => _ = all.evicted.insert(key),
+                Decision::EvictRetired(name, keys) => {
+                    keys.into_iter().for_each(|key| all.evicted_as.entry(key).or_default().push(name.clone()))
+                }
+                Decision::StartPass(pass) => all.started.push(pass),
+                Decision::RevokePass(pass) => _ = all.revoked.insert(pass.digest, pass.epoch),
+                Decision::Set { .. } | Decision::SawSetting(..) => all.claims.extend(Claim::of(fact)),
+                // No chain of keys may come back to its start.
+                Decision::Succeed(earlier) if all.line_from(fact.signer).any(|key| key == earlier) => {}
+                Decision::Succeed(earlier) => _ = all.successors.insert(earlier, fact.signer),
+                Decision::SawNode(listing) => all.listings.entry(listing.key).or_default().push(listing),
+                Decision::SawRetired(key) => _ = all.retired.insert(key),
+                Decision::SawHost(host) => {
+                    all.hosts.entry(host.name.to_ascii_lowercase()).or_default().push(host)
+                }
+                Decision::SawPasses(passes) => {
+                    all.started.extend(&passes);
+                    all.passes_seen.push(passes);
+                }
+            }
+        }
+        all.started.sort_by_key(|pass| pass.epoch);
+        all
+    }
+
+    /// Brings a network into line, but takes no node off its roster: see [`Rulings::to_evict`]. It lifts no bar and no revocation.
+    pub fn apply(&self, about: &mut About, roster: &mut Roster) {
+        about.operator = about.operator.map(|key| self.heir_of(key));
+        self.bar_keys(roster);
+        self.bind_hosts(roster);
+        roster.passes = self.passes_after(&roster.passes);
+        for kind in Setting::all(about, roster) {
+            if let Some(claim) = settings::winner(self.claims_about(&kind)) {
+                // The directory refused any value that cannot work when it was decided.
+                claim.setting.apply(about, roster).ok();
+            }
+        }
+    }
+
+    /// Puts in `roster` what [`crate::published_in`] finds.
+    pub fn publish(&self, about: &About, roster: &mut Roster) {
+        for (row, kind) in (0..).zip(Setting::all(about, roster)) {
+            if let Some(claim) = settings::winner(self.claims_about(&kind)) {
+                roster.annex.set(settings::PUBLISHED, row, &claim.fact);
+            }
+        }
+    }
+
+    /// The nodes that `roster` lists although they have been evicted.
+    pub fn to_evict(&self, roster: &Roster) -> Vec<NodeId> {
+        let evicted = roster.nodes.iter().filter(|(node, record)| {
+            self.evicts(record.contact.key, **node, &roster.hosts[&record.host].name)
+        });
+        evicted.map(|(&node, _)| node).collect()
+    }
+
+    /// Whether the node that a roster lists with this key, number and host has been evicted.
+    pub fn evicts(&self, key: PublicKey, node: NodeId, host: &str) -> bool {
+        let mut names = self.evicted_as.get(&key.into()).into_iter().flatten();
+        self.evicted.contains(&key.into()) || names.any(|name| name.fits(node, host))
+    }
+
+    /// Whether guards must never accept `pass`.
+    pub fn revokes(&self, pass: &PassRecord) -> bool {
+        let lacks = |seen: &Vec<PassRecord>| pass.epoch < newest(seen) && !seen.contains(pass);
+        self.revoked.contains_key(&pass.digest) || self.passes_seen.iter().any(lacks)
+    }
+
+    /// Whether a pass has had this number.
+    pub fn knows_pass(&self, number: u32) -> bool {
+        self.started.iter().map(|pass| &pass.epoch).chain(self.revoked.values()).any(|it| *it == number)
+    }
+
+    /// The key that administers in the place of `key`, which may be itself.
+    pub fn heir_of(&self, key: PublicKey) -> PublicKey {
+        self.line_from(key).last().unwrap_or(key)
+    }
+
+    /// The decision that gives `setting` its value, in place of all in hand.
+    pub fn set(&self, setting: Setting) -> Decision {
+        Decision::Set { replaces: settings::to_replace(self.claims_about(&setting)), setting }
+    }
+
+    /// Whether `network` has this value, by a decision that has no rival.
+    pub fn has_settled(&self, setting: &Setting, network: &Network) -> bool {
+        let standing = Vec::from_iter(settings::standing(self.claims_about(setting)));
+        matches!(standing[..], [only] if only.is_decided() && only.setting == *setting)
+            && Setting::all(&network.map.about, &network.roster).contains(setting)
+    }
+
+    /// The evictions of the nodes of `host` that a restore has made `roster` forget.
+    pub fn evict_forgotten(&self, host: &str, roster: &Roster) -> Vec<Decision> {
+        let listed = listed_keys(roster);
+        let there = self.last_listings().filter(|listing| Host::same_name(&listing.host, host));
+        let keys = there.map(|listing| listing.key);
+        keys.filter(|key| !listed.contains(key) && !roster.departed.contains_key(&key.0))
+            .map(Decision::Evict)
+            .collect()
+    }
+
+    /// The eviction of whichever node had this name, and has retired from `network`.
+    pub fn evict_retired(&self, name: &Name, network: &Network) -> Option<Decision> {
+        if matches!(name, Name::Node(node) if network.roster.nodes.contains_key(node)) {
+            return None;
+        }
+        let retired = network.roster.departed.iter().filter(|(_, how)| **how == Departure::Retired);
+        self.evict_among(name, retired.map(|(&key, _)| KeyStart(key)))
+    }
+
+    pub(crate) fn evict_among(
+        &self,
+        name: &Name,
+        retired: impl Iterator<Item = KeyStart>,
+    ) -> Option<Decision> {
+        let may_fit = |key: &KeyStart| {
+            self.listings.get(key).is_none_or(|all| all.iter().any(|one| name.fits(one.node, &one.host)))
+                && self.evicted_as.get(key).is_none_or(|names| !names.contains(name))
+        };
+        let keys: Vec<_> = retired.filter(may_fit).collect();
+        (!keys.is_empty()).then(|| Decision::EvictRetired(name.clone(), keys))
+    }
+
+    pub(crate) fn claims_about(&self, kind: &Setting) -> impl Iterator<Item = &Claim> + Clone {
+        self.claims.iter().filter(|claim| claim.setting.is_same_kind(kind))
+    }
+
+    /// A pass that is older than the newest of `passes`, and not among them, was revoked, though the fact may be lost.
+    pub(crate) fn passes_after(&self, passes: &[PassRecord]) -> Vec<PassRecord> {
+        let mut passes = passes.to_vec();
+        for pass in &self.started {
+            if pass.epoch >= newest(&passes) && !self.revokes(pass) && !passes.contains(pass) {
+                passes.push(*pass);
+            }
+        }
+        passes.retain(|pass| !self.revokes(pass));
+        passes
+    }
+
+    fn line_from(&self, key: PublicKey) -> impl Iterator<Item = PublicKey> {
+        std::iter::successors(Some(key), |key| self.successors.get(key).copied())
+    }
+
+    fn last_listings(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.values().filter_map(|listings| listings.last())
+    }
+
+    /// A node that had only retired, and that a restore has brought back, stays: it may hold the only copies of some mail.
+    fn bar_keys(&self, roster: &mut Roster) {
+        let listed = listed_keys(roster);
+        let retiring = self.last_listings().filter(|listing| listing.is_retiring).map(|listing| &listing.key);
+        for key in self.retired.iter().chain(retiring).filter(|key| !listed.contains(key)) {
+            roster.departed.entry(key.0).or_insert(Departure::Retired);
+        }
+        roster.departed.extend(self.evicted.difference(&listed).map(|key| (key.0, Departure::Evicted)));
+    }
+
+    fn bind_hosts(&self, roster: &mut Roster) {
+        let named = roster.hosts_by_name();
+        for (name, uses) in &self.hosts {
+            let id = named.get(name).copied().unwrap_or(roster.next_host_id());
+            for used in uses {
+                used.bind(roster.hosts.entry(id).or_insert_with(|| Host::named(&used.name)));
+            }
+        }
+    }
+}
+
+fn newest(passes: &[PassRecord]) -> u32 {
+    passes.last().map_or(0, |pass| pass.epoch)
+}
+
+fn listed_keys(roster: &Roster) -> BTreeSet<KeyStart> {
+    roster.nodes.values().map(|record| record.contact.key.into()).collect()
+}
