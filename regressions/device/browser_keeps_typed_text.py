@@ -5,8 +5,9 @@ Promises: P12, W21, and the page's `no-store`. Control: the fields have autocomp
 
 import time
 
+from browser import Browser, Tab
 from local_network import CONTROL, ROOT, Worker, need, run, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker, friend = Worker(), Worker()

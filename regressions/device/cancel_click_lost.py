@@ -4,9 +4,10 @@ Control: the link is down, so that nothing is redrawn."""
 import os
 import time
 
+from browser import Browser, Tab
 from device_kit import Link
 from local_network import CONTROL, ROOT, Worker, need, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker, friend = Worker(), Worker()

@@ -9,8 +9,9 @@ import time
 if "IN_NAMESPACE" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
 
+from browser import Browser, Tab
 from local_network import CONTROL, ROOT, Worker, need, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker, friend = Worker(), Worker()

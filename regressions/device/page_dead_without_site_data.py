@@ -2,8 +2,9 @@
 
 import json
 
+from browser import Browser, Tab
 from local_network import CONTROL, ROOT, Worker, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker = Worker()

@@ -3,8 +3,9 @@ Control: the older pass is not revoked."""
 
 import time
 
+from browser import Browser, Tab
 from local_network import CONTROL, Worker, need, run, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker = Worker()

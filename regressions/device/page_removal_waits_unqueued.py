@@ -5,9 +5,10 @@ Promises: G10, G4. Control: no photos are being prepared.
 
 import time
 
+from browser import Browser, Tab
 from device_kit import Listener
 from local_network import CONTROL, Worker, group, need, up, verdict, within
-from page_kit import Browser, Page, Tab, befriend, photo
+from page_kit import Page, befriend, photo
 
 up()
 admin, jonas, leila, amina = Worker(), Worker(), Worker(), Worker()

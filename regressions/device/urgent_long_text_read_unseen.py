@@ -3,9 +3,10 @@ Control: its conversation is not opened."""
 
 import time
 
+from browser import Browser, Tab
 from device_kit import noise
 from local_network import CONTROL, Worker, need, up, verdict
-from page_kit import Browser, Page, Tab, befriend
+from page_kit import Page, befriend
 
 up()
 worker, friend = Worker(), Worker()

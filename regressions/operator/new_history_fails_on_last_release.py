@@ -5,7 +5,7 @@ import os
 import signal
 
 from fleet import Machine, found, op, run, say, settle
-from local_network import CONTROL, each, need, verdict
+from local_network import CONTROL, PROGRAM, each, need, verdict
 
 OLD = os.environ.get("SWARMPOST_0_3")
 need(OLD, "$SWARMPOST_0_3 names no build of 0.3.0")
