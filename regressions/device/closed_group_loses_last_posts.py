@@ -2,6 +2,7 @@
 """Every saved post of a group that is then closed reaches a member who runs `sync` beside a follower on a slow link.
 Promise: B1, G1, W3. It is a race, so six members try, in up to twelve groups. Control: each is renamed, not closed."""
 
+import signal
 import socket
 import time
 
@@ -9,6 +10,8 @@ from device_kit import Link, Listener, noise
 from local_network import CONTROL, Worker, each, need, up, verdict, within
 
 MEMBERS, POSTS, ROUNDS = 6, 150, 12
+# When no post is lost all twelve rounds are played, which outlasts the kit's usual alarm.
+signal.alarm(1500)
 
 
 class Trickle(Link):
