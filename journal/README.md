@@ -94,6 +94,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [How the lab makes its faults and spans machines](lab.md)
 - [A lab that tells the truth](honest-lab.md)
+- [Running every test in CI](ci.md)
 - [The simulator](simulator.md)
 - [Seed 605706: the checker called a mended file a repeat](seed-605706.md)
 - [The clumsy operator](clumsy-operator.md)

@@ -1,0 +1,42 @@
+# Running every test in CI
+
+## The problem
+
+At 0.4.0 CI took 46 minutes on 32 cores, and ran only the 18 scripts of open bugs, one of them skipped. The other 333 scripts in `regressions/`
+and the three upgrade stories never ran. Its steps went one after another, as did the test binaries, and the first failure hid all later ones.
+
+## What the scripts cost
+
+One run of all 351 on 0.4.0's release build, ten at once, on 32 cores at a load average of 13 to 96, mostly from other work:
+
+| | |
+|---|---|
+| Sum of their times | About 10,500 s, or 30 s each |
+| Right, or wrong as `open.toml` expects | 350 |
+| No verdict | `device/closed_group_loses_last_posts` |
+
+That one stops at its first lost post. Since its bug was fixed it plays all twelve rounds, which outlast the kit's alarm of 420 s, so it could not pass. It now has a longer alarm and the same rounds.
+
+We had feared that many scripts would be stale, or fail under load. In that run none did. They mostly wait, so they can far outnumber the cores.
+
+## The options
+
+| | |
+|---|---|
+| `cargo test`, one binary after another | Each binary ends with its slowest test, while the other cores idle |
+| One pool, with nextest | Chosen. A simulation starts a thread for every core, and would now run beside tests on a real clock, so it gets `nice 19` |
+| Everything at once on all cores | Not tried. A follower has five seconds, and the lab calls a run invalid once its driver is 0.5 s late |
+| Timed stages after the rest | Safest, but the timed scripts alone add ten minutes at six jobs |
+| 20 busy cores and 12 quiet ones, by `taskset` | Chosen. They still share one disk |
+| Trying failed tests again | No. Many of these scripts show races, and a second try would hide them |
+| Earlier releases as files in the repository | No: tens of megabytes each. They are built from history, in one target folder |
+
+## What went wrong
+
+- `cargo build -p swarmpost` resolves other features than `--workspace`, so the page's check compiled the program again. Side by side, it would have
+  replaced it under running tests. Stages now use copies.
+- Python exits with 1 after an exception, which is also "the bug showed". `record/dark_site_delays_links` thus passed as an expected failure in 0 s, with no network
+  started. A verdict now needs a printed figure.
+- The audit and some scripts mount their own `/dev/shm`, so neither the checkout nor the program may lie there.
+- Since 0.4.0 a home knows that it was copied, and unpacking a fixture is copying. The tests of old data confirm the held changes, as a worker would.
+  So they do not show that an upgrade in place holds none.
