@@ -4,6 +4,7 @@
 
 pub mod codec;
 pub mod crypto;
+mod extras;
 pub mod hpke;
 mod ids;
 mod keys;
@@ -12,6 +13,7 @@ pub mod padding;
 pub mod testing;
 mod time;
 
+pub use extras::{Extra, Extras};
 pub use ids::{HostId, MailboxId, MessageId, NetworkId, NodeId, ShardId, SwarmId};
 pub use keys::{BadSignature, PublicKey, Signature, SigningKey};
 pub use time::{Moment, Now, WallTime};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
-use swarmpost_base::{PublicKey, Signature, codec, padding::padded_len};
+use swarmpost_base::{Extras, PublicKey, Signature, codec, padding::padded_len};
 use swarmpost_wire::mail::{Refusal, Reply, Request};
 use swarmpost_wire::peer::Back;
 
@@ -49,6 +49,9 @@ pub struct UncheckedRequest {
     /// What is asked.
     pub request: Request,
     proof: Option<OwnerProof>,
+    /// They follow it in the payload, where padding reads as none. No signature covers them.
+    #[serde(skip)]
+    pub extras: Extras,
     /// What was checked ahead of time, and whether it held.
     #[serde(skip)]
     checked: Option<Box<(Claim, bool)>>,
@@ -126,6 +129,7 @@ impl Opened {
             allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
             is_in_burst: false,
             map_version: 0,
+            epoch: [0; 4],
             state: WriterState::Open,
         };
         Self { request: read_request(payload, &layer.name), writer }
@@ -133,11 +137,12 @@ impl Opened {
 }
 
 fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest, Refusal> {
-    let Ok(((swarmpost_wire::VERSION, mut unchecked), _padding)) =
+    let Ok(((swarmpost_wire::VERSION, mut unchecked), rest)) =
         codec::decode_prefix::<(u8, UncheckedRequest)>(payload)
     else {
         return Err(Refusal::Malformed);
     };
+    unchecked.extras = codec::decode_prefix(rest).map_err(|_| Refusal::Malformed)?.0;
     unchecked.proof.take_if(|proof| proof.headers.len() > ROUTES_MAX || !proof.headers.contains(header));
     Ok(unchecked)
 }
@@ -157,6 +162,8 @@ pub struct ReplyWriter {
     is_in_burst: bool,
     /// The member's. It goes into any padding that has room, where no guard can withhold it.
     pub map_version: u64,
+    /// The name of the shard's epoch, which follows it there.
+    pub epoch: [u8; 4],
     state: WriterState,
 }
 
@@ -173,6 +180,13 @@ impl ReplyWriter {
         let len = codec::encoded_len(reply);
         self.queue(len, |pending| codec::encode_onto(reply, pending));
         len
+    }
+
+    /// Queues a reply with extras. Only a worker whose request had some can read them.
+    pub fn write_with(&mut self, reply: &Reply, extras: &Extras) {
+        let mut encoded = codec::encode(reply);
+        extras.append_to(&mut encoded);
+        self.write_encoded(&encoded);
     }
 
     /// Queues any bytes as a reply's encoding.
@@ -258,9 +272,10 @@ impl ReplyWriter {
             len => len.next_multiple_of(OPENING_FRAME_BYTES),
         };
         let version = self.map_version.to_le_bytes();
-        let version =
-            if used + frame_overhead(first) + version.len() <= len_at_guard { &version[..] } else { &[] };
-        let pieces = [&prefix.to_le_bytes(), &self.pending[..used], version];
+        let spare = len_at_guard - used - frame_overhead(first);
+        let epoch = if version.len() + self.epoch.len() <= spare { &self.epoch[..] } else { &[] };
+        let version = if version.len() <= spare { &version[..] } else { &[] };
+        let pieces = [&prefix.to_le_bytes(), &self.pending[..used], version, epoch];
         let sealed = self.sealer.seal(pieces, len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
         self.pending.drain(..used);

@@ -4,7 +4,7 @@ use bytes::{Buf, BytesMut};
 use rand::{CryptoRng, RngExt};
 use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::padding::padded_len;
-use swarmpost_base::{NodeId, SigningKey, codec};
+use swarmpost_base::{Extras, NodeId, SigningKey, codec};
 use swarmpost_map::{Map, OnionKey};
 use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
@@ -72,6 +72,18 @@ pub fn seal(
     bulk: bool,
     random: &mut impl CryptoRng,
 ) -> Result<(Onion, ReplyReader), SealError> {
+    seal_with(request, &Extras::default(), owner, paths, bulk, random)
+}
+
+/// As [`seal`], with extras.
+pub fn seal_with(
+    request: &Request,
+    extras: &Extras,
+    owner: Option<&SigningKey>,
+    paths: &[Path],
+    bulk: bool,
+    random: &mut impl CryptoRng,
+) -> Result<(Onion, ReplyReader), SealError> {
     if !(1..=ROUTES_MAX).contains(&paths.len()) {
         return Err(SealError::Routes);
     }
@@ -93,12 +105,15 @@ pub fn seal(
         headers: names,
     });
     let content = (swarmpost_wire::VERSION, request, proof);
-    let len = padded_len(codec::encoded_len(&content) + 2 * TAG_BYTES);
+    let mut tail = Vec::new();
+    extras.append_to(&mut tail);
+    let len = padded_len(codec::encoded_len(&content) + tail.len() + 2 * TAG_BYTES);
     if len > PAYLOAD_BYTES_MAX {
         return Err(SealError::TooLarge);
     }
     let mut payload = Vec::with_capacity(len);
     codec::encode_onto(&content, &mut payload);
+    payload.extend(tail);
     payload.resize(len - 2 * TAG_BYTES, 0);
     Cipher::for_payload(member_seed).seal(&mut payload, 0);
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
@@ -117,6 +132,8 @@ pub struct ReplyReader {
     is_queued: bool,
     is_swarm_out: bool,
     map_version: u64,
+    epoch: [u8; 4],
+    extras: Extras,
 }
 
 /// Why a reply stream is of no more use.
@@ -140,6 +157,8 @@ impl ReplyReader {
             is_queued: false,
             is_swarm_out: false,
             map_version: 0,
+            epoch: [0; 4],
+            extras: Extras::default(),
         }
     }
 
@@ -178,6 +197,8 @@ impl ReplyReader {
             rest.split_at_checked((prefix & !LAST_FLAG).into()).ok_or(ReadError::Damaged)?;
         self.pending.extend_from_slice(bytes);
         self.map_version = version_in(padding);
+        self.epoch =
+            padding.get(size_of::<u64>()..).and_then(<[u8]>::first_chunk).copied().unwrap_or_default();
         self.ended = prefix & LAST_FLAG != 0;
         self.take_whole_replies()
     }
@@ -202,6 +223,16 @@ impl ReplyReader {
         self.map_version
     }
 
+    /// The name of the shard's epoch, if the last frame of a fetch had room for it, and that is not the first.
+    pub fn epoch(&self) -> Option<[u8; 4]> {
+        Some(self.epoch).filter(|name| *name != [0; 4])
+    }
+
+    /// The extras of the last reply.
+    pub fn extras(&self) -> &Extras {
+        &self.extras
+    }
+
     /// Whether the member itself ended the stream.
     pub fn ended(&self) -> bool {
         self.ended
@@ -211,7 +242,9 @@ impl ReplyReader {
         let mut replies = Vec::new();
         while let Ok((len, rest)) = codec::decode_prefix::<usize>(&self.pending) {
             let Some(encoded) = rest.get(..len) else { break };
-            replies.push(codec::decode(encoded).map_err(|_| ReadError::Damaged)?);
+            let (reply, extras) = Extras::decode_after(encoded).map_err(|_| ReadError::Damaged)?;
+            replies.push(reply);
+            self.extras = extras;
             self.pending.advance(self.pending.len() - rest.len() + len);
         }
         if self.pending.is_empty() {
