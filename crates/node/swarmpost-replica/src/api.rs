@@ -119,7 +119,7 @@ pub enum Lead {
     Here {
         /// Its term. A proposal is saved once its index is committed with this term.
         term: u64,
-        /// Its first entry, which is empty and may not be committed yet. Every later one is a seat, a change of members, or the owner's own proposal in this term.
+        /// Its first entry, which is empty and may not be committed yet. Every later one is an incarnation, a change of members, or the owner's own proposal in this term.
         start: u64,
     },
     /// That node leads, as far as this one knows.

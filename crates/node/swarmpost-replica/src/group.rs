@@ -40,7 +40,7 @@ use crate::{GroupId, Lead, Plan};
 pub use copy::{Allowance, Turn};
 
 /// One node's copy of one group.
-pub struct Group {
+pub struct ShardCopy {
     pub id: GroupId,
     me: NodeId,
     raft: Raft<Store>,
@@ -103,7 +103,7 @@ pub struct Summary {
     is_on_trial: bool,
 }
 
-impl Group {
+impl ShardCopy {
     /// Takes up a log that has just been opened, or created.
     pub fn new(node: &mut Node, log: Log, recorded: Recorded, plan: Plan) -> Self {
         let (id, standing) = (recorded.identity.group, standing::at_start(node, &log, &recorded));
@@ -146,7 +146,7 @@ impl Group {
         group
     }
 
-    /// Takes one note that [`Group::admits`].
+    /// Takes one note that [`ShardCopy::admits`].
     pub fn receive(&mut self, node: &mut Node, from: NodeId, note: Note) {
         let Some(note) = self.receive_for_trial(node, from, note) else { return };
         if self.is_superseded() && !matches!(note.body, Body::AskWhere(_) | Body::Where(_)) {
@@ -200,7 +200,7 @@ impl Group {
         self.send_read_requests(node);
         if self.leadership.is_some() {
             self.lag.lead();
-            self.seat_leader(node);
+            self.record_leader(node);
             self.reconcile(node);
             self.write(node);
             self.replicate(node);

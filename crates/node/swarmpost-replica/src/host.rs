@@ -18,10 +18,10 @@ use swarmpost_disk::Disk;
 use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::{peer::PeerFrame, report::Reached};
 
-use crate::ballast::Ballast;
-use crate::group::Group;
+use crate::group::ShardCopy;
 use crate::node::{Node, Totals};
 use crate::peers::{Arrival, Peers, TICK, next_tick};
+use crate::reserve_file::ReserveFile;
 use crate::tombstone::Tombstone;
 use crate::watermark::Watermarks;
 use crate::wire::{self, Body};
@@ -36,7 +36,7 @@ const RECENT_BYTES_PER_NODE: usize = 32 << 20;
 pub struct Replicas {
     node: Node,
     data: Arc<dyn Disk>,
-    groups: BTreeMap<GroupId, Group>,
+    groups: BTreeMap<GroupId, ShardCopy>,
     /// Copies that are on the disk but not running.
     parked: BTreeMap<GroupId, lifecycle::Parked>,
     tombstones: BTreeMap<GroupId, Tombstone>,
@@ -83,7 +83,7 @@ impl Replicas {
         let (lost, totals) = (BTreeSet::new(), Totals::default());
         Ok(Self {
             node: Node {
-                ballast: Ballast::new(&settings, data.clone()),
+                reserve_file: ReserveFile::new(&settings, data.clone()),
                 settings,
                 now: Moment::default(),
                 random,
@@ -139,8 +139,8 @@ impl Replicas {
                 result.inspect_err(|error| tracing::warn!(%error, "could not note a clean stop")).ok();
                 return None;
             }
-            Event::JobDone(job, result) if self.node.ballast.job == Some(job) => {
-                self.node.ballast.end_job(result.is_ok());
+            Event::JobDone(job, result) if self.node.reserve_file.job == Some(job) => {
+                self.node.reserve_file.end_job(result.is_ok());
                 return None;
             }
             Event::JobDone(job, _) if self.copier.job_done(job) => return None,
@@ -184,7 +184,7 @@ impl Replicas {
         if now >= self.tick_due {
             self.tick();
             if !self.node.peers.disk_full && self.parked.is_empty() {
-                self.node.ballast.resize(self.groups.len(), io);
+                self.node.reserve_file.resize(self.groups.len(), io);
             }
         }
         if now >= self.campaign_due {
@@ -260,7 +260,7 @@ impl Replicas {
 
     /// Shows the owner entries of a log that names no network. `belongs` says whether one is this group's, if it can tell.
     pub fn vet_unnamed(&mut self, group: GroupId, belongs: impl Fn(&[u8]) -> Option<bool>) {
-        if self.groups.get(&group).is_some_and(Group::is_on_trial) {
+        if self.groups.get(&group).is_some_and(ShardCopy::is_on_trial) {
             self.with_group(group, |group, _| group.vet(belongs));
         }
     }
@@ -317,7 +317,7 @@ impl Replicas {
         if (asked_at, reached) != (self.node.confirmed_at, &self.node.reached) {
             (self.node.confirmed_at, self.node.reached) = (asked_at, reached.clone());
             self.doubts_plans = false;
-            self.each_group(Group::plan_confirmed);
+            self.each_group(ShardCopy::plan_confirmed);
         }
     }
 
@@ -482,13 +482,13 @@ impl Replicas {
         self.changed.insert(group);
     }
 
-    fn with_group<T>(&mut self, id: GroupId, call: impl FnOnce(&mut Group, &mut Node) -> T) -> Option<T> {
+    fn with_group<T>(&mut self, id: GroupId, call: impl FnOnce(&mut ShardCopy, &mut Node) -> T) -> Option<T> {
         let result = call(self.groups.get_mut(&id)?, &mut self.node);
         self.dirty.insert(id);
         Some(result)
     }
 
-    fn each_group(&mut self, call: impl Fn(&mut Group, &mut Node)) {
+    fn each_group(&mut self, call: impl Fn(&mut ShardCopy, &mut Node)) {
         for group in self.groups.values_mut().filter(|group| group.end.is_none()) {
             call(group, &mut self.node);
             self.dirty.insert(group.id);

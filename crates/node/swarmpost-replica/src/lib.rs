@@ -8,17 +8,17 @@
 //! calls [`Replicas::flush`].
 
 mod api;
-mod ballast;
 mod gaps;
 mod group;
 mod host;
 mod identity;
+mod incarnations;
 mod membership;
 mod node;
 mod peers;
 mod recorded;
+mod reserve_file;
 mod rule;
-mod seats;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -39,4 +39,4 @@ const KIND_EMPTY: u8 = 1;
 /// A whole new configuration.
 const KIND_MEMBERSHIP: u8 = 2;
 /// A barrier for a member that is not current. It names the process.
-const KIND_SEAT: u8 = 3;
+const KIND_INCARNATION: u8 = 3;

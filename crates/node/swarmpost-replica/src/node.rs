@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::{Moment, NodeId, Random};
 use swarmpost_wire::report::Reached;
 
-use crate::ballast::Ballast;
 use crate::peers::Peers;
+use crate::reserve_file::ReserveFile;
 use crate::watermark::Watermarks;
 use crate::{GroupId, History, Plan, Settings};
 
@@ -31,7 +31,7 @@ pub struct Node {
     /// How far it then said that each group had got.
     pub reached: BTreeMap<GroupId, Reached>,
     pub watermarks: Watermarks,
-    pub ballast: Ballast,
+    pub reserve_file: ReserveFile,
     pub totals: Totals,
 }
 

@@ -9,15 +9,15 @@ use swarmpost_base::codec::{self, DecodeError};
 
 use crate::gaps::Gaps;
 use crate::identity::Identity;
+use crate::incarnations::Incarnations;
 use crate::membership::Membership;
-use crate::seats::Seats;
 
 const VERSION: u8 = 4;
 /// Builds between 0.3.0 and 0.4.0 recorded no gaps.
 const GAPLESS_VERSION: u8 = 3;
 /// Releases 0.2.0 and 0.3.0 recorded no former holders, and went on under their old number if the node was given another.
 const MISNUMBERED_VERSION: u8 = 2;
-/// Release 0.1.0 recorded no identity and no seats.
+/// Release 0.1.0 recorded no identity and no incarnations.
 const UNNAMED_VERSION: u8 = 1;
 
 /// What a copy stores beside Raft's term, vote and commit index.
@@ -26,8 +26,8 @@ pub struct Recorded {
     pub identity: Identity,
     /// The newest configuration that is known to be committed.
     pub membership: Membership,
-    /// The seats that are known to be committed.
-    pub seats: Seats,
+    /// The incarnations that are known to be committed.
+    pub incarnations: Incarnations,
     /// Whether the copy began empty, and has not been current since.
     pub refilling: bool,
     /// In the copy that began this history: who held those before it. They may have what is damaged here.
@@ -36,11 +36,16 @@ pub struct Recorded {
 }
 
 impl Recorded {
-    pub fn new(identity: Identity, membership: Membership, seats: Seats, refilling: bool) -> Self {
+    pub fn new(
+        identity: Identity,
+        membership: Membership,
+        incarnations: Incarnations,
+        refilling: bool,
+    ) -> Self {
         Self {
             identity,
             membership,
-            seats,
+            incarnations,
             refilling,
             former_holders: BTreeSet::new(),
             gaps: Gaps::default(),
@@ -56,17 +61,17 @@ impl Recorded {
         let recorded = match bytes.first() {
             Some(&UNNAMED_VERSION) => {
                 let (membership, refilling) = codec::decode_versioned(UNNAMED_VERSION, bytes)?;
-                Self::new(unnamed, membership, Seats::default(), refilling)
+                Self::new(unnamed, membership, Incarnations::default(), refilling)
             }
             Some(&MISNUMBERED_VERSION) => {
-                let (identity, membership, seats, refilling) =
+                let (identity, membership, incarnations, refilling) =
                     codec::decode_versioned(MISNUMBERED_VERSION, bytes)?;
-                Self::new(identity, membership, seats, refilling)
+                Self::new(identity, membership, incarnations, refilling)
             }
             Some(&GAPLESS_VERSION) => {
-                let (identity, membership, seats, refilling, former_holders) =
+                let (identity, membership, incarnations, refilling, former_holders) =
                     codec::decode_versioned(GAPLESS_VERSION, bytes)?;
-                Self { former_holders, ..Self::new(identity, membership, seats, refilling) }
+                Self { former_holders, ..Self::new(identity, membership, incarnations, refilling) }
             }
             _ => codec::decode_versioned(VERSION, bytes)?,
         };
@@ -82,13 +87,13 @@ impl Recorded {
         bytes.first() == Some(&MISNUMBERED_VERSION)
     }
 
-    /// Takes a peer's configuration and seats, where they are newer.
-    pub fn catch_up(&mut self, membership: &Membership, seats: &Seats) {
+    /// Takes a peer's configuration and incarnations, where they are newer.
+    pub fn catch_up(&mut self, membership: &Membership, incarnations: &Incarnations) {
         if membership.index > self.membership.index {
             self.membership = membership.clone();
         }
-        if seats.through > self.seats.through {
-            self.seats = seats.clone();
+        if incarnations.through > self.incarnations.through {
+            self.incarnations = incarnations.clone();
         }
     }
 }

@@ -5,19 +5,19 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, limits::CRASHES_TOLERATED};
 
+use crate::incarnations::Incarnation;
 use crate::membership::Membership;
-use crate::seats::Seat;
 use crate::wire::Position;
 
 /// How far a copy says that it can be trusted. The nonce is drawn afresh whenever the copy may have forgotten something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// It has passed this seat. It holds everything that it has acknowledged since, and remembers its votes.
-    Current(Seat),
-    /// It was current in `seat` and stopped cleanly, and its watermark is still in memory.
-    Resumed { nonce: u64, seat: Position },
+    /// It has passed this incarnation. It holds everything that it has acknowledged since, and remembers its votes.
+    Current(Incarnation),
+    /// It was current in `incarnation` and stopped cleanly, and its watermark is still in memory.
+    Resumed { nonce: u64, incarnation: Position },
     /// The same, but only the note on its disk says so.
-    Clean { nonce: u64, seat: Position },
+    Clean { nonce: u64, incarnation: Position },
     /// Its disk may be an old one.
     Suspect(u64),
     /// It began empty, so it is known to be one of the bad disks.
@@ -27,7 +27,7 @@ pub enum Standing {
 impl Standing {
     pub fn nonce(self) -> u64 {
         match self {
-            Self::Current(Seat { nonce, .. })
+            Self::Current(Incarnation { nonce, .. })
             | Self::Resumed { nonce, .. }
             | Self::Clean { nonce, .. }
             | Self::Suspect(nonce)
@@ -39,7 +39,7 @@ impl Standing {
         matches!(self, Self::Current(_))
     }
 
-    /// Whether it rests on a seat.
+    /// Whether it rests on an incarnation.
     pub fn is_vouched_for(self) -> bool {
         !matches!(self, Self::Suspect(_) | Self::Refilling(_))
     }
@@ -103,9 +103,9 @@ mod tests {
     fn enough(voters: &str) -> bool {
         let ids: Vec<_> = (1..=voters.len() as u32).map(NodeId).collect();
         suffices(&Membership::founding(&ids), |voter| match voters.as_bytes()[voter.0 as usize - 1] {
-            b'c' => Answer::Yes(Standing::Current(Seat::default())),
-            b'R' => Answer::Yes(Standing::Resumed { nonce: 1, seat: Position::default() }),
-            b'C' => Answer::Yes(Standing::Clean { nonce: 1, seat: Position::default() }),
+            b'c' => Answer::Yes(Standing::Current(Incarnation::default())),
+            b'R' => Answer::Yes(Standing::Resumed { nonce: 1, incarnation: Position::default() }),
+            b'C' => Answer::Yes(Standing::Clean { nonce: 1, incarnation: Position::default() }),
             b's' => Answer::Yes(Standing::Suspect(1)),
             b'r' => Answer::Yes(Standing::Refilling(1)),
             b'b' => Answer::Bad,
@@ -155,7 +155,7 @@ mod tests {
         let with = |yes: &[u32]| {
             suffices(&joint, |id| {
                 if yes.contains(&id.0) {
-                    Answer::Yes(Standing::Current(Seat::default()))
+                    Answer::Yes(Standing::Current(Incarnation::default()))
                 } else {
                     Answer::Silent
                 }

@@ -9,7 +9,7 @@ use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use swarmpost_log::{Entry, HardState, Log, Snapshot, Ticket};
 
-use crate::{KIND_DATA, KIND_EMPTY, KIND_MEMBERSHIP, KIND_SEAT};
+use crate::{KIND_DATA, KIND_EMPTY, KIND_INCARNATION, KIND_MEMBERSHIP};
 
 /// The most entry data that one group keeps in memory once it is written.
 const RECENT_BYTES_MAX: usize = 16 * 1024 * 1024;
@@ -132,7 +132,7 @@ pub fn to_library(entry: Entry) -> eraftpb::Entry {
     // The library only carries these two types, since it is never asked to apply anything.
     let entry_type = match entry.kind {
         KIND_MEMBERSHIP => EntryType::EntryConfChangeV2,
-        KIND_SEAT => EntryType::EntryConfChange,
+        KIND_INCARNATION => EntryType::EntryConfChange,
         _ => EntryType::EntryNormal,
     };
     eraftpb::Entry {
@@ -148,7 +148,7 @@ pub fn from_library(entry: eraftpb::Entry) -> Entry {
     let kind = match entry.entry_type {
         EntryType::EntryNormal if entry.data.is_empty() => KIND_EMPTY,
         EntryType::EntryNormal => KIND_DATA,
-        EntryType::EntryConfChange => KIND_SEAT,
+        EntryType::EntryConfChange => KIND_INCARNATION,
         EntryType::EntryConfChangeV2 => KIND_MEMBERSHIP,
     };
     Entry { index: entry.index, term: entry.term, kind, data: entry.data }

@@ -70,7 +70,7 @@ impl Watermarks {
             Some(bytes) => (runtime.open(PATH)?, bytes),
             None => (runtime.create(PATH)?, Vec::new()),
         };
-        // Release 0.1.0's watermarks are passed over. They name no seat, so nothing tells a leftover from the last.
+        // Release 0.1.0's watermarks are passed over. They name no incarnation, so nothing tells a leftover from the last.
         let mut inherited: BTreeMap<_, _> = slots(&bytes).collect();
         inherited.retain(|group, _| is_on_disk(*group));
         let mut notes = read_notes(data).unwrap_or_default();

@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 
 use crate::gaps::Gaps;
+use crate::incarnations::{Incarnation, Incarnations, Process};
 use crate::membership::Membership;
 use crate::rule::Standing;
-use crate::seats::{Seat, Seating, Seats};
 use crate::{
-    ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, History, KIND_DATA, KIND_EMPTY, KIND_MEMBERSHIP, KIND_SEAT,
+    ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, History, KIND_DATA, KIND_EMPTY, KIND_INCARNATION, KIND_MEMBERSHIP,
     SNAPSHOT_BYTES_MAX, Topics,
 };
 
@@ -146,7 +146,7 @@ pub enum Body {
         id: u64,
         last: Position,
     },
-    /// From the leader, to a member that has taken its snapshot or is passing its seat.
+    /// From the leader, to a member that has taken its snapshot or is passing its incarnation.
     Gaps {
         term: u64,
         gaps: Gaps,
@@ -186,10 +186,10 @@ pub struct Heartbeat {
     pub leader_commit: Position,
     pub config_index: u64,
     pub read_round: Option<u64>,
-    /// The receiver's seat, once it holds its barrier and that is committed.
-    pub cleared: Option<Seat>,
-    /// The seat that the receiver claims, if it is not its last.
-    pub unseated: Option<Seat>,
+    /// The receiver's incarnation, once it holds its barrier and that is committed.
+    pub cleared: Option<Incarnation>,
+    /// The incarnation that the receiver claims, if it is not its last.
+    pub replaced: Option<Incarnation>,
 }
 
 /// Asks for a vote, or with `trial` whether one would be given.
@@ -221,7 +221,7 @@ pub struct SnapshotPart {
     pub position: Position,
     /// Today's, which may be far newer than the snapshot.
     pub membership: Membership,
-    pub seats: Seats,
+    pub incarnations: Incarnations,
     pub total_bytes: u64,
     pub offset: u64,
     pub bytes: Bytes,
@@ -308,7 +308,7 @@ impl Body {
                 in_range(&[part.term, part.position.index, part.position.term])
                     && part.position.term <= part.term
                     && part.membership.is_valid()
-                    && part.seats.is_valid()
+                    && part.incarnations.is_valid()
                     && part.total_bytes <= SNAPSHOT_BYTES_MAX as u64
                     && part.offset.saturating_add(part.bytes.len() as u64) <= part.total_bytes
             }
@@ -351,7 +351,7 @@ impl WireEntry {
         match self.kind {
             KIND_DATA => (1..=ENTRY_BYTES_MAX).contains(&self.data.len()),
             KIND_EMPTY => self.data.is_empty(),
-            KIND_SEAT => Seating::decode(&self.data).is_some(),
+            KIND_INCARNATION => Process::decode(&self.data).is_some(),
             KIND_MEMBERSHIP => Membership::decode(index, &self.data).is_some(),
             _ => false,
         }

@@ -12,7 +12,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Job};
 use swarmpost_wire::peer::Channel;
 
-use super::Group;
+use super::ShardCopy;
 use super::library::APPEND_BYTES_MAX;
 use crate::node::Node;
 use crate::rule::Standing;
@@ -96,7 +96,7 @@ impl Copying {
     }
 }
 
-impl Group {
+impl ShardCopy {
     fn copies(&self) -> impl Iterator<Item = (NodeId, &Copying)> {
         let members = self.leadership.iter().flat_map(|leadership| &leadership.members);
         members.filter_map(|(id, member)| Some((*id, member.copy.as_ref()?)))
@@ -364,7 +364,7 @@ impl Group {
             position: Position { index: snapshot.index, term: snapshot.term },
             // The one in force may be an fsync behind the snapshot, and the receiver would never find the entry.
             membership: self.disk.recorded.membership.clone(),
-            seats: self.disk.recorded.seats.clone(),
+            incarnations: self.disk.recorded.incarnations.clone(),
             total_bytes: snapshot.data.len() as u64,
             offset: start as u64,
             bytes: snapshot.data.slice(start..snapshot.data.len().min(start + SNAPSHOT_PART_BYTES)),

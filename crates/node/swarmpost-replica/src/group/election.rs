@@ -13,7 +13,7 @@ use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
 use swarmpost_base::{Moment, NodeId};
 
-use super::Group;
+use super::ShardCopy;
 use super::library::message;
 use crate::node::Node;
 use crate::rule::{self, Answer, Standing};
@@ -85,7 +85,7 @@ impl Election {
     }
 }
 
-impl Group {
+impl ShardCopy {
     pub fn campaign_due(&self) -> Option<Moment> {
         self.election.due.filter(|_| !self.is_on_trial())
     }
@@ -400,7 +400,7 @@ impl Group {
         let all_answered =
             self.membership.all_voters().all(|voter| has_answered(voter) || !node.is_live(node.now, voter));
         let answer = |voter| match campaign.granted.get(&voter) {
-            Some(standing) => Answer::Yes(self.seats().judge(voter, *standing)),
+            Some(standing) => Answer::Yes(self.incarnations().judge(voter, *standing)),
             None if campaign.diverged.contains(&voter) => Answer::Bad,
             None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
             None => Answer::Silent,

@@ -7,7 +7,7 @@ use swarmpost_base::NodeId;
 use swarmpost_log::Snapshot;
 
 use super::library::{message, read_context};
-use super::{End, Group};
+use super::{End, ShardCopy};
 use crate::gaps::Gaps;
 use crate::node::Node;
 use crate::rule::Standing;
@@ -17,7 +17,7 @@ use crate::wire::{Append, Body, Heartbeat, Position, SnapshotPart};
 /// A leader whose node is live but that has said nothing of this group for this long is given up.
 const LEADER_SILENCE: Duration = Duration::from_secs(12);
 
-impl Group {
+impl ShardCopy {
     pub(super) fn on_append(&mut self, node: &mut Node, from: NodeId, append: Append) {
         let committed = self.raft.raft_log.committed;
         let is_settled = |position: &Position| position.index <= committed;
@@ -59,7 +59,7 @@ impl Group {
     }
 
     pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, commit, leader_commit, config_index, read_round, cleared, unseated } =
+        let Heartbeat { term, commit, leader_commit, config_index, read_round, cleared, replaced } =
             heartbeat;
         if term >= self.raft.term && (self.contradicts(commit) || self.contradicts(leader_commit)) {
             return self.set_aside_as_diverged();
@@ -81,10 +81,10 @@ impl Group {
                 leader_commit.index,
                 self.last_index(),
             );
-            if unseated.is_some_and(|seat| self.standing == Standing::Current(seat)) {
-                self.lose_seat(node);
-            } else if let Some(seat) = cleared {
-                self.pass_barrier(node, seat);
+            if replaced.is_some_and(|incarnation| self.standing == Standing::Current(incarnation)) {
+                self.lose_incarnation(node);
+            } else if let Some(incarnation) = cleared {
+                self.pass_barrier(node, incarnation);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, time::Duration};
 
 use swarmpost_base::{Moment, NodeId};
 
-use super::Group;
+use super::ShardCopy;
 use crate::node::Node;
 use crate::peers::TICK;
 use crate::rule::{self, Standing};
@@ -34,7 +34,7 @@ pub struct Postponed {
     until: Moment,
 }
 
-impl Group {
+impl ShardCopy {
     pub fn decline_lead(&mut self, node: &mut Node, decline: bool) {
         if std::mem::replace(&mut self.owner_declines_lead, decline) != decline {
             self.report_to_leader(node);

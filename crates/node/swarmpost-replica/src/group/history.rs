@@ -7,14 +7,14 @@ use rand::RngExt;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, HardState};
 
-use super::{End, Group};
+use super::{End, ShardCopy};
 use crate::KIND_MEMBERSHIP;
 use crate::identity::{History, Identity};
+use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
 use crate::rule::Standing;
-use crate::seats::Seats;
 use crate::wire::{Body, Heartbeat, Note, Position, Whereabouts};
 
 /// How long the other copies have to say how far their logs reach, besides two round trips.
@@ -29,7 +29,7 @@ pub struct Survey {
     pub logs: BTreeMap<NodeId, Position>,
 }
 
-impl Group {
+impl ShardCopy {
     pub fn history(&self) -> History {
         self.disk.recorded.identity.history
     }
@@ -168,8 +168,10 @@ impl Group {
         let entry = Entry { index, term, kind: KIND_MEMBERSHIP, data: membership.encode() };
         let identity = Identity { history, ..self.disk.recorded.identity };
         let former_holders = self.possible_holders();
-        let recorded =
-            Recorded { former_holders, ..Recorded::new(identity, membership, Seats::cleared(index), false) };
+        let recorded = Recorded {
+            former_holders,
+            ..Recorded::new(identity, membership, Incarnations::cleared(index), false)
+        };
         let state = HardState { term, vote: 0, commit: index, extra: recorded.encode() };
         self.end = Some(match self.raft.mut_store().append(vec![entry], state) {
             Ok(_) => End::Reopen,

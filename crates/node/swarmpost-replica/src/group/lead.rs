@@ -7,12 +7,12 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::Entry;
 
-use super::{Group, copy::Copying, handover::Handover, notices::Notices, read::ReadRounds};
+use super::{ShardCopy, copy::Copying, handover::Handover, notices::Notices, read::ReadRounds};
+use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::SILENCE;
 use crate::rule::{self, Answer, Standing};
-use crate::seats::Seats;
 use crate::wire::Body;
 use crate::{ENTRY_BYTES_MAX, KIND_DATA, Lead, ProposeError, READ_FRESHNESS, Topics, store};
 
@@ -31,8 +31,8 @@ pub struct Leadership {
     pub start: u64,
     /// The leader's own barrier, if it has needed one.
     pub barrier: Option<u64>,
-    /// The seats in the whole log, written or not.
-    pub seats: Seats,
+    /// The incarnations in the whole log, written or not.
+    pub incarnations: Incarnations,
     pub members: BTreeMap<NodeId, Member>,
     /// The index and size of each proposal that is not yet committed here.
     uncommitted: VecDeque<(u64, usize)>,
@@ -75,7 +75,7 @@ pub struct Member {
     pub copy: Option<Copying>,
 }
 
-impl Group {
+impl ShardCopy {
     pub(super) fn begin_leading(&mut self, node: &mut Node) {
         tracing::debug!(group = %self.id, term = self.raft.term, "leading");
         node.totals.elections_won += 1;
@@ -84,7 +84,7 @@ impl Group {
         self.leadership = Some(Leadership {
             start: self.last_index(),
             barrier: None,
-            seats: self.disk.seats().clone(),
+            incarnations: self.disk.incarnations().clone(),
             members: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -101,7 +101,7 @@ impl Group {
         self.commit_marks = [self.last_index(); 2];
         self.track_members(node, &self.membership.clone());
         let start = self.last_index();
-        self.seat_leader(node);
+        self.record_leader(node);
         for (voter, standing) in self.election.take_supporters() {
             self.note_standing(voter, standing);
             // Its log most likely matches, so proposals need not wait for the answer to the first append.
@@ -164,12 +164,12 @@ impl Group {
     /// How `id` stands, if it is live and answering for this group.
     pub(super) fn answering(&self, node: &Node, now: Moment, id: NodeId) -> Option<Standing> {
         if id == self.me {
-            return Some(self.seats().judge(id, self.standing));
+            return Some(self.incarnations().judge(id, self.standing));
         }
         let member = self
             .member(id)
             .filter(|member| member.asked_at.is_none_or(|asked_at| now - asked_at < SILENCE))?;
-        Some(self.seats().judge(id, member.standing.filter(|_| node.is_live(now, id))?))
+        Some(self.incarnations().judge(id, member.standing.filter(|_| node.is_live(now, id))?))
     }
 
     /// Whether the answering members for which `counts` holds are a quorum.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
 
-use super::{End, Group};
+use super::{End, ShardCopy};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::rule::{self, Answer, Standing};
@@ -37,7 +37,7 @@ impl Departure {
     }
 }
 
-impl Group {
+impl ShardCopy {
     pub(super) fn ask_where(&mut self, node: &mut Node) {
         self.departure.asked_at = node.now;
         let committed = Committed { last: self.commit_position(), config_index: self.membership.index };
@@ -152,7 +152,7 @@ impl Group {
         match self.departure.trial {
             Some((tried, barrier)) if tried == claim => self.raft.raft_log.committed >= barrier,
             _ => {
-                self.departure.trial = Some((claim, self.seat(self.me, self.standing.nonce())));
+                self.departure.trial = Some((claim, self.record_process(self.me, self.standing.nonce())));
                 false
             }
         }

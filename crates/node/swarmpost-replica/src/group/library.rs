@@ -6,7 +6,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, Raft, StateRole};
 use swarmpost_base::NodeId;
 
-use super::Group;
+use super::ShardCopy;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::store::{self, Store};
@@ -34,7 +34,7 @@ pub fn message(msg_type: MessageType, from: NodeId, term: u64) -> Message {
     Message { msg_type, from: from.0.into(), term, ..Message::default() }
 }
 
-impl Group {
+impl ShardCopy {
     pub(super) fn step(&mut self, node: &mut Node, message: Message) {
         // It fails only for proposals, which do not come this way.
         self.call(node, |raft| drop(raft.step(message)));

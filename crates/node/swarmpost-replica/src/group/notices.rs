@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use swarmpost_base::NodeId;
 
-use super::Group;
+use super::ShardCopy;
 use crate::node::Node;
 use crate::wire::Body;
 use crate::{KIND_DATA, READ_FRESHNESS, Topics};
@@ -61,7 +61,7 @@ impl Notices {
     }
 }
 
-impl Group {
+impl ShardCopy {
     pub fn follow(&mut self, node: &mut Node, topics: Topics) {
         let Following { wanted, told } = self.following;
         self.following = Following { wanted: wanted | topics, told: told | topics };

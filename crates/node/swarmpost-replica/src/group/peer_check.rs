@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
 
-use super::Group;
+use super::ShardCopy;
 use crate::node::Node;
 use crate::rule::{self, Standing};
 use crate::wire::{Body, Position};
@@ -50,7 +50,7 @@ impl PeerChecks {
     }
 }
 
-impl Group {
+impl ShardCopy {
     pub(super) fn tick_peer_checks(&mut self, node: &mut Node) {
         let now = node.now;
         if let Some(leader) = self.leader() {
@@ -87,7 +87,7 @@ impl Group {
 
     /// The latest moment by which, as the voters show, nothing past `applied` that `is_wanted` had been committed.
     ///
-    /// Answers are weighed now, and not when they came: the entries up to `applied` may have changed seats or voters.
+    /// Answers are weighed now, and not when they came: the entries up to `applied` may have changed incarnations or voters.
     pub(super) fn vouched_by_peers(&self, applied: u64, is_wanted: impl Fn(&[u8]) -> bool) -> Option<Moment> {
         if !self.has_voters_of(applied) {
             return None;
@@ -100,7 +100,7 @@ impl Group {
             check
                 .answers
                 .get(&voter)
-                .is_some_and(|&(claim, last)| is_no_news(last) && self.is_seated(voter, claim))
+                .is_some_and(|&(claim, last)| is_no_news(last) && self.is_recorded(voter, claim))
         };
         let mut newest_first = self.peer_checks.recent.iter().rev();
         newest_first
@@ -131,8 +131,8 @@ impl Group {
             && self.disk.changes.is_empty()
     }
 
-    /// A suspect may have forgotten entries, and a process that has lost its seat does not know what its twin holds.
-    fn is_seated(&self, voter: NodeId, claim: Standing) -> bool {
-        self.seats().judge(voter, claim).is_current()
+    /// A suspect may have forgotten entries, and a process that has lost its incarnation does not know what its twin holds.
+    fn is_recorded(&self, voter: NodeId, claim: Standing) -> bool {
+        self.incarnations().judge(voter, claim).is_current()
     }
 }

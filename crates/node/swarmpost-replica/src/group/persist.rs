@@ -7,16 +7,16 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
 
-use super::{End, Group};
+use super::{End, ShardCopy};
 use crate::gaps::Gaps;
+use crate::incarnations::{Incarnation, Incarnations, Process};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
 use crate::rule::Standing;
-use crate::seats::{Seat, Seating, Seats};
 use crate::watermark::Watermark;
 use crate::wire::{Body, Position, SnapshotPart};
-use crate::{KIND_MEMBERSHIP, KIND_SEAT, ReadError, store};
+use crate::{KIND_INCARNATION, KIND_MEMBERSHIP, ReadError, store};
 
 /// A log that has been quiet for this long closes its files.
 const QUIET: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ const SLOW_DISK_REST: Duration = Duration::from_secs(30);
 const UNSYNCED_WRITES_MAX: usize = 16 * 1024;
 /// The most notes that wait for one write. Past this they are dropped, and asked for again.
 const HELD_NOTES_MAX: usize = 256;
-/// The ballast is spent on no larger entry than this. A seat, a change of members and an expiry are smaller, and mail is not.
+/// The reserve file is spent on no larger entry than this. An incarnation, a change of members and an expiry are smaller, and mail is not.
 const SMALL_ENTRY_BYTES_MAX: usize = 128;
 const SCAN_BYTES: usize = 1024 * 1024;
 
@@ -43,10 +43,10 @@ pub struct Writes {
     must_record: bool,
     /// Configurations in the log that are newer than the recorded one.
     pub changes: VecDeque<Membership>,
-    /// The seats after each entry that changes them, of those that are newer than the recorded ones.
-    seatings: VecDeque<Seats>,
-    /// The seat that a refilling copy has passed, while it records that.
-    pub refilled_at: Option<Seat>,
+    /// The incarnations after each entry that changes them, of those that are newer than the recorded ones.
+    processes: VecDeque<Incarnations>,
+    /// The incarnation that a refilling copy has passed, while it records that.
+    pub refilled_at: Option<Incarnation>,
     /// How far the log has been searched for those. Only a damaged entry stops this short of the end.
     pub scanned: u64,
     unsynced: VecDeque<Write>,
@@ -83,7 +83,7 @@ impl Writes {
             recorded,
             must_record: false,
             changes: VecDeque::new(),
-            seatings: VecDeque::new(),
+            processes: VecDeque::new(),
             refilled_at: None,
             overtaken_at: None,
             files_checked_at: Moment::default(),
@@ -108,16 +108,16 @@ impl Writes {
         self.unsynced.len() < UNSYNCED_WRITES_MAX
     }
 
-    /// The seats in as much of the log as has been searched.
-    pub fn seats(&self) -> &Seats {
-        self.seatings.back().unwrap_or(&self.recorded.seats)
+    /// The incarnations in as much of the log as has been searched.
+    pub fn incarnations(&self) -> &Incarnations {
+        self.processes.back().unwrap_or(&self.recorded.incarnations)
     }
 
     /// Forgets what was found in the entries from `index` on.
     pub fn unscan(&mut self, index: u64) {
         self.scanned = self.scanned.min(index - 1);
         self.changes.retain(|change| change.index < index);
-        self.seatings.retain(|seats| seats.through < index);
+        self.processes.retain(|incarnations| incarnations.through < index);
     }
 
     /// Changes what is recorded, with the next write.
@@ -137,7 +137,7 @@ fn mark_of(log: &Log, recorded: &Recorded) -> Watermark {
     }
 }
 
-impl Group {
+impl ShardCopy {
     /// Writes what is recorded again, so that an fsync follows.
     pub fn rewrite(&mut self, node: &mut Node) {
         self.disk.record();
@@ -180,7 +180,7 @@ impl Group {
             self.record_committed_changes();
             self.write_entries()
         };
-        let result = if is_small { node.ballast.make_way(write) } else { write() };
+        let result = if is_small { node.reserve_file.make_way(write) } else { write() };
         self.disk.is_refusing = matches!(result, Err(Error::Full));
         match result {
             Ok(()) => {}
@@ -205,7 +205,8 @@ impl Group {
         let (mut held, stored) = (std::mem::take(&mut self.disk.held), self.log().hard_state());
         if (stored.term, stored.vote) != (self.raft.term, self.raft.vote) {
             let state = self.hard_state();
-            let result = node.ballast.make_way(|| self.raft.mut_store().append(Vec::new(), state.clone()));
+            let result =
+                node.reserve_file.make_way(|| self.raft.mut_store().append(Vec::new(), state.clone()));
             let result = result.map(|ticket| self.await_sync(ticket));
             if !self.survive(result) {
                 return;
@@ -255,11 +256,11 @@ impl Group {
         HardState { term: self.raft.term, vote: self.raft.vote, commit: self.recordable_commit(), extra }
     }
 
-    /// A start searches for configurations and seats only past the stored commit index, so that must not pass an unrecorded one.
+    /// A start searches for configurations and incarnations only past the stored commit index, so that must not pass an unrecorded one.
     fn recordable_commit(&self) -> u64 {
         let unrecorded = self.disk.changes.front().map_or(u64::MAX, |change| change.index);
-        let unseated = self.disk.seatings.front().map_or(u64::MAX, |seats| seats.through);
-        self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded.min(unseated) - 1)
+        let replaced = self.disk.processes.front().map_or(u64::MAX, |incarnations| incarnations.through);
+        self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded.min(replaced) - 1)
     }
 
     fn await_sync(&mut self, ticket: Ticket) {
@@ -269,7 +270,7 @@ impl Group {
         self.disk.unsynced.push_back(Write { ticket, has_queued, mark, recorded, held: Vec::new() });
     }
 
-    /// Searches new entries for configurations and seats.
+    /// Searches new entries for configurations and incarnations.
     pub(super) fn find_changes(&mut self) {
         self.disk.scanned = self.disk.scanned.max(self.log().snapshot().index);
         let last = self.log().last_index().min(self.raft.raft_log.unstable.offset - 1);
@@ -281,11 +282,13 @@ impl Group {
                 entry.kind == KIND_MEMBERSHIP && entry.index > self.disk.recorded.membership.index
             });
             self.disk.changes.extend(newer.filter_map(|entry| Membership::decode(entry.index, &entry.data)));
-            for entry in entries.iter().filter(|entry| entry.kind == KIND_SEAT) {
-                let mut seats = self.disk.seats().clone();
-                if let Some(seating) = Seating::decode(&entry.data).filter(|_| entry.index > seats.through) {
-                    seats.add(Position { index: entry.index, term: entry.term }, seating);
-                    self.disk.seatings.push_back(seats);
+            for entry in entries.iter().filter(|entry| entry.kind == KIND_INCARNATION) {
+                let mut incarnations = self.disk.incarnations().clone();
+                if let Some(process) =
+                    Process::decode(&entry.data).filter(|_| entry.index > incarnations.through)
+                {
+                    incarnations.add(Position { index: entry.index, term: entry.term }, process);
+                    self.disk.processes.push_back(incarnations);
                 }
             }
         }
@@ -296,13 +299,13 @@ impl Group {
         }
     }
 
-    /// Ends a search that damage has stopped short of a peer's snapshot, by taking that peer's configuration and seats.
+    /// Ends a search that damage has stopped short of a peer's snapshot, by taking that peer's configuration and incarnations.
     pub(super) fn skip_unscanned(&mut self, node: &mut Node, part: &SnapshotPart) {
         if self.disk.scanned < part.position.index {
             self.disk.scanned = part.position.index;
             self.disk.changes.retain(|change| change.index > part.membership.index);
-            self.disk.seatings.clear();
-            self.disk.record().catch_up(&part.membership, &part.seats);
+            self.disk.processes.clear();
+            self.disk.record().catch_up(&part.membership, &part.incarnations);
             self.write(node);
         }
     }
@@ -313,11 +316,13 @@ impl Group {
         while let Some(change) = self.disk.changes.pop_front_if(|change| change.index <= committed) {
             self.disk.record().membership = change;
         }
-        while let Some(seats) = self.disk.seatings.pop_front_if(|seats| seats.through <= committed) {
-            // A seat follows every jump of the term, so the gap costs no write of its own.
-            let gaps = Gaps::among(&self.log().terms_through(seats.through));
+        while let Some(incarnations) =
+            self.disk.processes.pop_front_if(|incarnations| incarnations.through <= committed)
+        {
+            // An incarnation follows every jump of the term, so the gap costs no write of its own.
+            let gaps = Gaps::among(&self.log().terms_through(incarnations.through));
             self.disk.record().gaps.merge(gaps);
-            self.disk.record().seats = seats;
+            self.disk.record().incarnations = incarnations;
         }
     }
 
@@ -330,12 +335,12 @@ impl Group {
     ) -> swarmpost_log::Result<()> {
         // Nothing shows that the log which goes was a part of the leader's.
         let mut recorded = Recorded { gaps: Gaps::default(), ..self.disk.recorded.clone() };
-        recorded.catch_up(&part.membership, &part.seats);
+        recorded.catch_up(&part.membership, &part.incarnations);
         let mut restored = raft::eraftpb::Snapshot::default();
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
         let (index, state) = (snapshot.index, HardState { extra: recorded.encode(), ..self.hard_state() });
         let ticket =
-            node.ballast.make_way(|| self.raft.mut_store().reset(snapshot.clone(), state.clone()))?;
+            node.reserve_file.make_way(|| self.raft.mut_store().reset(snapshot.clone(), state.clone()))?;
         // Entries that a full disk refused go too, committed or not. They were never acknowledged or applied.
         self.raft.raft_log.committed = self.raft.raft_log.committed.min(index);
         self.raft.raft_log.restore(restored);
@@ -371,8 +376,8 @@ impl Group {
             write.held.into_iter().for_each(|(to, body)| hold(&mut held, to, body));
         }
         let has_refilled = recorded.as_ref().is_some_and(|recorded| !recorded.refilling);
-        if let Some(seat) = self.disk.refilled_at.take_if(|_| has_refilled) {
-            self.take_standing(Standing::Current(seat), node);
+        if let Some(incarnation) = self.disk.refilled_at.take_if(|_| has_refilled) {
+            self.take_standing(Standing::Current(incarnation), node);
         } else if self.standing.is_vouched_for() {
             self.advance_watermark(node);
         }
@@ -459,7 +464,7 @@ impl Group {
         };
         let log = &mut self.raft.mut_store().log;
         log.set_commit(commit);
-        let result = node.ballast.make_way(|| log.compact(Snapshot { index, term, data: data.clone() }));
+        let result = node.reserve_file.make_way(|| log.compact(Snapshot { index, term, data: data.clone() }));
         self.survive(result);
     }
 

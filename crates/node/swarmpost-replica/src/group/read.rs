@@ -6,7 +6,7 @@ use std::time::Duration;
 use raft::eraftpb::{Entry, Message, MessageType};
 use swarmpost_base::{Moment, NodeId};
 
-use super::Group;
+use super::ShardCopy;
 use super::library::{message, read_context, read_round};
 use crate::node::Node;
 use crate::wire::{Body, Position};
@@ -87,7 +87,7 @@ impl Reads {
     }
 }
 
-impl Group {
+impl ShardCopy {
     pub fn read_index(&self) -> Option<ReadIndex> {
         self.reads.answers.back().copied().filter(|_| self.is_current())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, limits::CRASHES_TOLERATED};
 
-use super::Group;
+use super::ShardCopy;
 use crate::KIND_MEMBERSHIP;
 use crate::membership::Membership;
 use crate::node::Node;
@@ -13,7 +13,7 @@ use crate::node::Node;
 /// A voter that has been away for this long becomes a learner, if enough voters remain.
 const ABSENCE: Duration = Duration::from_secs(60);
 
-impl Group {
+impl ShardCopy {
     /// Has a leader look again, at the next flush, at who should lead and who should vote.
     pub fn review(&mut self) {
         if let Some(leadership) = &mut self.leadership {

@@ -7,7 +7,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Scrubbed, Snapshot};
 use swarmpost_wire::peer::Channel;
 
-use super::Group;
+use super::ShardCopy;
 use crate::node::Node;
 use crate::wire::{Body, Position, SnapshotPart};
 use crate::{KIND_EMPTY, ReadError};
@@ -47,7 +47,7 @@ struct Damage {
     relapses: u32,
 }
 
-impl Group {
+impl ShardCopy {
     pub fn scrub(&mut self, bytes_max: u64) -> Scrubbed {
         let scrubbed = self.raft.mut_store().log.scrub(bytes_max);
         if let Some((_, passes)) = &mut self.repair.stalled {

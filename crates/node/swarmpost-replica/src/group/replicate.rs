@@ -5,12 +5,12 @@ use raft::eraftpb::{Message, MessageType};
 use swarmpost_base::NodeId;
 
 use super::library::{message, read_context, read_round};
-use super::{Group, copy::Copying};
+use super::{ShardCopy, copy::Copying};
 use crate::node::Node;
 use crate::rule::Standing;
 use crate::wire::{Append, Body, Heartbeat, Note, Position};
 
-impl Group {
+impl ShardCopy {
     /// Sends each member the entries and the commit index that it lacks. The leader's own fsync runs meanwhile.
     pub(super) fn replicate(&mut self, node: &mut Node) {
         let (last, committed) = (self.last_index(), self.raft.raft_log.committed);
@@ -55,14 +55,17 @@ impl Group {
     }
 
     pub(super) fn send_heartbeat(&mut self, node: &mut Node, to: NodeId) {
-        let (held, last_seat) = (self.matched(to).min(self.raft.raft_log.committed), self.seats().of(to));
+        let (held, last_incarnation) =
+            (self.matched(to).min(self.raft.raft_log.committed), self.incarnations().of(to));
         let Some(member) = self.member_mut(to) else { return };
         member.asked_at.get_or_insert(node.now);
-        let cleared = last_seat.filter(|_| member.barrier.is_some_and(|barrier| held >= barrier));
+        let cleared = last_incarnation.filter(|_| member.barrier.is_some_and(|barrier| held >= barrier));
         member.is_told_cleared = cleared.is_some();
         let is_joining = cleared.is_some() && member.standing.is_some_and(|standing| !standing.is_current());
-        let unseated = match member.standing {
-            Some(Standing::Current(seat)) if last_seat != Some(seat) => Some(seat),
+        let replaced = match member.standing {
+            Some(Standing::Current(incarnation)) if last_incarnation != Some(incarnation) => {
+                Some(incarnation)
+            }
             _ => None,
         };
         let heartbeat = Heartbeat {
@@ -76,7 +79,7 @@ impl Group {
                 .last_pending_request_ctx()
                 .and_then(|context| read_round(&context)),
             cleared,
-            unseated,
+            replaced,
         };
         self.send(node, to, Body::Heartbeat(heartbeat));
         if is_joining {
@@ -115,7 +118,7 @@ impl Group {
         let has_news = member.standing != Some(standing);
         (member.asked_at, member.answering_at) = (None, node.now);
         self.note_standing(from, standing);
-        let standing = self.seats().judge(from, standing);
+        let standing = self.incarnations().judge(from, standing);
         match reply {
             Body::Appended { index, commit, .. } if index <= last => {
                 self.step(
@@ -168,17 +171,19 @@ impl Group {
     /// Takes a member's word on its standing. Under a new nonce it starts from nothing, and unless it says that it is
     /// current, it must fetch an entry that is newer than its doubt.
     pub(super) fn note_standing(&mut self, id: NodeId, standing: Standing) {
-        let (nonce, last_seat) = (standing.nonce(), self.seats().of(id));
+        let (nonce, last_incarnation) = (standing.nonce(), self.incarnations().of(id));
         let Some(member) = self.member_mut(id) else { return };
         member.standing = Some(standing);
         let is_another = member.nonce.replace(nonce).is_some_and(|known| known != nonce);
-        member.barrier.take_if(|_| is_another || last_seat.is_none_or(|seat| seat.nonce != nonce));
+        member
+            .barrier
+            .take_if(|_| is_another || last_incarnation.is_none_or(|incarnation| incarnation.nonce != nonce));
         let needs_barrier = member.barrier.is_none() && !standing.is_current();
         if is_another {
             self.forget_progress(id);
         }
         if needs_barrier {
-            let barrier = self.seat(id, nonce);
+            let barrier = self.record_process(id, nonce);
             if let Some(member) = self.member_mut(id) {
                 (member.barrier, member.is_told_cleared) = (Some(barrier), false);
             }
@@ -222,9 +227,9 @@ impl Group {
         let term = self.raft.term;
         self.raft.raft_log.maybe_commit(best, term);
         if barrier.is_some_and(|barrier| self.committed() >= barrier)
-            && let Some(seat) = self.seats().of(self.me)
+            && let Some(incarnation) = self.incarnations().of(self.me)
         {
-            self.pass_barrier(node, seat);
+            self.pass_barrier(node, incarnation);
         }
         let committed = self.raft.raft_log.committed;
         let passed: Vec<_> = self

@@ -3,12 +3,12 @@
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_wire::report::{CopyHealth, ShardReport, Wait};
 
-use super::Group;
+use super::ShardCopy;
 use crate::node::Node;
 use crate::rule;
 use crate::{GroupId, Lead};
 
-impl Group {
+impl ShardCopy {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
         if self.is_on_trial() {
             let away = away(self.unheard_witnesses(node), node, now);

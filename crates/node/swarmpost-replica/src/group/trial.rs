@@ -7,7 +7,7 @@ use std::time::Duration;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::Entry;
 
-use super::{End, Group};
+use super::{End, ShardCopy};
 use crate::KIND_DATA;
 use crate::node::Node;
 use crate::wire::{Body, Note, Position, Sample};
@@ -36,7 +36,7 @@ enum Verdict {
     Nothing,
 }
 
-impl Group {
+impl ShardCopy {
     pub fn begin_trial(&mut self, _: &mut Node) {
         self.trial = Some(Trial::default());
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::Moment;
 use swarmpost_service::{Action, JobId};
 
-use crate::group::{Allowance, Group, Turn};
+use crate::group::{Allowance, ShardCopy, Turn};
 use crate::node::Node;
 use crate::{GroupId, Io};
 
@@ -64,11 +64,11 @@ impl Copier {
     pub fn pump(
         &mut self,
         node: &mut Node,
-        groups: &mut BTreeMap<GroupId, Group>,
+        groups: &mut BTreeMap<GroupId, ShardCopy>,
         io: &mut Io<'_>,
         readers_wait: bool,
     ) -> Moment {
-        self.groups.retain(|id| groups.get(id).is_some_and(Group::is_copying));
+        self.groups.retain(|id| groups.get(id).is_some_and(ShardCopy::is_copying));
         if self.groups.is_empty() {
             return Moment(u64::MAX);
         }
@@ -121,7 +121,7 @@ impl Scrub {
     pub fn step(
         &mut self,
         node: &mut Node,
-        groups: &mut BTreeMap<GroupId, Group>,
+        groups: &mut BTreeMap<GroupId, ShardCopy>,
         disk_is_wanted: bool,
     ) -> Vec<GroupId> {
         if disk_is_wanted && node.now - self.stepped_at < SCRUB_REST {

@@ -28,7 +28,7 @@ impl Replicas {
         let fresh: Vec<_> =
             self.groups.values_mut().filter_map(|group| group.stop_cleanly(&mut self.node)).collect();
         let job = (!fresh.is_empty()).then(|| {
-            // An older note holds until its copy is seated again.
+            // An older note holds until its copy is recorded again.
             let (data, mut notes) = (self.data.clone(), self.node.watermarks.notes().clone());
             notes.extend(fresh.into_iter().map(|note| (note.identity.group, note)));
             io.last_job.0 += 1;

@@ -13,12 +13,12 @@ use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
-use crate::group::{End, Group};
+use crate::group::{End, ShardCopy};
 use crate::identity::{History, Identity};
+use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
-use crate::seats::Seats;
 use crate::{GROUPS_MAX, GroupId, Io, Plan, Settings, tombstone};
 
 const FOLDER: &str = "groups";
@@ -136,7 +136,8 @@ impl Replicas {
                 && !has_left
                 && !self.is_superseded(id, history);
             let identity = Identity::new(&self.node.settings, id, history);
-            let recorded = Recorded::new(identity, Membership::founding(voters), Seats::default(), false);
+            let recorded =
+                Recorded::new(identity, Membership::founding(voters), Incarnations::default(), false);
             let snapshot = Snapshot { index: 1, term: history.first_term(), data: snapshot.clone() };
             if is_undecided || (is_vacant && !self.create(snapshot.term, snapshot, recorded)) {
                 self.foundings.insert(id, founding);
@@ -159,7 +160,7 @@ impl Replicas {
         match log.and_then(|log| Ok(self.node.watermarks.erase(id).map(|()| log)?)) {
             Ok(log) => {
                 // Nothing may rely on the new log before it is fsynced.
-                self.run(log, recorded, Group::rewrite);
+                self.run(log, recorded, ShardCopy::rewrite);
                 true
             }
             // A log has been put there since the node started.
@@ -174,10 +175,10 @@ impl Replicas {
         }
     }
 
-    fn run(&mut self, log: Log, recorded: Recorded, prepare: fn(&mut Group, &mut Node)) {
+    fn run(&mut self, log: Log, recorded: Recorded, prepare: fn(&mut ShardCopy, &mut Node)) {
         let id = recorded.identity.group;
         let plan = self.plans.get(&id).cloned().unwrap_or_default();
-        let mut group = Group::new(&mut self.node, log, recorded, plan);
+        let mut group = ShardCopy::new(&mut self.node, log, recorded, plan);
         group.decline_lead(&mut self.node, self.declined.contains(&id));
         group.has_best_log = self.salvage.fallback.end_vacancy(id);
         prepare(&mut group, &mut self.node);
@@ -200,7 +201,7 @@ impl Replicas {
             Some(End::Left(tombstone)) => {
                 tracing::debug!(group = %id, "deleting a copy that has moved away");
                 if self.node.peers.disk_full {
-                    self.node.ballast.give_up(TOMBSTONE_ROOM_BYTES).ok();
+                    self.node.reserve_file.give_up(TOMBSTONE_ROOM_BYTES).ok();
                 }
                 self.tombstones.insert(id, tombstone);
                 self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete)));
@@ -359,9 +360,9 @@ impl Replicas {
                     self.parked.remove(&id);
                     // Only an fsync shows that a disk which failed works again.
                     let prepare = match (is_unnamed, self.failures.contains_key(&id)) {
-                        (true, _) => Group::begin_trial,
-                        (false, true) => Group::rewrite,
-                        (false, false) => |_: &mut Group, _: &mut Node| (),
+                        (true, _) => ShardCopy::begin_trial,
+                        (false, true) => ShardCopy::rewrite,
+                        (false, false) => |_: &mut ShardCopy, _: &mut Node| (),
                     };
                     self.run(*log, recorded, prepare);
                     // A full disk could never show it, and is reported as what it is.

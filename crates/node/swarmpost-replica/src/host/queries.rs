@@ -9,11 +9,11 @@ use swarmpost_wire::report::{CopyHealth, Reached, ShardReport, Wait};
 
 use super::Replicas;
 use super::lifecycle::{Parked, SET_ASIDE, State};
-use crate::group::Group;
+use crate::group::ShardCopy;
 use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex, Topics};
 
 impl Replicas {
-    fn working(&self, group: GroupId) -> Option<&Group> {
+    fn working(&self, group: GroupId) -> Option<&ShardCopy> {
         self.groups.get(&group).filter(|group| group.end.is_none())
     }
 
@@ -26,12 +26,12 @@ impl Replicas {
     ///
     /// Just after a start it may be lower than before, since no fsync is spent on it alone.
     pub fn committed(&self, group: GroupId) -> Option<u64> {
-        self.working(group).filter(|group| !group.is_on_trial()).map(Group::committed)
+        self.working(group).filter(|group| !group.is_on_trial()).map(ShardCopy::committed)
     }
 
     /// The last index, committed or not.
     pub fn last_index(&self, group: GroupId) -> Option<u64> {
-        self.working(group).map(Group::last_index)
+        self.working(group).map(ShardCopy::last_index)
     }
 
     /// The term of the entry or snapshot at `index`.
@@ -78,7 +78,7 @@ impl Replicas {
 
     /// The log itself, for reading parts of entries. Damage found through it is repaired too.
     pub fn log(&self, group: GroupId) -> Option<&Log> {
-        self.working(group).map(Group::log)
+        self.working(group).map(ShardCopy::log)
     }
 
     /// As [`Replicas::freshness_since`] at any time, for a reader of `topic`. It also waits to hear how a wanted entry has fared.
@@ -145,12 +145,12 @@ impl Replicas {
 
     /// The history that this node's copy is in.
     pub fn history(&self, group: GroupId) -> Option<History> {
-        self.working(group).map(Group::history)
+        self.working(group).map(ShardCopy::history)
     }
 
     /// Whether this node's copy counts in full.
     pub fn is_current(&self, group: GroupId) -> bool {
-        self.working(group).is_some_and(Group::is_current)
+        self.working(group).is_some_and(ShardCopy::is_current)
     }
 
     /// How far the groups that this node leads have got.
@@ -165,7 +165,7 @@ impl Replicas {
 
     /// Whether a copy that was found on disk has yet to open.
     pub fn is_opening(&self) -> bool {
-        self.parked.values().any(Parked::is_opening) || self.groups.values().any(Group::is_on_trial)
+        self.parked.values().any(Parked::is_opening) || self.groups.values().any(ShardCopy::is_on_trial)
     }
 
     /// Every copy, tombstones aside. `requests_total` is left at zero.
@@ -173,10 +173,10 @@ impl Replicas {
         let stopped = self.parked.iter().map(|(id, parked)| {
             let wait =
                 if matches!(parked.state, State::Unreadable) { Wait::Unreadable } else { Wait::Stopped };
-            Group::report_unopened(*id, parked.reason.clone().map(wait))
+            ShardCopy::report_unopened(*id, parked.reason.clone().map(wait))
         });
         let awaited = self.awaited_from_set_aside(now.moment).into_iter();
-        let stopped = stopped.chain(awaited.map(|id| Group::report_unopened(id, None)));
+        let stopped = stopped.chain(awaited.map(|id| ShardCopy::report_unopened(id, None)));
         let mut reports: Vec<_> =
             self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
         for report in &mut reports {
@@ -198,12 +198,12 @@ impl Replicas {
     pub fn metrics(&self) -> Vec<(String, u64)> {
         let totals = &self.node.totals;
         let count =
-            |test: fn(&Group) -> bool| self.groups.values().filter(|group| test(group)).count() as u64;
+            |test: fn(&ShardCopy) -> bool| self.groups.values().filter(|group| test(group)).count() as u64;
         let metrics = [
             ("groups", self.groups.len() as u64),
-            ("groups_led", count(Group::is_leader)),
+            ("groups_led", count(ShardCopy::is_leader)),
             ("groups_suspect", count(|group| !group.is_current())),
-            ("groups_copying", count(Group::is_copying)),
+            ("groups_copying", count(ShardCopy::is_copying)),
             ("groups_stopped", self.parked.len() as u64),
             ("copies_set_aside", self.data.list(SET_ASIDE).map_or(0, |names| names.len() as u64)),
             ("damaged_entries", self.groups.values().map(|group| group.log().damaged().len() as u64).sum()),

@@ -168,7 +168,7 @@ impl Replicas {
             }
         };
         let identity = Identity::new(&self.node.settings, id, history);
-        let recorded = Recorded::new(identity, part.membership.clone(), part.seats.clone(), true);
+        let recorded = Recorded::new(identity, part.membership.clone(), part.incarnations.clone(), true);
         if !self.groups.contains_key(&id) && self.create(part.term, snapshot.clone(), recorded) {
             self.node.totals.snapshots_installed += 1;
         }

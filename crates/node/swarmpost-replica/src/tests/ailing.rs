@@ -36,7 +36,7 @@ fn a_hung_member_that_is_declared_lost_is_not_waited_for() {
 
 #[test]
 fn a_swarm_recovers_from_a_power_cut_though_one_disk_is_full_and_behind() {
-    let mut cluster = Cluster::with_ballast();
+    let mut cluster = Cluster::with_reserve_file();
     fill(&mut cluster, 5);
     cluster.save_many(GROUP, 20, 3000);
     cluster.power_off(1..=5);
@@ -47,7 +47,7 @@ fn a_swarm_recovers_from_a_power_cut_though_one_disk_is_full_and_behind() {
 
 #[test]
 fn full_disks_elect_a_leader_and_serve_reads() {
-    let mut cluster = Cluster::with_ballast();
+    let mut cluster = Cluster::with_reserve_file();
     cluster.save();
     cluster.run(secs(2));
     for _ in 0..5 {
@@ -64,7 +64,7 @@ fn full_disks_elect_a_leader_and_serve_reads() {
 
 #[test]
 fn a_full_disk_with_one_segment_frees_what_has_expired() {
-    let mut cluster = Cluster::with_ballast();
+    let mut cluster = Cluster::with_reserve_file();
     let index = cluster.save_many(GROUP, 10, 3000);
     cluster.run(secs(2));
     fill(&mut cluster, 5);
@@ -260,7 +260,7 @@ fn a_copy_counts_though_it_lacks_an_entry_that_every_other_lacks_too() {
 
 #[test]
 fn beside_two_full_disks_an_entry_that_may_have_been_committed_holds_up_only_its_own_readers() {
-    let mut cluster = Cluster::with_ballast();
+    let mut cluster = Cluster::with_reserve_file();
     [4, 5].into_iter().for_each(|id| fill(&mut cluster, id));
     cluster.save_many(GROUP, 20, 3000);
     cluster.run(secs(2));

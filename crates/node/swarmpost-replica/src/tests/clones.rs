@@ -5,8 +5,8 @@ use crate::rule::Standing;
 use crate::wire::{Body, Canvass, Note, Position};
 use crate::{Freshness, Lead};
 
-/// Node 1 is copied, and the copy is seated while the original is cut off with nodes 2 and 3.
-pub fn with_a_seated_clone() -> Cluster {
+/// Node 1 is copied, and the copy is recorded while the original is cut off with nodes 2 and 3.
+pub fn with_a_recorded_clone() -> Cluster {
     let mut cluster = Cluster::new(5, 5);
     cluster.plan(GROUP, 1..=5, Some(4));
     cluster.until("a handover", secs(2), |cluster| cluster.leader(GROUP) == Some(4));
@@ -14,14 +14,14 @@ pub fn with_a_seated_clone() -> Cluster {
     cluster.clone_node(1, &cluster.backup(1));
     cluster.isolate(&[1]);
     cluster.start([1 + TWIN]);
-    cluster.until("the clone's seat", secs(2), |cluster| cluster.node(1 + TWIN).is_current(GROUP));
+    cluster.until("the clone's incarnation", secs(2), |cluster| cluster.node(1 + TWIN).is_current(GROUP));
     cluster.heal();
     cluster
 }
 
 #[test]
 fn an_original_and_its_clone_do_not_each_make_a_majority() {
-    let mut cluster = with_a_seated_clone();
+    let mut cluster = with_a_recorded_clone();
     cluster.isolate(&[1, 2, 3]);
     cluster.save();
     cluster.assert_elects_nobody(&[1, 2, 3]);
@@ -32,12 +32,12 @@ fn an_original_and_its_clone_do_not_each_make_a_majority() {
 }
 
 #[test]
-fn a_seat_that_is_not_known_to_be_committed_already_unseats() {
+fn an_incarnation_that_is_not_known_to_be_committed_already_replaces() {
     let mut cluster = Cluster::new(5, 5);
     cluster.clone_node(5, &cluster.backup(5));
     cluster.isolate(&[5]);
-    // Nodes 3 and 4 get the seat, but never hear that it is committed.
-    let seat = cluster.node(1).last_index(GROUP).unwrap() + 1;
+    // Nodes 3 and 4 get the incarnation, but never hear that it is committed.
+    let incarnation = cluster.node(1).last_index(GROUP).unwrap() + 1;
     cluster.lose(move |_, to, note| {
         let commit = match &note.body {
             Body::Commit(commit) => commit.index,
@@ -45,11 +45,14 @@ fn a_seat_that_is_not_known_to_be_committed_already_unseats() {
             Body::Append(append) => append.commit,
             _ => 0,
         };
-        [3, 4].contains(&to) && commit >= seat
+        [3, 4].contains(&to) && commit >= incarnation
     });
     cluster.start([5 + TWIN]);
-    cluster.until("the clone's seat", secs(2), |cluster| cluster.node(5 + TWIN).is_current(GROUP));
-    assert!(cluster.node(3).last_index(GROUP) >= Some(seat) && cluster.node(3).committed(GROUP) < Some(seat));
+    cluster.until("the clone's incarnation", secs(2), |cluster| cluster.node(5 + TWIN).is_current(GROUP));
+    assert!(
+        cluster.node(3).last_index(GROUP) >= Some(incarnation)
+            && cluster.node(3).committed(GROUP) < Some(incarnation)
+    );
     cluster.heal();
     cluster.isolate(&[3, 4, 5]);
     cluster.save();
@@ -92,8 +95,8 @@ fn a_leftover_watermark_does_not_vouch_for_the_folder_that_a_node_has_moved_from
 }
 
 #[test]
-fn a_leader_whose_clone_was_seated_is_seated_again_before_it_counts() {
-    let mut cluster = with_a_seated_clone();
+fn a_leader_whose_clone_was_recorded_is_recorded_again_before_it_counts() {
+    let mut cluster = with_a_recorded_clone();
     cluster.destroy(1 + TWIN);
     cluster.plan(GROUP, 1..=5, Some(1));
     cluster.until("its lead", secs(5), |cluster| matches!(cluster.lead(1), Lead::Here { .. }));

@@ -159,7 +159,7 @@ impl Cluster {
     }
 
     /// Five voters that keep room for a full disk.
-    pub fn with_ballast() -> Self {
+    pub fn with_reserve_file() -> Self {
         let mut cluster = Self::new(5, 5);
         cluster.ballast_bytes_max = 4 << 20;
         cluster.kill(1..=5);

@@ -1,6 +1,6 @@
 //! What waits for the next frame, what does not, and when the voters' word stands in for the leader's.
 
-use super::clones::with_a_seated_clone;
+use super::clones::with_a_recorded_clone;
 use super::cluster::{Cluster, GROUP, TWIN, ms, secs};
 use crate::wire::Body;
 use crate::{Freshness, Topics};
@@ -176,8 +176,8 @@ fn a_voter_with_an_old_disk_does_not_vouch() {
 }
 
 #[test]
-fn a_voter_whose_clone_has_taken_its_seat_does_not_vouch() {
-    let mut cluster = with_a_seated_clone();
+fn a_voter_whose_clone_has_taken_its_incarnation_does_not_vouch() {
+    let mut cluster = with_a_recorded_clone();
     cluster.isolate(&[1, 2, 3]);
     // Node 2 still hears the leader's pulses.
     cluster.cut.retain(|pair| ![(2, 4), (4, 2)].contains(pair));

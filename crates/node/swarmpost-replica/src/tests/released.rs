@@ -1,4 +1,4 @@
-//! What earlier releases stored. Release 0.1.0 has a log with no identity, a watermark with no seat, and a tombstone with no holder.
+//! What earlier releases stored. Release 0.1.0 has a log with no identity, a watermark with no incarnation, and a tombstone with no holder.
 
 use swarmpost_base::{NodeId, ShardId, codec};
 use swarmpost_disk::MemoryDisk;
@@ -6,9 +6,9 @@ use swarmpost_log::{Config, HardState, Log, Snapshot, with_checksum};
 
 use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
 use crate::identity::Identity;
+use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::recorded::Recorded;
-use crate::seats::Seats;
 use crate::wire::{Body, Note};
 use crate::{Entry, KIND_DATA};
 
@@ -153,7 +153,7 @@ fn logs_that_nodes_wrote_under_their_former_numbers_go_on_as_suspects() {
         };
         let extra = codec::encode_versioned(
             2,
-            &(identity, Membership::founding(&ids(1..=5)), Seats::default(), false),
+            &(identity, Membership::founding(&ids(1..=5)), Incarnations::default(), false),
         );
         write_log(&cluster.machines[&id].data, extra, &[OURS]);
     }
@@ -182,7 +182,7 @@ fn a_log_that_recorded_no_gaps_keeps_its_former_holders_and_its_mail() {
             history: Default::default(),
             holder: NodeId(id),
         };
-        let fields = (identity, Membership::founding(&ids(1..=5)), Seats::default(), false, ids([9]));
+        let fields = (identity, Membership::founding(&ids(1..=5)), Incarnations::default(), false, ids([9]));
         let extra = codec::encode_versioned(3, &fields);
         assert_eq!(Vec::from_iter(Recorded::decode(&extra, identity).unwrap().former_holders), ids([9]));
         write_log(&cluster.machines[&id].data, extra, &[OURS]);

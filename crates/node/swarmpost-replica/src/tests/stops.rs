@@ -71,13 +71,13 @@ fn two_resumed_members_do_not_complete_a_bare_majority_since_both_could_be_resto
 }
 
 #[test]
-fn a_seat_spends_a_note_so_a_backup_of_it_is_a_suspect_even_to_refilled_peers() {
+fn an_incarnation_spends_a_note_so_a_backup_of_it_is_a_suspect_even_to_refilled_peers() {
     let mut cluster = Cluster::new(5, 5);
     cluster.stop([1, 2]);
     let backups = [1, 2].map(|id| cluster.backup(id));
     cluster.start([1, 2]);
     cluster.assert_heals();
-    // The seats reach nodes 3 and 4 only with a snapshot.
+    // The incarnations reach nodes 3 and 4 only with a snapshot.
     let index = cluster.save();
     cluster.run(ms(10));
     (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.compact(GROUP, index, "state".into())));
@@ -127,7 +127,7 @@ fn a_suspects_acknowledgment_does_not_count_once_it_has_fallen_silent() {
     cluster.power_off([2, 3]);
     let index = cluster.node(1).last_index(GROUP).unwrap() + 1;
     cluster.start([2, 3]);
-    cluster.until("their seats", secs(1), |cluster| cluster.node(3).last_index(GROUP) > Some(index));
+    cluster.until("their incarnations", secs(1), |cluster| cluster.node(3).last_index(GROUP) > Some(index));
     cluster.run(ms(20));
     cluster.wipe([3]);
     cluster.run(secs(10));

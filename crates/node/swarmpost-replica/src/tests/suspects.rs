@@ -255,7 +255,9 @@ fn an_old_disk_does_not_pass_the_watermark_on_its_second_start() {
     cluster.lose(move |from, to, note| {
         nonce = if from == 2 { Some(note.standing.nonce()) } else { nonce };
         let Body::Heartbeat(heartbeat) = note.body else { return false };
-        to == 2 && heartbeat.cleared.is_some() && heartbeat.cleared.map(|seat| seat.nonce) == nonce
+        to == 2
+            && heartbeat.cleared.is_some()
+            && heartbeat.cleared.map(|incarnation| incarnation.nonce) == nonce
     });
     for _ in 0..2 {
         cluster.start([2]);

@@ -6,13 +6,13 @@
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_wire::report::Reached;
 
-use crate::group::Group;
+use crate::group::ShardCopy;
 use crate::node::Node;
 use crate::peers::TICK;
 use crate::rule::{self, Answer, Standing};
 use crate::wire::Position;
 
-impl Group {
+impl ShardCopy {
     /// Whether these answers elect this copy, or commit its entry.
     pub fn suffices(&self, node: &Node, now: Moment, answer: impl Fn(NodeId) -> Answer) -> bool {
         let answer = |voter| self.weigh(voter, answer(voter));

@@ -1,4 +1,4 @@
-//! Room that is kept for a full disk. Votes, seats and snapshots must still be written there, or it could neither help to
+//! Room that is kept for a full disk. Votes, incarnations and snapshots must still be written there, or it could neither help to
 //! elect a leader nor ever free itself. It is given up a little at a time, since another program may take the rest.
 
 use std::{io, sync::Arc};
@@ -15,7 +15,7 @@ const BYTES_FOR_SNAPSHOTS: u64 = 256 * 1024;
 const BYTES_PER_GROUP: u64 = 16 * 1024;
 const PAGE: u64 = PAGE_BYTES as u64;
 
-pub struct Ballast {
+pub struct ReserveFile {
     disk: Arc<dyn Disk>,
     bytes_max: u64,
     /// The size that it was last given, unless some has been given up since.
@@ -23,7 +23,7 @@ pub struct Ballast {
     pub job: Option<JobId>,
 }
 
-impl Ballast {
+impl ReserveFile {
     pub fn new(settings: &Settings, disk: Arc<dyn Disk>) -> Self {
         Self { disk, bytes_max: settings.ballast_bytes_max, asked_bytes: None, job: None }
     }
