@@ -87,6 +87,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Replacing the operator's key](operator-key.md)
 - [One test of health](health.md)
 - [Asking the members, afresh](status.md)
+- [The operator's decisions, as facts that merge](operator-facts.md)
 
 ## Testing and measuring
 

@@ -7,7 +7,7 @@ Status: open
 **Cause.** Nothing that was restored knows of the replacement.
 
 **Why no fix is possible inside the network.** The nodes are then, byte for byte, those that rightly answered the old key on the day of the backup. Whatever made them refuse it now would have made them refuse it then.
-Only something outside the backups can tell them. One node that was not restored does, and so does the operator's `network new-history`, which hands the network to the new key again. Until then a thief with the old key can act first.
+Only something outside the backups can tell them. One node that was not restored does, and so does any command from the operator's folder, which [merges its facts](operator-facts.md) and so hands the network to the new key again. Until then a thief with the old key can act first.
 Workers who had seen the replacement refuse a history that the old key begins.
 
 **Test**, expected to fail: `seized::open_k38_a_replaced_key_…` in the simulator.
