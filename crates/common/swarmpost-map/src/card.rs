@@ -48,7 +48,7 @@ impl NodeCard {
             more_addresses: Vec::new(),
             serial: 0,
             site: None,
-            extras: Extras::new(),
+            extras: Extras::default(),
         }
     }
 

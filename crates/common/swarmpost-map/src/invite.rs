@@ -77,7 +77,7 @@ impl Invite {
             operator: map.about.operator,
             history_start: map.about.history_start(),
             dns_name: map.about.dns_name.clone(),
-            extras: Extras::new(),
+            extras: Extras::default(),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod annex;
 mod card;
 mod changes;
+mod epochs;
 mod exclusions;
 mod genesis;
 mod history;
@@ -23,14 +24,16 @@ mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
 pub use card::NodeCard;
+pub use epochs::{Epoch, EpochName, Epochs, LossKind, SavedAt, ServedTime, time_step};
 pub use genesis::{Genesis, GenesisError};
 pub use history::History;
 pub use invite::{Invite, InvitedRelay, Pass, PassRecord};
-pub use map::{About, Contact, Duty, Extras, Map, OnionKey, Placement, Relay};
+pub use map::{About, Contact, Duty, Map, OnionKey, Placement, Relay};
 pub use network::Network;
 pub use renumbering::Renumbering;
 pub use roster::{Departure, Founder, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
 pub use sites::{SiteId, check_site_name, members_per_site_max};
+pub use swarmpost_base::Extras;
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use worker::WorkerMap;

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, iter, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey};
+use swarmpost_base::{
+    Extras, HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey,
+};
 
 use crate::{Annex, History};
 
@@ -89,9 +91,6 @@ impl About {
     }
 }
 
-/// Numbered fields. A reader keeps those that it does not know, so that signatures hold.
-pub type Extras = BTreeMap<u8, Vec<u8>>;
-
 /// The one thing that a host's relays do, so that none sees both ends of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -148,7 +147,7 @@ pub struct Relay {
 impl Relay {
     /// A relay with one address.
     pub fn new(host: HostId, duty: Duty, contact: Contact) -> Self {
-        Self { host, duty, contact, more_addresses: Vec::new(), extras: Extras::new() }
+        Self { host, duty, contact, more_addresses: Vec::new(), extras: Extras::default() }
     }
 
     /// Every address at which workers may dial it.

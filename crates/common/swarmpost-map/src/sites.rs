@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MAX};
-use swarmpost_base::{HostId, NodeId, codec};
+use swarmpost_base::{Extra, HostId, NodeId};
 
 use crate::{Column, NodeCard, Relay, Roster};
 
@@ -11,7 +11,7 @@ const SITE_NAMES: Column<String> = Column::new(0);
 /// In the roster, by host.
 const HOST_SITES: Column<SiteId> = Column::new(1);
 /// Among a relay's extras.
-const RELAY_SITE: u8 = 0;
+const RELAY_SITE: Extra<SiteId> = Extra::new(0);
 
 const SITE_NAME_BYTES_MAX: usize = 63;
 
@@ -97,7 +97,7 @@ impl Roster {
 impl Relay {
     /// Where it stands, if the operator has said. Workers learn no site's name.
     pub fn site(&self) -> Option<SiteId> {
-        codec::decode(self.extras.get(&RELAY_SITE)?).ok()
+        self.extras.get(RELAY_SITE)
     }
 
     /// Whether both are known to stand in one site.
@@ -107,7 +107,7 @@ impl Relay {
 
     /// This relay, in `site`.
     pub fn in_site(mut self, site: Option<SiteId>) -> Self {
-        self.extras.extend(site.map(|site| (RELAY_SITE, codec::encode(&site))));
+        site.iter().for_each(|site| self.extras.set(RELAY_SITE, site));
         self
     }
 }

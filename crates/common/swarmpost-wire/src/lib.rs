@@ -1,11 +1,12 @@
 //! Every message that crosses a link. All are postcard; new variants go at the end of their enum.
 //!
-//! - [`mail`]: worker and swarm member, inside the onion.
+//! - [`mail`]: worker and swarm member, inside the onion, and [`custody`]: its extras.
 //! - [`record`]: a mailbox's signed record, [`held`]: how it changes, and [`keeping`]: what its swarm says of it.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
+pub mod custody;
 mod health;
 pub mod held;
 pub mod keeping;

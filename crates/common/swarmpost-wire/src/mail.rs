@@ -467,6 +467,9 @@ pub enum Refusal {
     /// The head with this ID is saved, and has the same label: the same first [`MessageId::LABEL_BYTES`].
     #[error("another message has that ID")]
     IdTaken(MessageId),
+    /// The shard is not in the epoch that the request requires. The reply has [`crate::custody::EPOCHS`].
+    #[error("the swarm has started again, and may have lost earlier mail")]
+    OtherEpoch,
 }
 
 impl From<RecordError> for Refusal {

@@ -1,0 +1,267 @@
+//! Where each shard's log may have been cut, so that a sender can tell whether it still has their mail.
+//!
+//! No node can tell a restore from a reboot. So a shard says what it had at each such start, and senders compare.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::ShardId;
+
+use crate::{Column, Map, Roster};
+
+/// In the map, by shard.
+const EPOCHS: Column<Epochs> = Column::new(16);
+/// In the roster.
+const TIME: Column<ServedTime> = Column::new(16);
+
+/// The most epochs that a shard lists.
+const EPOCHS_MAX: usize = 32;
+/// How long an epoch is listed after the next has begun.
+const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
+
+/// Seconds for which the directory has seen every shard served. Mail ages at least as fast, and a restore takes it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ServedTime(pub u32);
+
+impl ServedTime {
+    /// Zero if `earlier` is in fact later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_secs(self.0.saturating_sub(earlier.0).into())
+    }
+}
+
+/// Random, since a restored shard would count the same numbers again. The default names the epoch of a shard's founding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EpochName(pub [u8; 4]);
+
+/// A stretch of a shard's log in which no saved mail can have gone unnoticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Its name.
+    pub name: EpochName,
+    /// The log index through which it has all earlier mail.
+    pub kept: u64,
+    /// When it began.
+    pub began: ServedTime,
+    /// Set if a loss became known in it.
+    pub loss: Option<LossKind>,
+}
+
+/// How a loss became known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossKind {
+    /// By `accept-loss` or `new-history`.
+    Declared,
+    /// By a sender's stub.
+    Proven,
+}
+
+/// Where and when a shard saved some mail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedAt {
+    /// The shard's epoch.
+    pub epoch: EpochName,
+    /// No entry of that mail has a higher log index.
+    pub index: u64,
+    /// When.
+    pub time: ServedTime,
+}
+
+/// One shard's epochs. That of its founding is never listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epochs {
+    /// The one before those listed.
+    before: EpochName,
+    /// Oldest first.
+    listed: Vec<Epoch>,
+    /// Mail that is this many seconds old has certainly expired.
+    life_seconds: u32,
+    /// The epochs that ended by then are too old to be named, and their mail is left to rest.
+    forgotten: Option<ServedTime>,
+}
+
+impl Epochs {
+    /// The name of the latest.
+    pub fn current(&self) -> EpochName {
+        self.listed.last().map_or(self.before, |epoch| epoch.name)
+    }
+
+    /// Oldest first.
+    pub fn listed(&self) -> &[Epoch] {
+        &self.listed
+    }
+
+    /// The last in which a loss became known.
+    pub fn last_loss(&self) -> Option<&Epoch> {
+        self.listed.iter().rfind(|epoch| epoch.loss.is_some())
+    }
+
+    /// Those that followed `name`, if that is among these.
+    pub fn after(&self, name: EpochName) -> Option<&[Epoch]> {
+        let place = self.listed.iter().position(|epoch| epoch.name == name).map(|place| place + 1);
+        Some(&self.listed[place.or((name == self.before).then_some(0))?..])
+    }
+
+    /// Whether these go on from `other`, by at least one epoch.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        self.after(other.current()).is_some_and(|later| !later.is_empty())
+    }
+
+    /// Whether the shard lost that mail before it expired.
+    pub fn has_lost(&self, saved: SavedAt) -> bool {
+        let cut = match self.after(saved.epoch) {
+            Some(later) => later.iter().find(|epoch| epoch.kept < saved.index),
+            None if Some(saved.time) <= self.forgotten => None,
+            // Its whole epoch was given up, and no sooner than this.
+            None => match self.listed.first() {
+                None => return true,
+                first => first,
+            },
+        };
+        cut.is_some_and(|cut| cut.began.since(saved.time).as_secs() < self.life_seconds.into())
+    }
+
+    /// Whether that mail shows a loss later than the last that is known.
+    pub fn is_news_of_loss(&self, saved: SavedAt) -> bool {
+        let told = self.last_loss();
+        let untold = told.and_then(|told| self.after(told.name)).unwrap_or(&self.listed);
+        match self.after(saved.epoch) {
+            Some(later) => {
+                later.iter().find(|epoch| epoch.kept < saved.index).is_some_and(|cut| untold.contains(cut))
+            }
+            // Older mail may have gone in the loss that is known, or be of an epoch that is no longer listed.
+            None => untold.first().is_some_and(|first| {
+                first.began < saved.time || first.began == saved.time && self.before == EpochName::default()
+            }),
+        }
+    }
+
+    /// Adds an epoch, and forgets the oldest.
+    pub fn begin(&mut self, epoch: Epoch, retention: Duration) {
+        // A shard's clock loses a little at each restart, and a leader's time may be one step old.
+        let life = retention.saturating_add(retention / 14 + 2 * time_step(retention));
+        self.life_seconds = life.as_secs().try_into().unwrap_or(u32::MAX);
+        self.listed.push(epoch);
+        while let [first, second, ..] = self.listed[..] {
+            if epoch.began.since(second.began) > LISTED_FOR.max(life) {
+                self.forgotten = Some(first.began);
+            } else if self.listed.len() <= EPOCHS_MAX {
+                break;
+            }
+            self.before = first.name;
+            self.listed.remove(0);
+        }
+    }
+
+    /// Notes that a sender has shown a loss.
+    pub fn note_proof(&mut self) {
+        self.listed.last_mut().into_iter().for_each(|epoch| epoch.loss = Some(LossKind::Proven));
+    }
+}
+
+/// How often the directory advances [`Roster::time`].
+pub fn time_step(retention: Duration) -> Duration {
+    (retention / 14).clamp(Duration::from_secs(30), Duration::from_hours(1))
+}
+
+impl Map {
+    /// A shard's epochs, as its leader last told the directory.
+    pub fn epochs(&self, shard: ShardId) -> Epochs {
+        self.annex.get(EPOCHS, shard.0.into()).unwrap_or_default()
+    }
+
+    /// Publishes them.
+    pub fn set_epochs(&mut self, shard: ShardId, epochs: &Epochs) {
+        self.annex.set(EPOCHS, shard.0.into(), epochs);
+    }
+
+    /// The shards whose last loss no operator has declared, if a sender proved it within a message's life of `now`.
+    pub fn proven_losses(&self, now: ServedTime) -> Vec<ShardId> {
+        let is_proven = |epochs: &Epochs| {
+            epochs.last_loss().is_some_and(|epoch| {
+                epoch.loss == Some(LossKind::Proven)
+                    && now.since(epoch.began).as_secs() < epochs.life_seconds.into()
+            })
+        };
+        let rows = self.annex.rows(EPOCHS).filter(|(_, epochs)| is_proven(epochs));
+        rows.map(|(shard, _)| ShardId(shard as u32)).collect()
+    }
+}
+
+impl Roster {
+    /// The time, at most one [`time_step`] ago.
+    pub fn time(&self) -> ServedTime {
+        self.annex.get(TIME, 0).unwrap_or_default()
+    }
+
+    /// Sets it.
+    pub fn set_time(&mut self, time: ServedTime) {
+        self.annex.set(TIME, 0, &time);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: u32 = 24 * 3600;
+
+    /// Each is a name, the index that it kept, and its day.
+    fn epochs(all: &[(u8, u64, u32)]) -> Epochs {
+        let mut epochs = Epochs::default();
+        all.iter().for_each(|&one| begin(&mut epochs, one));
+        epochs
+    }
+
+    fn begin(epochs: &mut Epochs, (name, kept, day): (u8, u64, u32)) {
+        let epoch = Epoch { name: EpochName([name; 4]), kept, began: ServedTime(day * DAY), loss: None };
+        epochs.begin(epoch, Duration::from_hours(14 * 24));
+    }
+
+    fn saved(name: u8, index: u64, day: u32) -> SavedAt {
+        SavedAt { epoch: EpochName([name; 4]), index, time: ServedTime(day * DAY) }
+    }
+
+    #[test]
+    fn mail_is_lost_if_a_later_epoch_cut_it_or_its_own_is_gone() {
+        let epochs = epochs(&[(1, 50, 1), (2, 90, 2)]);
+        assert!(![saved(0, 50, 0), saved(1, 90, 1), saved(2, 999, 2)].iter().any(|at| epochs.has_lost(*at)));
+        assert!([saved(0, 51, 0), saved(1, 91, 1), saved(7, 3, 1)].iter().all(|at| epochs.has_lost(*at)));
+        assert!(Epochs::default().has_lost(saved(7, 3, 1)) && !Epochs::default().has_lost(saved(0, 3, 1)));
+    }
+
+    #[test]
+    fn mail_that_had_expired_before_the_cut_stays_gone_however_late_its_sender_looks() {
+        let burnt = epochs(&[(5, 0, 30), (6, 70, 60)]);
+        for name in [0, 7] {
+            assert!(!burnt.has_lost(saved(name, 9, 14)) && burnt.has_lost(saved(name, 9, 16)));
+        }
+    }
+
+    #[test]
+    fn years_of_reboots_lose_nothing_and_prove_nothing() {
+        let all = Vec::from_iter((1..200).map(|n| (n, u64::from(n) * 10, u32::from(n) * 5)));
+        let epochs = epochs(&all);
+        assert_eq!(epochs.listed().len(), 20);
+        for n in 0..200 {
+            let at = saved(n, u64::from(n) * 10 + 10, u32::from(n) * 5 + 5);
+            assert!(!epochs.has_lost(at) && !epochs.is_news_of_loss(at), "{n}");
+        }
+    }
+
+    #[test]
+    fn an_epoch_that_was_crowded_out_causes_a_resend_but_no_alarm() {
+        let epochs = epochs(&Vec::from_iter((1..50).map(|n| (n, 10, 0))));
+        assert!(epochs.has_lost(saved(2, 5, 0)) && !epochs.is_news_of_loss(saved(2, 5, 0)));
+    }
+
+    #[test]
+    fn a_known_loss_is_no_news_after_a_reboot() {
+        let mut epochs = epochs(&[(1, 50, 1)]);
+        assert!(epochs.is_news_of_loss(saved(0, 60, 1)) && epochs.is_news_of_loss(saved(7, 60, 1)));
+        epochs.note_proof();
+        begin(&mut epochs, (2, 90, 3));
+        assert!(!epochs.is_news_of_loss(saved(0, 95, 1)) && !epochs.is_news_of_loss(saved(7, 60, 2)));
+        assert!(epochs.is_news_of_loss(saved(1, 95, 3)));
+    }
+}

@@ -1,0 +1,46 @@
+//! What lets a sender notice that saved mail has been lost, and prove it. All of it travels as extras of sends and probes.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Extra, codec};
+use swarmpost_map::{EpochName, Epochs, SavedAt};
+
+/// In a request. Only then does the reply have extras.
+pub const CHECKED: Extra<Checked> = Extra::new(0);
+/// In a request: the stub of mail that has been lost.
+pub const LOST: Extra<Stub> = Extra::new(1);
+
+/// In a reply: for all that it calls saved.
+pub const STUB: Extra<Stub> = Extra::new(0);
+/// In a reply: the shard's epochs, if the request did not name the latest.
+pub const EPOCHS: Extra<Epochs> = Extra::new(1);
+
+/// How far a sender has followed a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    /// The latest epoch that it knows.
+    pub epoch: EpochName,
+    /// Whether to refuse the request in any other, so that lost mail can go ahead of it.
+    pub is_required: bool,
+}
+
+/// A leader's word on where it saved some mail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stub {
+    /// For [`Epochs::has_lost`].
+    pub saved: SavedAt,
+    mac: [u8; 8],
+}
+
+impl Stub {
+    /// Makes one with a `key` that only the shard's members have.
+    pub fn new(key: &[u8; 32], saved: SavedAt) -> Self {
+        let mac = blake3::keyed_hash(&blake3::derive_key("swarmpost 5 stub", key), &codec::encode(&saved));
+        Self { saved, mac: *mac.as_bytes().first_chunk().expect("a hash has 32 bytes") }
+    }
+
+    /// Whether it was made with `key`.
+    pub fn is_made_with(&self, key: &[u8; 32]) -> bool {
+        // Hashes are compared in constant time.
+        blake3::hash(&self.mac) == blake3::hash(&Self::new(key, self.saved).mac)
+    }
+}
