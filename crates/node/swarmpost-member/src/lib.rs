@@ -27,6 +27,7 @@ mod leader;
 mod ledger;
 mod member;
 mod metrics;
+mod note;
 mod openers;
 mod peer;
 mod placement;

@@ -259,7 +259,18 @@ impl Member {
                 let own = self.shards.replicas.room_bytes().unwrap_or(theirs);
                 self.shards.ration.hear_room(from, theirs, own)
             }
+            Ok(Message::Mirror(letter)) => self.shards.hear_letter(cx, from, letter),
             Err(error) => tracing::debug!(%from, %error, "ignoring a frame from another member"),
+        }
+    }
+
+    fn deliver_letters(&mut self, cx: &mut Context<'_>) {
+        for (node, letter) in mem::take(&mut self.shards.letters) {
+            if node == cx.me {
+                self.shards.hear_letter(cx, node, letter);
+            } else {
+                Message::Mirror(letter).send(cx, node);
+            }
         }
     }
 
@@ -331,7 +342,7 @@ impl Role for Member {
                 self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
                 self.reads.peer_down(peer);
-                self.shards.ration.forget(peer);
+                self.shards.node_down(peer);
             }
             Some(Event::Stop) if self.life == Life::Serving => {
                 self.life = Life::HandingOver;
@@ -348,6 +359,7 @@ impl Role for Member {
         for (shard, recipients) in self.shards.advance(cx) {
             self.reads.shard_changed(&self.shards, shard, &recipients);
         }
+        self.deliver_letters(cx);
         self.deliver_outcomes(cx);
         for member in self.shards.ration.take_questions(now).into_iter().filter(|member| *member != self.me) {
             Message::AskRoom.send(cx, member);

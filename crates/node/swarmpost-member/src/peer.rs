@@ -8,6 +8,8 @@ use swarmpost_service::Context;
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::PeerFrame;
 
+use crate::leader::Letter;
+
 const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub enum Message {
     AskRoom,
     /// What the sender's disk can take before it counts as full.
     Room(u64),
+    /// Between the leaders of a shard and of its mirror.
+    Mirror(Letter),
 }
 
 impl Message {

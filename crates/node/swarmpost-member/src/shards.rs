@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
 use rand::SeedableRng;
-use swarmpost_base::{MailboxId, Moment, NetworkId, Now, Random, ShardId};
+use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
@@ -13,7 +13,9 @@ use swarmpost_wire::mail::Refusal;
 use crate::command::{Command, Rules};
 use crate::index::Index;
 use crate::keeper::Keeper;
-use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, Ration, Survey, refused};
+use crate::leader::{
+    Answer, Asker, Body, Chores, Desk, Leader, Letter, NodeBacklog, Ration, Survey, refused,
+};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
 use crate::shard::{Shard, Standing};
@@ -31,6 +33,8 @@ pub struct Shards {
     pub held: BTreeMap<ShardId, Shard>,
     /// Outcomes for the member to deliver.
     pub outcomes: Vec<(Asker, Outcome)>,
+    /// Letters for it to send.
+    pub letters: Vec<(NodeId, Letter)>,
     /// Whether some shard has a new leader since the member last looked.
     pub leader_found: bool,
     pub rebuilds_total: u64,
@@ -61,6 +65,7 @@ impl Shards {
             keeper,
             held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
             outcomes: Vec::new(),
+            letters: Vec::new(),
             leader_found: false,
             rebuilds_total: 0,
             applied_bytes_total: 0,
@@ -105,6 +110,7 @@ impl Shards {
             }
             bytes += step.bytes;
             self.settle_lead(cx, id);
+            self.tend_mirrors(cx, id);
             changed.push((id, step.recipients));
         }
         self.applied_bytes_total += bytes as u64;
@@ -171,8 +177,41 @@ impl Shards {
         }
     }
 
+    fn tend_mirrors(&mut self, cx: &Context<'_>, id: ShardId) {
+        let applied = self.held.get(&id).and_then(|shard| shard.ledger.as_ref()).map(Ledger::applied);
+        if !matches!(self.replicas.lead(cx.now, id), Lead::Here { start, .. } if applied >= Some(start)) {
+            return;
+        }
+        if self.desk(cx, id).is_none_or(|mut desk| desk.tend_mirrors() == Chores::Unfinished) {
+            self.unfinished.insert(id);
+            self.next_retry.get_or_insert(next_tick(cx.now.moment));
+        }
+        if let Some(leader) = self.held.get_mut(&id).and_then(|shard| shard.leader.as_mut()) {
+            leader.mirrors.collect(&mut self.letters, &mut self.outcomes);
+        }
+    }
+
+    /// Takes a letter from another shard's leader.
+    pub fn hear_letter(&mut self, cx: &Context<'_>, from: NodeId, letter: Letter) {
+        let id = letter.to;
+        if let Some(mut desk) = self.desk(cx, id) {
+            desk.hear_letter(from, letter);
+            self.due.insert(id);
+        } else if matches!(letter.body, Body::Question(_)) {
+            let leader =
+                if let Lead::At(leader) = self.replicas.lead(cx.now, id) { Some(leader) } else { None };
+            self.letters.push((from, letter.answer(Answer::Elsewhere(leader))));
+        }
+    }
+
+    pub fn node_down(&mut self, node: NodeId) {
+        self.ration.forget(node);
+        let leaders = self.held.values_mut().filter_map(|shard| shard.leader.as_mut());
+        leaders.for_each(|leader| leader.mirrors.node_down(node));
+    }
+
     /// `None` unless this node leads the shard, and knows everything in its log.
-    fn desk(&mut self, cx: &Context<'_>, id: ShardId) -> Option<Desk<'_>> {
+    fn desk<'a>(&'a mut self, cx: &'a Context<'_>, id: ShardId) -> Option<Desk<'a>> {
         let Lead::Here { term, start } = self.replicas.lead(cx.now, id) else { return None };
         let shard = self.held.get_mut(&id).filter(|shard| shard.standing == Standing::InStep)?;
         let ledger = shard.ledger.as_ref().filter(|ledger| ledger.applied() + 1 >= start)?;
@@ -189,7 +228,6 @@ impl Shards {
         let leader = shard
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));
-        let (published, history_start) = (Rules::of(cx.network), cx.network.map.about.history_start());
         Some(Desk {
             now: cx.now,
             shard: id,
@@ -197,8 +235,8 @@ impl Shards {
             ledger,
             replicas: &mut self.replicas,
             ration: &mut self.ration,
-            published,
-            history_start,
+            published: Rules::of(cx.network),
+            network: cx.network,
         })
     }
 
@@ -300,7 +338,7 @@ impl Shards {
 
     pub fn wake_at(&self, now: Moment) -> Moment {
         let paused = |id| self.keeper.is_behind() && self.held.get(id).is_some_and(Shard::is_lagging);
-        if !self.due.iter().all(paused) || !self.outcomes.is_empty() {
+        if !self.due.iter().all(paused) || !self.outcomes.is_empty() || !self.letters.is_empty() {
             return now;
         }
         self.next_retry.map_or(self.next_round, |at| at.min(self.next_round))

@@ -41,6 +41,17 @@ pub enum Command<'a> {
     Put { mailbox: MailboxId, at: ShardTime, reserved: u64, put: Box<Put> },
     /// A record's lease has run out.
     Lapse(MailboxId),
+    /// As `Put`, for a record that goes to a mirror or comes back from one. The last piece has its note.
+    Copy {
+        mailbox: MailboxId,
+        at: ShardTime,
+        reserved: u64,
+        put: Box<Put>,
+        is_whole: bool,
+        note: Option<Bytes>,
+    },
+    /// A record's new [`crate::note::Note`].
+    Note { mailbox: MailboxId, note: Bytes },
 }
 
 impl<'a> Command<'a> {
@@ -60,6 +71,8 @@ impl<'a> Command<'a> {
                 Self::Mail(Mail { mailbox, .. })
                 | Self::Drop { mailbox, .. }
                 | Self::Put { mailbox, .. }
+                | Self::Copy { mailbox, .. }
+                | Self::Note { mailbox, .. }
                 | Self::Lapse(mailbox),
             ) => is_read(mailbox),
             Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_)) => false,

@@ -77,7 +77,7 @@ impl Draft {
                 let tail = self.push(Proposed { index, mailbox, item: None, bytes: 0, parts: None });
                 tail.dropped_parts = tail.dropped_parts.max(through[Lane::Bulk]);
             }
-            Command::Put { mailbox, ref put, .. } => {
+            Command::Put { mailbox, ref put, .. } | Command::Copy { mailbox, ref put, .. } => {
                 self.push(Proposed {
                     index,
                     mailbox,
@@ -86,7 +86,7 @@ impl Draft {
                     parts: None,
                 });
             }
-            Command::Confirm | Command::Lapse(_) => {}
+            Command::Confirm | Command::Lapse(_) | Command::Note { .. } => {}
             Command::Stamp { .. } => self.last_chore = index,
             Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
             Command::Rules(rules) => self.rules = Some(rules),

@@ -5,6 +5,7 @@ mod backlog;
 mod chores;
 mod draft;
 mod judge;
+mod mirrors;
 mod parts;
 mod ration;
 mod records;
@@ -12,9 +13,11 @@ mod records;
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
+use swarmpost_map::Network;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::{Mark, RecordError};
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Era, Lane, LossMark, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
@@ -22,6 +25,8 @@ pub use self::backlog::NodeBacklog;
 use self::backlog::{Backlog, is_bystander};
 pub use self::chores::Chores;
 use self::draft::Draft;
+use self::mirrors::Mirrors;
+pub use self::mirrors::{Answer, Body, Letter};
 use self::parts::Renewals;
 use self::ration::Account;
 pub use self::ration::{Ration, Survey};
@@ -46,6 +51,7 @@ pub struct Leader {
     flushed: u64,
     allowance: Allowance,
     renewals: Renewals,
+    pub mirrors: Mirrors,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
     next_lease_review: ShardTime,
@@ -75,8 +81,7 @@ pub struct Desk<'a> {
     pub ration: &'a mut Ration,
     /// The rules in this node's map.
     pub published: Rules,
-    /// The start of that map's history.
-    pub history_start: u64,
+    pub network: &'a Network,
 }
 
 /// How a request was judged.
@@ -97,6 +102,7 @@ impl Leader {
             flushed: 0,
             allowance: Allowance::default(),
             renewals: Renewals::default(),
+            mirrors: Mirrors::default(),
             clock,
             next_lease_review: ShardTime::default(),
             spare_room_since: None,
@@ -132,7 +138,8 @@ impl Leader {
     }
 
     pub fn resign(self, outcomes: &mut Vec<(Asker, Outcome)>) {
-        outcomes.extend(self.held.into_iter().map(|held| (held.asker, Outcome::Deposed)));
+        let askers = self.held.into_iter().map(|held| held.asker).chain(self.mirrors.askers());
+        outcomes.extend(askers.map(|asker| (asker, Outcome::Deposed)));
     }
 }
 
@@ -162,6 +169,9 @@ impl Desk<'_> {
         let reply = match verdict {
             Verdict::Now(reply) => reply,
             Verdict::OnCommit(reply) => match self.confirm_quorum() {
+                Ok(index) if reply == Reply::RecordPut && self.hold_for_mirror(asker, mailbox, index) => {
+                    return Ok(None);
+                }
                 Ok(index) => {
                     self.leader.held.push_back(Held { index, since: self.now.moment, asker, mailbox, reply });
                     *self.leader.held_by_mailbox.entry(mailbox).or_default() += 1;
@@ -177,6 +187,9 @@ impl Desk<'_> {
     fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
         let mailbox = &request.mailbox;
         match &request.op {
+            op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..)) if self.is_recovering(mailbox) => {
+                Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
+            }
             Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
             Op::Post { record, items } => {
                 let held = self.held(mailbox);
@@ -208,9 +221,17 @@ impl Desk<'_> {
     }
 
     fn check_era(&self, known: Era) -> Result<(), RecordError> {
+        if self.era().is_known_in(known) { Ok(()) } else { Err(RecordError::Lost(self.era())) }
+    }
+
+    fn era(&self) -> Era {
         let history = self.replicas.history(self.shard).filter(|history| history.number > 0);
-        let era = Era { maps: self.history_start, loss: history.map(|one| LossMark(one.mark.to_le_bytes())) };
-        if era.is_known_in(known) { Ok(()) } else { Err(RecordError::Lost(era)) }
+        Era { maps: self.age().maps, loss: history.map(|one| LossMark(one.mark.to_le_bytes())) }
+    }
+
+    fn age(&self) -> Age {
+        let history = self.replicas.history(self.shard).map_or(0, |history| history.number);
+        Age { maps: self.network.map.about.history_start(), history }
     }
 
     fn time(&self) -> ShardTime {

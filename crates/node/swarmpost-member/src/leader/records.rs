@@ -8,6 +8,7 @@ use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::record::{LEASE, Put};
 
 use super::{Desk, Verdict};
+use crate::clock::ShardTime;
 use crate::command::Command;
 use crate::ledger::Lease;
 
@@ -30,7 +31,7 @@ pub const LEASE_STEP: Duration = Duration::from_hours(12);
 
 impl Desk<'_> {
     /// The last in the log, committed or not.
-    fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
+    pub(super) fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
         self.leader.draft.lease(mailbox).or_else(|| self.ledger.lease(mailbox))
     }
 
@@ -54,6 +55,18 @@ impl Desk<'_> {
         if lease.is_some_and(|lease| lease.held == held && at - lease.renewed < RENEWAL_AGE_MIN) {
             return Ok(());
         }
+        let put = |at, reserved| Command::Put { mailbox: *mailbox, at, reserved, put: Box::new(put.clone()) };
+        self.propose_record(mailbox, held, put).map(|()| self.note_change(mailbox))
+    }
+
+    /// Finds room for `held`, and logs the `command` that brings it about.
+    pub(super) fn propose_record(
+        &mut self,
+        mailbox: &MailboxId,
+        held: Held,
+        command: impl FnOnce(ShardTime, u64) -> Command<'static>,
+    ) -> Result<(), Refusal> {
+        let (at, lease) = (self.time(), self.lease(mailbox));
         let (had, bytes) = (lease.map_or(0, |lease| lease.reserved), held.bytes() as u64);
         let wanted = 2 * bytes + HEADROOM_BYTES;
         let (needed, in_use) = (if had == 0 { wanted } else { bytes }, self.reserved());
@@ -65,9 +78,12 @@ impl Desk<'_> {
         if !self.replicas.has_room(self.now, self.shard) {
             return Err(Refusal::DiskFull);
         }
-        self.pay_if_new(mailbox)?;
-        let index =
-            self.propose(&Command::Put { mailbox: *mailbox, at, reserved, put: Box::new(put.clone()) })?;
+        let command = command(at, reserved);
+        // A copy was paid for where it was first put.
+        if matches!(command, Command::Put { .. }) {
+            self.pay_if_new(mailbox)?;
+        }
+        let index = self.propose(&command)?;
         self.leader.draft.note_lease(index, *mailbox, Lease { held, reserved, renewed: at });
         if offered < needed {
             self.leader.spare_room_since = Some(at);

@@ -368,13 +368,25 @@ impl Ledger {
                 None => return Err(Fault::OutOfSequence),
             },
             Command::Put { mailbox, at, reserved, put } => {
-                self.header.calendar.note_time(at);
-                // So that the entry leaves the log in its turn, as mail does.
-                self.header.calendar.note_item(index, None);
-                if (term, index) > self.header.records_through {
-                    self.put(mailbox, &put, reserved);
+                if self.note_record_entry(index, term, Some(at)) {
+                    self.put(mailbox, reserved, |held| held.apply(&put));
                 }
                 recipient = Some(mailbox);
+            }
+            Command::Copy { mailbox, at, reserved, put, is_whole, note } => {
+                if self.note_record_entry(index, term, Some(at)) {
+                    self.put(mailbox, reserved, |held| {
+                        if let (Ok(()), Some(note)) = (held.apply_copy(&put, is_whole), note) {
+                            held.set_note(note);
+                        }
+                    });
+                }
+                recipient = Some(mailbox);
+            }
+            Command::Note { mailbox, note } => {
+                if self.note_record_entry(index, term, None) {
+                    self.set_note(mailbox, note);
+                }
             }
             Command::Lapse(mailbox) => {
                 if (term, index) > self.header.records_through {

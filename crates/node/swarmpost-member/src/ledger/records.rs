@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::record::Put;
 
 use super::Ledger;
 use crate::clock::ShardTime;
@@ -39,12 +39,30 @@ impl Ledger {
         self.header.reserved
     }
 
-    pub(super) fn put(&mut self, mailbox: MailboxId, put: &Put, reserved: u64) {
+    /// Hears of an entry that changes a record. Returns whether the snapshot lacks it.
+    pub(super) fn note_record_entry(&mut self, index: u64, term: u64, at: Option<ShardTime>) -> bool {
+        at.into_iter().for_each(|at| self.header.calendar.note_time(at));
+        // So that the entry leaves the log in its turn, as mail does.
+        self.header.calendar.note_item(index, None);
+        (term, index) > self.header.records_through
+    }
+
+    pub(super) fn set_note(&mut self, mailbox: MailboxId, note: Bytes) {
+        let place = self.mailboxes.wake(mailbox);
+        let mailbox = &mut self.mailboxes[place];
+        // An accepted loss may have blanked the record's own entry.
+        if let Some(lease) = &mut mailbox.lease {
+            lease.held.set_note(note);
+            mailbox.changed = true;
+        }
+    }
+
+    pub(super) fn put(&mut self, mailbox: MailboxId, reserved: u64, change: impl FnOnce(&mut Held)) {
         let place = self.mailboxes.wake(mailbox);
         let mailbox = &mut self.mailboxes[place];
         let lease = mailbox.lease.get_or_insert_default();
         let old_poster = poster(&lease.held);
-        lease.held.apply(put);
+        change(&mut lease.held);
         self.header.reserved = self.header.reserved + reserved - lease.reserved;
         (lease.reserved, lease.renewed) = (reserved, self.header.calendar.time());
         // Whoever filled the mailbox may just have been shut out, and the others must be able to go on.

@@ -3,6 +3,7 @@
 mod intents;
 mod losses;
 mod members;
+mod mirrors;
 mod names;
 mod owed;
 mod standing;

@@ -1,0 +1,145 @@
+//! Swarms keep each other's records. These tests ask the swarms themselves, with every worker offline.
+
+use swarmpost_base::{NodeId, SwarmId};
+use swarmpost_directory::admin::Request as Order;
+use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Keeping;
+use swarmpost_wire::mail::{Op, Reply, Request};
+use swarmpost_wire::record::{Known, Shelves};
+
+use super::*;
+
+fn network(seed: u64, swarms: usize) -> World {
+    let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..World::layout_for_groups() };
+    let mut world = World::new(shifted(seed), layout);
+    world.allow_groups();
+    world.wait_for("mirrors", Duration::from_secs(120), |world| {
+        world.network().roster.policy.feature_level > 1
+    });
+    world
+}
+
+fn mailbox_of_group(world: &World, member: Worker) -> MailboxId {
+    let all = world.look(member, |tx| tx.incoming().mailboxes());
+    all.into_iter().find(|one| one.record.is_some()).unwrap().mailbox
+}
+
+fn swarm_of(world: &World, mailbox: MailboxId) -> SwarmId {
+    let map = &world.network().map;
+    map.placement(map.shard_of(&mailbox)).swarm
+}
+
+fn other_swarms(world: &World, mailbox: MailboxId) -> Vec<SwarmId> {
+    world.network().map.swarms.keys().copied().filter(|&swarm| swarm != swarm_of(world, mailbox)).collect()
+}
+
+fn nodes_of(world: &World, swarms: &[SwarmId]) -> Vec<NodeId> {
+    swarms.iter().flat_map(|swarm| world.network().map.swarms[swarm].clone()).collect()
+}
+
+fn record(world: &mut World, mailbox: MailboxId) -> (Held, Keeping) {
+    let leader = world.leader(world.network().map.shard_of(&mailbox)).unwrap();
+    let op = Op::GetRecord(Known { shelves: Shelves::ALL, ..Known::default() });
+    let exchange = world.ask(leader, Request { mailbox, op }, None);
+    let page = |reply| if let Reply::Record(page) = reply { page } else { panic!("{reply:?}") };
+    let pages = Vec::from_iter(world.finish(exchange).into_iter().map(page));
+    let record = pages[0].record.clone().expect("the swarm has the record");
+    let keeping = pages.last().unwrap().keeping().unwrap();
+    (Held::default().followed_by(record, pages.into_iter().flat_map(|page| page.slots)), keeping)
+}
+
+/// Destroys `nodes`, replaces them, and accepts the loss.
+fn burn(world: &mut World, mailbox: MailboxId, nodes: Vec<NodeId>) {
+    world.disconnect_workers();
+    nodes.iter().for_each(|&node| world.destroy(node));
+    nodes.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.insist(Order::DeclareLost(nodes));
+    let stranded = world.await_stranded(world.network().map.shard_of(&mailbox));
+    world.give_up(&stranded, &[]);
+    world.admin(Order::AcceptLoss(stranded)).unwrap();
+    world.run(Duration::from_secs(120));
+}
+
+fn burn_home(world: &mut World, mailbox: MailboxId) {
+    burn(world, mailbox, nodes_of(world, &[swarm_of(world, mailbox)]));
+}
+
+#[test]
+fn a_record_comes_back_whole_by_itself_each_time_that_its_swarm_burns() {
+    for swarms in [2, 4] {
+        let mut world = network(300, swarms);
+        let (group, [admin, carol]) = team(&mut world, 600);
+        let mailbox = mailbox_of_group(&world, admin);
+        remove(&mut world, admin, group, carol);
+        let (before, mut last) = record(&mut world, mailbox);
+        assert!(before.bytes() > 100_000, "it goes in several pieces");
+        for _ in 0..2 {
+            burn_home(&mut world, mailbox);
+            let (after, keeping) = record(&mut world, mailbox);
+            assert!(after == before && keeping.receipt == last.receipt);
+            assert!(keeping.whole_in.is_some() && keeping.whole_in != last.whole_in, "{swarms}: {keeping:?}");
+            last = keeping;
+        }
+    }
+}
+
+#[test]
+fn a_survivor_that_missed_a_removal_gets_it_from_the_mirrors() {
+    let mut world = network(301, 3);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let mailbox = mailbox_of_group(&world, admin);
+    let mut nodes = nodes_of(&world, &[swarm_of(&world, mailbox)]);
+    let survivor = nodes.pop().unwrap();
+    world.kill(survivor);
+    remove(&mut world, admin, group, carol);
+    let (before, _) = record(&mut world, mailbox);
+    nodes.iter().for_each(|&node| world.kill(node));
+    world.start(survivor);
+    burn(&mut world, mailbox, nodes);
+    let (after, keeping) = record(&mut world, mailbox);
+    assert!(after == before && keeping.whole_in.is_some_and(|era| era.loss.is_some()), "{keeping:?}");
+}
+
+#[test]
+fn a_record_that_loses_a_mirror_too_comes_back_but_is_not_called_whole() {
+    let mut world = network(302, 3);
+    let (_, [admin]) = team(&mut world, 0);
+    let mailbox = mailbox_of_group(&world, admin);
+    world.run(Duration::from_secs(5));
+    let (before, _) = record(&mut world, mailbox);
+    let nodes = nodes_of(&world, &[swarm_of(&world, mailbox), other_swarms(&world, mailbox)[0]]);
+    burn(&mut world, mailbox, nodes);
+    let (after, keeping) = record(&mut world, mailbox);
+    assert!(after == before && keeping.whole_in.is_none(), "{keeping:?}");
+}
+
+#[test]
+fn mirrors_do_not_answer_for_a_restore_of_everything_even_after_a_later_loss() {
+    let mut world = network(303, 3);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let mailbox = mailbox_of_group(&world, admin);
+    losses::lose(&mut world, losses::Loss::Restored, |world| remove(world, admin, group, carol));
+    assert_eq!(record(&mut world, mailbox).1.whole_in, None);
+    burn_home(&mut world, mailbox);
+    assert_eq!(record(&mut world, mailbox).1.whole_in, None);
+}
+
+#[test]
+fn a_removal_is_in_force_while_the_mirrors_are_down_and_says_that_it_awaits_them() {
+    let mut world = network(304, 2);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let (mailbox, person) = (mailbox_of_group(&world, admin), world.address(carol));
+    let (before, _) = record(&mut world, mailbox);
+    let others = nodes_of(&world, &other_swarms(&world, mailbox));
+    others.iter().for_each(|&node| world.kill(node));
+    world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+    world.run(Duration::from_secs(20));
+    let (after, keeping) = record(&mut world, mailbox);
+    assert!(after.id() > before.id() && keeping.awaits_mirror);
+
+    others.iter().for_each(|&node| world.start(node));
+    world.run(Duration::from_secs(20));
+    assert!(!record(&mut world, mailbox).1.awaits_mirror);
+    burn_home(&mut world, mailbox);
+    assert!(record(&mut world, mailbox).0 == after);
+}
