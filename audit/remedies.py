@@ -17,7 +17,7 @@ SELF_CHECK_SECONDS = 2
 # How long a harmed node is left to recover unaided, while the status names it.
 PATIENCE_SECONDS = 8
 # Findings that ask for nothing.
-HARMLESS = ("spare", "hot", "few_relays", "udp_buffers", "few_shards")
+HARMLESS = ("spare", "hot", "few_relays", "udp_buffers", "few_shards", "sites_unknown")
 COPY_FINDING = "clone"
 # The manual says to leave such a node running, since a restart begins its search again.
 REPAIRING = "entries are damaged"

@@ -6,6 +6,7 @@
 mod annex;
 mod card;
 mod changes;
+mod copy_budget;
 mod epochs;
 mod exclusions;
 mod genesis;

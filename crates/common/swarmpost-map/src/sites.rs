@@ -10,8 +10,11 @@ use crate::{Column, NodeCard, Relay, Roster};
 const SITE_NAMES: Column<String> = Column::new(0);
 /// In the roster, by host.
 const HOST_SITES: Column<SiteId> = Column::new(1);
+/// In the roster, by site.
+const SLOW_SITES: Column<()> = Column::new(2);
 /// Among a relay's extras.
 const RELAY_SITE: Extra<SiteId> = Extra::new(0);
+const RELAY_IS_SLOW: Extra<()> = Extra::new(1);
 
 const SITE_NAME_BYTES_MAX: usize = 63;
 
@@ -87,9 +90,25 @@ impl Roster {
         Ok(())
     }
 
+    /// Whether the other sites find `site` slow or silent.
+    pub fn is_slow(&self, site: SiteId) -> bool {
+        self.annex.get(SLOW_SITES, site.0.into()).is_some()
+    }
+
+    /// See [`Roster::is_slow`].
+    pub fn set_slow(&mut self, site: SiteId, is_slow: bool) {
+        match is_slow {
+            true => self.annex.set(SLOW_SITES, site.0.into(), &()),
+            false => self.annex.remove(SLOW_SITES, site.0.into()),
+        }
+    }
+
     /// A relay's entry in the workers' map.
     pub fn relay(&self, node: NodeId) -> Option<Relay> {
-        let relay = self.nodes.get(&node)?.relay(self.duty(node)?);
+        let mut relay = self.nodes.get(&node)?.relay(self.duty(node)?);
+        if self.site(node).is_some_and(|site| self.is_slow(site)) {
+            relay.extras.set(RELAY_IS_SLOW, &());
+        }
         Some(relay.in_site(self.site(node)))
     }
 }
@@ -98,6 +117,11 @@ impl Relay {
     /// Where it stands, if the operator has said. Workers learn no site's name.
     pub fn site(&self) -> Option<SiteId> {
         self.extras.get(RELAY_SITE)
+    }
+
+    /// Whether the other sites find its site slow or silent, so that it should be used only if no other works.
+    pub fn is_slow(&self) -> bool {
+        self.extras.get(RELAY_IS_SLOW).is_some()
     }
 
     /// Whether both are known to stand in one site.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Endorsement, OnionKey, Policy, Renumbering};
+use swarmpost_map::{Endorsement, OnionKey, Policy, Renumbering, SiteId};
 
 pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
@@ -83,7 +83,16 @@ pub enum Control {
     Shuns(Vec<NodeId>),
     /// Between directory nodes: the directory has been running ever since the history of maps with this start began.
     Began(u64),
+    /// From a relay to a node in another site: asks for an `Echo` of this number.
+    Sound(u64),
+    /// The answer.
+    Echo(u64),
+    /// From a relay, after a report.
+    RoundTrips(RoundTrips),
 }
+
+/// A relay's usual round trip to each other site. `None` for one that is silent.
+pub type RoundTrips = BTreeMap<SiteId, Option<Duration>>;
 
 impl Control {
     /// The frame that carries this.

@@ -30,6 +30,10 @@ impl Gossip {
         self.connected.iter().copied()
     }
 
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.connected.contains(&peer)
+    }
+
     pub fn greet(&mut self, peer: NodeId, network: &Network, out: &mut Vec<Action>) {
         self.connected.insert(peer);
         send(out, peer, &Control::Have(network.version));

@@ -14,6 +14,7 @@ mod overload;
 mod peers;
 mod progress;
 mod proofs;
+mod soundings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
@@ -85,6 +86,7 @@ pub struct Agent<R> {
     storing_addresses: BTreeMap<JobId, Option<CallId>>,
     machine: Machine,
     proofs: proofs::Proofs,
+    soundings: soundings::Soundings,
 }
 
 impl<R: Role> Agent<R> {
@@ -130,6 +132,7 @@ impl<R: Role> Agent<R> {
             gossip: Gossip::default(),
             machine: Machine::default(),
             proofs: proofs::Proofs::default(),
+            soundings: soundings::Soundings::default(),
         })
     }
 
@@ -257,6 +260,10 @@ impl<R: Role> Agent<R> {
                 self.role.iter_mut().for_each(R::check_files);
                 self.proofs.prove_disk(from, &self.disks, &mut self.last_job, out)
             }
+            Control::Sound(number) => send(out, from, &Control::Echo(number)),
+            Control::Echo(number) => {
+                self.soundings.hear(now.moment, self.network.roster.site(from), Moment(number))
+            }
             Control::Leading if from_directory => self.liaison.follow(now.moment, from),
             _ => {}
         }
@@ -362,6 +369,7 @@ impl<R: Role> Agent<R> {
             self.peers = Some(peers);
         }
         self.liaison.learn(now.moment, &self.network, &self.addresses);
+        self.soundings.learn(now.moment, &self.network, me);
         self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
         self.pass_confirmation_on();
         self.start_role_if_due(now, out);
@@ -495,6 +503,10 @@ impl<R: Role> Agent<R> {
                 send(out, to, &Control::Overloaded);
             }
             send(out, to, &Control::Report(Box::new(report)));
+            let round_trips = self.soundings.report(now.moment);
+            if !round_trips.is_empty() {
+                send(out, to, &Control::RoundTrips(round_trips));
+            }
             let unlinked = self
                 .me
                 .map(|me| self.proofs.unlinked(now.moment, me, &self.network, self.gossip.connected()));
@@ -575,11 +587,18 @@ impl<R: Role> Service for Agent<R> {
         self.start_role_if_due(now, out);
         let role_wake =
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.flush(cx))).flatten();
+        if now.moment >= self.soundings.next_round() {
+            self.soundings.sound(now.moment, |peer| self.gossip.is_connected(peer), &mut self.random, out);
+            if self.soundings.has_news() {
+                self.liaison.report_now(now.moment);
+            }
+        }
         self.report_if_due(now, out);
         let published = self.me.and_then(|me| self.network.map.onion_key(me));
         [
             now.moment + (self.keyring.maintain(now.running, published, &mut self.random) - now.running),
             self.liaison.flush(now.moment, self.network.version, out),
+            self.soundings.next_round(),
             self.look_for_strays(now.moment, out),
             self.seek_confirmation(now.moment, out),
             self.progress.flush(now.moment, (self.me, &self.network), &self.disks, &mut self.last_job, out),

@@ -10,6 +10,7 @@ use swarmpost_map::{Contact, Duty, History, NodeCard};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
+pub use crate::site_status::SiteStatus;
 pub use crate::status::{
     CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };
@@ -188,6 +189,8 @@ pub(crate) enum Answer {
     Elsewhere(Option<Contact>),
     /// Nothing can be changed yet, for this reason.
     NotYet(String),
+    /// A status that has sites.
+    Sited(Box<Status>, Vec<SiteStatus>),
 }
 
 /// Asks the nodes of `directory` in turn, once, and follows redirects. `call` makes one call with the operator's key.
@@ -243,6 +246,9 @@ impl Inquiry {
             let answer = call(contact, self.request.clone()).await;
             match answer.and_then(|answer| decode_call(&answer).map_err(io::Error::other)) {
                 Ok(Answer::Good(response)) => return Ok(Some((contact, response))),
+                Ok(Answer::Sited(status, sites)) => {
+                    return Ok(Some((contact, Response::sited(*status, sites))));
+                }
                 Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
                 Ok(Answer::NotYet(reason)) => self.put_off = Some(reason),
                 Ok(Answer::Elsewhere(leader)) => (self.is_leaderless, next) = (true, leader),
@@ -286,11 +292,25 @@ impl Request {
     }
 }
 
+impl From<Status> for Answer {
+    fn from(mut status: Status) -> Self {
+        match std::mem::take(&mut status.sites) {
+            sites if sites.is_empty() => Self::Good(Response::Status(Box::new(status))),
+            sites => Self::Sited(Box::new(status), sites),
+        }
+    }
+}
+
 impl Response {
+    fn sited(status: Status, sites: Vec<SiteStatus>) -> Self {
+        Self::Status(Box::new(Status { sites, ..status }))
+    }
+
     /// Reads one node's answer to [`Request::to_call`]. A node that does not lead is `Unavailable`.
     pub fn from_answer(answer: &[u8]) -> Result<Self, AdminError> {
         match decode_call(answer).map_err(|error| AdminError::Unavailable(error.to_string()))? {
             Answer::Good(response) => Ok(response),
+            Answer::Sited(status, sites) => Ok(Self::sited(*status, sites)),
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
             Answer::NotYet(reason) => Err(AdminError::Unavailable(reason)),
             Answer::Elsewhere(_) => Err(AdminError::Unavailable("this node does not lead".to_owned())),

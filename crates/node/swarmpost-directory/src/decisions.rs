@@ -53,6 +53,7 @@ impl Draft {
                 Decision::RevokePass(pass) if pass.epoch >= self.roster.newest_pass_epoch() => {
                     return Err("the newest pass cannot be revoked; rotate it first".to_owned());
                 }
+                Decision::SetSite { site, .. } => swarmpost_map::check_site_name(&site)?,
                 Decision::Set { setting, .. } => setting.apply(&mut self.map.about, &mut self.roster)?,
                 _ => {}
             }
@@ -149,6 +150,9 @@ struct Outline {
     monitor: Option<PublicKey>,
     dns_name: Option<String>,
     policy: Policy,
+    site_copy_bytes_per_second: u64,
+    /// Each site, with each of its hosts.
+    sites: BTreeSet<(String, String)>,
 }
 
 impl Outline {
@@ -161,6 +165,14 @@ impl Outline {
             monitor: roster.monitor,
             dns_name: map.about.dns_name.clone(),
             policy: roster.policy.clone(),
+            site_copy_bytes_per_second: roster.site_copy_bytes_per_second().get(),
+            sites: roster
+                .hosts
+                .iter()
+                .filter_map(|(&id, host)| {
+                    Some((roster.site_name(roster.site_of_host(id)?), host.name.clone()))
+                })
+                .collect(),
         }
     }
 
@@ -195,6 +207,12 @@ impl Outline {
                 policy.copy_bytes_per_second
             ));
         }
+        if self.site_copy_bytes_per_second != after.site_copy_bytes_per_second {
+            lines.push(format!("set site-copy-bytes-per-second to {}", after.site_copy_bytes_per_second));
+        }
+        lines.extend(
+            after.sites.difference(&self.sites).map(|(site, host)| format!("put {host} in site {site}")),
+        );
         if self.dns_name != after.dns_name {
             lines.push(format!("set the DNS name to {}", after.dns_name.as_deref().unwrap_or("none")));
         }

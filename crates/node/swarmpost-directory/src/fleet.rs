@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
-use swarmpost_map::{Network, NodeState, Roster, ShardPlan};
-use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport, report_interval};
+use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId};
+use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
@@ -14,6 +14,8 @@ const LOAD_PERIOD: Duration = Duration::from_mins(5);
 const ENROLMENT_WAIT: Duration = Duration::from_secs(5);
 /// So few silent nodes are never a reason for the directory to doubt itself.
 const SILENT_NODES_BELIEVED: usize = 2;
+/// What relays say of a site counts once they stand in this many others.
+const WITNESS_SITES_MIN: usize = 2;
 
 pub(crate) struct Fleet {
     now: Moment,
@@ -60,6 +62,7 @@ pub(crate) struct Sighting {
     connected_at: Moment,
     /// The next hops to which it has no link, in order, if it is a relay. They follow each report.
     unlinked: Vec<NodeId>,
+    round_trips: RoundTrips,
 }
 
 impl Fleet {
@@ -124,6 +127,7 @@ impl Fleet {
             connected: true,
             connected_at,
             unlinked: Vec::new(),
+            round_trips: old.map(|old| old.round_trips.clone()).unwrap_or_default(),
         };
         self.sightings.entry(node).insert_entry(sighting).into_mut()
     }
@@ -137,6 +141,29 @@ impl Fleet {
     pub fn hear_unlinked(&mut self, relay: NodeId, mut hops: Vec<NodeId>) {
         hops.sort_unstable();
         self.sightings.entry(relay).and_modify(|sighting| sighting.unlinked = hops);
+    }
+
+    pub fn hear_round_trips(&mut self, relay: NodeId, round_trips: RoundTrips) {
+        self.sightings.entry(relay).and_modify(|sighting| sighting.round_trips = round_trips);
+    }
+
+    /// The round trip to each site from most of the others, or `Duration::MAX` if they find it silent. No one site's word decides.
+    pub fn round_trips(&self, roster: &Roster) -> BTreeMap<SiteId, Duration> {
+        let mut said = BTreeMap::<SiteId, BTreeMap<_, Vec<_>>>::new();
+        for relay in self.up().filter(|&node| roster.duty(node).is_some()) {
+            for (&site, round_trip) in &self.sightings[&relay].round_trips {
+                said.entry(site)
+                    .or_default()
+                    .entry(roster.site(relay))
+                    .or_default()
+                    .push(round_trip.unwrap_or(Duration::MAX));
+            }
+        }
+        said.retain(|_, witnesses| witnesses.len() >= WITNESS_SITES_MIN);
+        let judged = said.into_iter().filter_map(|(site, witnesses)| {
+            Some((site, lower_median(witnesses.into_values().filter_map(lower_median).collect())?))
+        });
+        judged.collect()
     }
 
     pub fn lacks_link(&self, relay: NodeId, hop: NodeId) -> bool {
@@ -186,9 +213,12 @@ impl Fleet {
     }
 
     /// When a third of the fleet falls silent, the fault is more likely the directory's own link than theirs.
-    /// A node that has never started, and so has no onion key, has not fallen silent.
+    /// A node that has never started, and so has no onion key, has not fallen silent. A site that the others find silent too is left out.
     fn doubt(&mut self, Network { map, roster, .. }: &Network) {
+        let round_trips = self.round_trips(roster);
+        let is_gone = |site| round_trips.get(&site) == Some(&Duration::MAX);
         let expected = (roster.nodes.iter())
+            .filter(|(node, _)| !roster.site(**node).is_some_and(is_gone))
             .filter(|(node, record)| record.state != NodeState::Lost && map.onion_keys.contains_key(node));
         let silent = expected.clone().filter(|(node, _)| self.fresh_report(**node).is_none()).count();
         self.suspects_itself = silent > (expected.count() / 3).max(SILENT_NODES_BELIEVED);
@@ -401,6 +431,11 @@ impl ShardView<'_> {
     pub fn votes(&self, node: NodeId) -> bool {
         self.config.is_some_and(|config| config.voters.contains(&node))
     }
+}
+
+pub(crate) fn lower_median(mut all: Vec<Duration>) -> Option<Duration> {
+    all.sort_unstable();
+    all.get(all.len().checked_sub(1)? / 2).copied()
 }
 
 fn log_end(copy: &ShardReport) -> Option<LogEnd> {

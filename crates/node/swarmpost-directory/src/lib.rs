@@ -24,6 +24,8 @@ mod requests;
 mod roll_call;
 mod seat;
 mod signatures;
+mod site_status;
+mod slow_sites;
 mod state;
 mod status;
 mod steward;

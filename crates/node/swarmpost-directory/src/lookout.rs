@@ -5,7 +5,7 @@ use swarmpost_base::{Moment, NodeId, Now};
 use swarmpost_service::Context;
 use swarmpost_wire::report::NodeReport;
 
-use crate::admin::{Answer, Request, Response};
+use crate::admin::{Answer, Request};
 use crate::office::{Asked, answer};
 use crate::planner::Layout;
 use crate::{fleet::Fleet, recall, roll_call::RollCall, state::Ledger, status::some, survey};
@@ -61,7 +61,7 @@ impl Lookout {
             let ledger = Ledger { layout: Layout::nearest(cx.network, 0), ..Ledger::default() };
             let mut status = survey::status(cx.me, cx.network, &ledger, &fleet, true);
             (status.leaderless, status.listening, status.ready) = (true, false, false);
-            answer(cx, roll_call.asked.call, &Answer::Good(Response::Status(Box::new(status))));
+            answer(cx, roll_call.asked.call, &status.into());
         }
         lost
     }

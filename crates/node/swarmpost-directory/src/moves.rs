@@ -223,7 +223,7 @@ impl Draft {
         if servers.is_empty() { plan.holders.clone() } else { servers }
     }
 
-    /// Replaces leaders that are leaving, and once nothing is moving, evens them out.
+    /// Replaces leaders that are leaving or in a slow site, and once nothing is moving, evens them out.
     fn choose_leaders(
         &mut self,
         shards: &[usize],
@@ -242,7 +242,8 @@ impl Draft {
                 let unfitness = |node: &NodeId| {
                     let staying =
                         self.roster.nodes.get(node).is_some_and(|record| record.state == NodeState::Active);
-                    (!staying, !self.roster.shards[shard].target.contains(node))
+                    let is_slow = self.roster.site(*node).is_some_and(|site| self.roster.is_slow(site));
+                    (!staying, !self.roster.shards[shard].target.contains(node), is_slow)
                 };
                 let options = servers.iter().copied().filter(|node| led.contains_key(node));
                 let Some(best) = options.clone().min_by_key(|node| (unfitness(node), led[node])) else {

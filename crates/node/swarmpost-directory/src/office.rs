@@ -8,7 +8,7 @@ use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
 use swarmpost_map::Founder;
 use swarmpost_service::{Action, CallId, Context};
-use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
+use swarmpost_wire::report::{Control, NodeReport, Order, RoundTrips, encode_call};
 
 use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
@@ -167,6 +167,10 @@ impl Office {
         self.fleet.hear_unlinked(relay, hops);
     }
 
+    pub fn hear_round_trips(&mut self, relay: NodeId, round_trips: RoundTrips) {
+        self.fleet.hear_round_trips(relay, round_trips);
+    }
+
     pub fn hear_of_shunned(&mut self, nodes: &[NodeId]) {
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.shunned.extend(nodes));
     }
@@ -219,10 +223,7 @@ impl Office {
     pub fn request(&mut self, cx: &mut Context<'_>, asked: Asked, state: &State) {
         self.fleet.advance(cx.now.moment, &state.network);
         match asked.request {
-            Request::Status => {
-                let status = Box::new(self.status(cx, state));
-                answer(cx, asked.call, &Answer::Good(Response::Status(status)));
-            }
+            Request::Status => answer(cx, asked.call, &self.status(cx, state).into()),
             Request::Overloaded => {
                 self.overloaded.retain(|_, at| cx.now.moment - *at < OVERLOAD_SHOWN_FOR);
                 let nodes = self.overloaded.keys().copied().collect();
@@ -302,9 +303,7 @@ impl Office {
                     !roll_call.writing.contains(&node.node) && !roll_call.shunned.contains(&node.node);
             }
             match &asked.request {
-                Request::RollCall | Request::Survey => {
-                    answer(cx, asked.call, &Answer::Good(Response::Status(Box::new(status))))
-                }
+                Request::RollCall | Request::Survey => answer(cx, asked.call, &status.into()),
                 // A leader that has not heard from everyone cannot tell a lost node from a live one.
                 _ if status.listening => answer(cx, asked.call, &Answer::Elsewhere(None)),
                 Request::AcceptLoss(_) if !self.is_sure(cx, state) => {

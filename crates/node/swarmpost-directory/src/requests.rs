@@ -9,6 +9,7 @@ use crate::state::Draft;
 
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
+const SITES_FEATURE_LEVEL: u32 = 2;
 
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
@@ -39,6 +40,16 @@ impl Draft {
         }
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
+        }
+        let is_old = |node: &NodeId| {
+            fleet.last_sighting(*node).is_some_and(|seen| seen.report.feature_level < SITES_FEATURE_LEVEL)
+        };
+        let old = Vec::from_iter(fleet.up().filter(is_old));
+        if self.roster.sites().count() < draft.roster.sites().count() && !old.is_empty() {
+            return Err(format!(
+                "upgrade {} first: earlier releases cannot read a map with sites",
+                crate::status::some(old)
+            ));
         }
         *self = draft;
         Ok(response)

@@ -146,6 +146,7 @@ impl Seat {
                 office.hear(cx, from, *report, &self.state, &mut self.updates);
             }
             Control::Overloaded => office.note_overload(cx.now.moment, from),
+            Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),
             Control::DiskProof { is_done } => office.hear_of_write(from, is_done),
             Control::Compared { question, lacking, led } => {

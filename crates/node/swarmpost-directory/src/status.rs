@@ -7,6 +7,8 @@ use swarmpost_base::{NodeId, PublicKey, ShardId, SwarmId};
 use swarmpost_map::{Duty, NodeRole, NodeState, Policy};
 use swarmpost_wire::{machine::Twin, report::CopyHealth};
 
+use crate::site_status::SiteStatus;
+
 const NAMED_MAX: usize = 8;
 
 /// Everything that the directory knows. It names no mailbox and no worker.
@@ -46,6 +48,9 @@ pub struct Status {
     pub swarms: Vec<SwarmStatus>,
     /// Every shard, by number.
     pub shards: Vec<ShardStatus>,
+    /// Every site. They cross the wire beside the rest, if there are any.
+    #[serde(skip)]
+    pub sites: Vec<SiteStatus>,
 }
 
 /// One node.

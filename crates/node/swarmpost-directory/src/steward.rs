@@ -15,6 +15,7 @@ use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
 use crate::reach;
+use crate::slow_sites::SlowSites;
 use crate::state::Draft;
 
 /// Joins and departures come in batches. Planning for half a batch would copy shards that the other half moves again.
@@ -39,6 +40,7 @@ pub(crate) struct Steward {
     unplanned_since: Option<Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
     pace: Pace,
+    slow_sites: SlowSites,
 }
 
 impl Steward {
@@ -50,6 +52,7 @@ impl Steward {
             draft.roster.founded = founding::founders_missing(&draft.roster, fleet).is_empty();
         }
         draft.confirm_holders(fleet);
+        self.slow_sites.mark(&mut draft.roster, fleet);
         if fleet.has_listened(&draft.roster) {
             self.judge_absences(draft, fleet);
             if draft.roster.founded {

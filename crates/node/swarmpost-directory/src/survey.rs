@@ -11,7 +11,7 @@ use crate::fleet::Fleet;
 use crate::outlook::Prospects;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
-use crate::{founding, moves, planner, reach};
+use crate::{founding, moves, planner, reach, site_status};
 
 pub(crate) fn status(
     me: NodeId,
@@ -55,7 +55,9 @@ pub(crate) fn status(
             .collect(),
         nodes,
         shards,
+        sites: Vec::new(),
     };
+    status.sites = site_status::all(&status, network, fleet);
     status.serving = roster.founded
         && status.relay_shortage(&[]).is_none_or(|shortage| !shortage.stops_mail)
         && status.shards.iter().all(|shard| shard.outlook == Outlook::Serving && shard.spare_voters >= 0);

@@ -157,7 +157,9 @@ fn two_sites_hold_three_each_until_the_third_returns() {
     let mut fleet = Fleet::new(true, (0..60).map(|host| host / 20), 4);
     let burnt = fleet.burn(1);
     fleet.step();
-    assert_eq!((fleet.worst(), fleet.idle(), fleet.step()), (3, 0, 0));
+    assert_eq!((fleet.worst(), fleet.idle()), (3, 0));
+    fleet.settle();
+    assert!(fleet.worst() == 3 && fleet.layout.swarms.values().all(|members| members.len() == 6));
     fleet.nodes.extend(burnt);
     fleet.settle();
     assert_eq!((fleet.worst(), fleet.idle()), (2, 0));

@@ -60,6 +60,13 @@ pub enum Decision {
     SawPasses(Vec<PassRecord>),
     /// The map of this version had this setting. No fact in hand said why.
     SawSetting(u64, Setting),
+    /// These hosts stand in this site. The latest about a host counts.
+    SetSite {
+        /// Its name.
+        site: String,
+        /// Their names, in any letter case.
+        hosts: BTreeSet<String>,
+    },
 }
 
 /// The first bytes of a node's key, which are all that a roster keeps once it has left.

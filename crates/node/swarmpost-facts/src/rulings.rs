@@ -18,6 +18,8 @@ pub struct Rulings {
     pub(crate) listings: BTreeMap<KeyStart, Vec<Listing>>,
     /// For each name in lower case, oldest first.
     pub(crate) hosts: BTreeMap<String, Vec<HostUse>>,
+    /// By the name of the host, in lower case.
+    sites: BTreeMap<String, String>,
     /// By rising number.
     started: Vec<PassRecord>,
     /// Their numbers, by their digests.
@@ -43,6 +45,9 @@ impl Rulings {
                 Decision::Succeed(earlier) if all.line_from(fact.signer).any(|key| key == earlier) => {}
                 Decision::Succeed(earlier) => _ = all.successors.insert(earlier, fact.signer),
                 Decision::SawNode(listing) => all.listings.entry(listing.key).or_default().push(listing),
+                Decision::SetSite { site, hosts } => {
+                    all.sites.extend(hosts.iter().map(|host| (host.to_ascii_lowercase(), site.clone())))
+                }
                 Decision::SawRetired(key) => _ = all.retired.insert(key),
                 Decision::SawHost(host) => {
                     all.hosts.entry(host.name.to_ascii_lowercase()).or_default().push(host)
@@ -62,6 +67,9 @@ impl Rulings {
         about.operator = about.operator.map(|key| self.heir_of(key));
         self.bar_keys(roster);
         self.bind_hosts(roster);
+        for (name, host) in roster.hosts_by_name() {
+            self.sites.get(&name).into_iter().for_each(|site| roster.set_site(host, site));
+        }
         roster.passes = self.passes_after(&roster.passes);
         for kind in Setting::all(about, roster) {
             if let Some(claim) = settings::winner(self.claims_about(&kind)) {

@@ -1,6 +1,6 @@
 //! The network's settings, and which of two facts about one counts.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, mem, num::NonZeroU64, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
@@ -34,6 +34,8 @@ pub enum Setting {
     DnsName(Option<String>),
     /// See [`Roster::monitor`].
     Monitor(Option<PublicKey>),
+    /// See [`Roster::site_copy_bytes_per_second`].
+    SiteCopyBytesPerSecond(NonZeroU64),
 }
 
 impl Setting {
@@ -46,6 +48,7 @@ impl Setting {
             Self::CopyBytesPerSecond(roster.policy.copy_bytes_per_second),
             Self::DnsName(about.dns_name.clone()),
             Self::Monitor(roster.monitor),
+            Self::SiteCopyBytesPerSecond(roster.site_copy_bytes_per_second()),
         ]
     }
 
@@ -59,6 +62,7 @@ impl Setting {
             Self::CopyBytesPerSecond(bytes) => policy.copy_bytes_per_second = *bytes,
             Self::DnsName(name) => about.dns_name.clone_from(name),
             Self::Monitor(key) => roster.monitor = *key,
+            Self::SiteCopyBytesPerSecond(bytes) => roster.set_site_copy_bytes_per_second(*bytes),
         }
         policy.check().map(|()| roster.policy = policy)
     }

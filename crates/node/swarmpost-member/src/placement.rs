@@ -13,7 +13,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     replicas.set_plan_version(cx.network.version);
     replicas.set_hosts(roster.with_role(NodeRole::Storage).map(|(id, node)| (id, node.host.0)).collect());
     replicas.set_sites(roster.nodes.keys().filter_map(|&id| Some((id, roster.site(id)?.0))).collect());
-    replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
+    replicas.set_copy_pace(cx.network.copy_pace(cx.me));
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
         let plan = Plan {
             target: plan.target.clone(),

@@ -47,6 +47,7 @@ impl Findings {
         let mut findings = Self::default();
         findings.add_service(status);
         findings.add_swarms(status);
+        findings.add_sites(status);
         findings.add_machines(status);
         findings.add_nodes(status);
         findings.0.sort_by_key(|finding| finding.verdict);
@@ -92,12 +93,12 @@ impl Findings {
         self.0.sort_by_key(|finding| finding.verdict);
     }
 
-    fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
+    pub(super) fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
         self.0.push(Finding { verdict, kind, message });
     }
 
     /// One line for all of `items`, if there are any.
-    fn add_list(
+    pub(super) fn add_list(
         &mut self,
         verdict: Verdict,
         kind: &'static str,
@@ -349,7 +350,7 @@ impl Findings {
 #[cfg(test)]
 mod tests {
     use swarmpost_base::{ShardId, SwarmId};
-    use swarmpost_directory::admin::{CopyStatus, Move, SwarmStatus};
+    use swarmpost_directory::admin::{CopyStatus, Move, SiteStatus, SwarmStatus};
     use swarmpost_map::Policy;
 
     use super::*;
@@ -401,6 +402,11 @@ mod tests {
         };
         Status {
             version: 9,
+            sites: vec![SiteStatus {
+                name: "all".into(),
+                nodes: (0..2005).map(NodeId).collect(),
+                ..SiteStatus::default()
+            }],
             leader: NodeId(2000),
             leaderless: false,
             founded: true,

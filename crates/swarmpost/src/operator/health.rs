@@ -17,10 +17,14 @@ const LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
     let (start, timeout) = (Instant::now(), session.timeout);
-    // The directory's own nodes may be the ones that have yet to start.
-    session.timeout = timeout.max(wait.unwrap_or_default());
-    let mut status = overview::status(&mut session).await?;
-    session.timeout = timeout;
+    // The directory's own nodes may be the ones that are waited for, at any point.
+    let look = async |session: &mut Session, is_fresh| {
+        session.timeout = timeout.max(wait.unwrap_or_default().saturating_sub(start.elapsed()));
+        let status = if is_fresh { overview::status(session).await } else { overview::glance(session).await };
+        session.timeout = timeout;
+        status
+    };
+    let mut status = look(&mut session, true).await?;
     let waits = |status: &Status| {
         !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
     };
@@ -30,10 +34,10 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         if !waits(&status) && (mem::replace(&mut has_merged, true) || !session.try_to_merge().await) {
             break;
         }
-        while waits(&overview::glance(&mut session).await?) {
+        while waits(&look(&mut session, false).await?) {
             tokio::time::sleep(LOOK_GAP).await;
         }
-        status = overview::status(&mut session).await?;
+        status = look(&mut session, true).await?;
     }
     let overloaded = overview::overloaded(&mut session, &status).await?;
     let mut findings = Findings::of(&status).with_overloaded(&overloaded);

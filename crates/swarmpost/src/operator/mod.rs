@@ -22,6 +22,7 @@ mod released;
 mod restart;
 mod session;
 mod setup;
+mod sites;
 mod swarms;
 mod words;
 
@@ -103,6 +104,9 @@ pub enum NetworkCommand {
         /// A name and port that leads to guards, for workers who know no address that still works; or none
         #[arg(long, value_name = "NAME:PORT", value_parser = setup::dns_name)]
         dns_name: Option<String>,
+        /// The pace of all copies to new members from one site to another [at first: 50000000]
+        #[arg(long, value_name = "BYTES")]
+        site_copy_bytes_per_second: Option<std::num::NonZeroU64>,
         /// Go ahead with a shorter retention, which deletes older mail that is still waiting
         #[arg(long)]
         yes: bool,
@@ -113,6 +117,8 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
     },
+    /// One line for each site, with what its loss would do
+    Sites,
     /// Make a folder whose key can only look, for monitoring. The key of any earlier one stops working
     MonitorKey {
         /// The folder to make
@@ -161,6 +167,14 @@ pub enum NodeCommand {
         folder: Folder,
         #[arg(value_parser = words::node)]
         node: NodeId,
+    },
+    /// Say which site the hosts of these nodes stand in
+    SetSite {
+        /// The site's name
+        #[arg(value_name = "SITE", value_parser = sites::name)]
+        name: String,
+        #[command(flatten)]
+        selection: Selection,
     },
     /// Hand nodes' work to others, and say when they may be switched off
     Retire {
@@ -224,12 +238,21 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Invite => passes::invite(folder.open(output).await?, output).await,
         NetworkCommand::Pass(command) => passes::run(folder.open(output).await?, command, output).await,
         NetworkCommand::ReplaceKey => key::replace(folder.open_unmerged(output).await?, output).await,
-        NetworkCommand::Set { settings, dns_name, yes } => {
-            setup::set(folder.open_unmerged(output).await?, settings, dns_name, yes, output).await
+        NetworkCommand::Set { settings, dns_name, site_copy_bytes_per_second, yes } => {
+            setup::set(
+                folder.open_unmerged(output).await?,
+                settings,
+                dns_name,
+                site_copy_bytes_per_second,
+                yes,
+                output,
+            )
+            .await
         }
         NetworkCommand::Status { wait } => {
             health::status(folder.open_to_look(output).await?, wait, output).await
         }
+        NetworkCommand::Sites => sites::list(folder.open_to_look(output).await?, output).await,
         NetworkCommand::MonitorKey { target } => {
             monitor::make_key(folder.open_unmerged(output).await?, &target, output).await
         }
@@ -255,6 +278,7 @@ pub fn run_node(command: NodeCommand, output: Output) -> anyhow::Result<()> {
             NodeCommand::Retire { selection, no_wait, .. } => {
                 nodes::retire(&selection, !no_wait, output).await
             }
+            NodeCommand::SetSite { name, selection } => sites::set(name, &selection, output).await,
             NodeCommand::Evict { selection, yes } => eviction::evict(&selection, yes, output).await,
             NodeCommand::OkToStop(question) => restart::ok_to_stop(&question, output).await,
             NodeCommand::Ready(question) => restart::ready(&question, output).await,

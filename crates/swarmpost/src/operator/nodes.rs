@@ -11,7 +11,7 @@ use swarmpost_facts::Name;
 use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState};
 
 use super::session::{Folder, Session};
-use super::{orphans, overview, words};
+use super::{orphans, overview, sites, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -23,11 +23,14 @@ pub struct Selection {
     #[command(flatten)]
     folder: Folder,
     /// Nodes, such as n12
-    #[arg(value_parser = words::node, required_unless_present = "host")]
+    #[arg(value_parser = words::node, required_unless_present_any = ["host", "site"])]
     nodes: Vec<NodeId>,
     /// Every node on this host
     #[arg(long, value_name = "NAME")]
     host: Vec<String>,
+    /// Every node in this site
+    #[arg(long, value_name = "NAME", value_parser = sites::name)]
+    site: Vec<String>,
 }
 
 impl Selection {
@@ -52,7 +55,7 @@ impl Selection {
 
     async fn select(&self, may_have_left: bool, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
         let (mut session, mut nodes) = (self.folder.open(output).await?, self.nodes.clone());
-        if !self.host.is_empty() {
+        if !self.host.is_empty() || !self.site.is_empty() {
             let status = overview::glance(&mut session).await?;
             let mut empty: Vec<_> = self
                 .host
@@ -67,6 +70,16 @@ impl Selection {
                 return Err(
                     Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
                 );
+            }
+            for name in &self.site {
+                match status.sites.iter().find(|site| site.name.eq_ignore_ascii_case(name)) {
+                    Some(site) => nodes.extend(&site.nodes),
+                    None if may_have_left && session.network().await?.roster.site_named(name).is_some() => {}
+                    None => {
+                        return Err(Exit::BadInput
+                            .because(format!("there is no site {name}; see `swarmpost network sites`")));
+                    }
+                }
             }
             nodes.extend(status.nodes.iter().filter(|node| self.names(&node.host)).map(|node| node.node));
         }
@@ -103,7 +116,7 @@ pub fn line(node: &NodeStatus) -> String {
     )
 }
 
-pub fn fields(node: &NodeStatus) -> Value {
+pub fn fields(status: &Status, node: &NodeStatus) -> Value {
     json!({
         "node": node.node,
         "role": node.role,
@@ -111,6 +124,7 @@ pub fn fields(node: &NodeStatus) -> Value {
         "key": HEXLOWER.encode(&node.key.0),
         "state": node.state,
         "host": node.host,
+        "site": status.site_of(node.node),
         "address": node.address,
         "swarm": node.swarm,
         "up": node.up,
@@ -132,11 +146,8 @@ pub fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
 }
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
-    overview::status(&mut session)
-        .await?
-        .nodes
-        .iter()
-        .try_for_each(|node| output.result("node", &fields(node), line(node)))
+    let status = overview::status(&mut session).await?;
+    status.nodes.iter().try_for_each(|node| output.result("node", &fields(&status, node), line(node)))
 }
 
 pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow::Result<()> {
@@ -147,6 +158,7 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
         ("address", shown.address.to_string()),
         ("condition", condition(shown)),
     ];
+    rows.extend(status.site_of(node).map(|site| ("site", site.to_owned())));
     rows.extend(shown.release.clone().map(|release| ("release", release)));
     rows.extend(shown.free_bytes.map(|free| {
         ("disk", format!("{} stored, {} free", words::bytes(shown.stored_bytes), words::bytes(free)))
@@ -174,7 +186,7 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
         status.why_not_stop(&[node]).map_or("yes".to_owned(), |why| format!("no: {why}")),
     ));
     let lines: Vec<_> = rows.iter().map(|(name, value)| format!("{name:<11} {value}")).collect();
-    output.result("node", &fields(shown), lines.join("\n"))
+    output.result("node", &fields(&status, shown), lines.join("\n"))
 }
 
 pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow::Result<()> {

@@ -107,6 +107,7 @@ pub async fn set(
     mut session: Session,
     settings: Settings,
     dns_name: Option<String>,
+    site_copy_pace: Option<std::num::NonZeroU64>,
     confirmed: bool,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -128,6 +129,7 @@ pub async fn set(
         replace_after.map(Setting::ReplaceAfter),
         mailbox_bytes.map(Setting::MailboxBytes),
         copy_bytes_per_second.map(Setting::CopyBytesPerSecond),
+        site_copy_pace.map(Setting::SiteCopyBytesPerSecond),
         dns_name.map(|name| Setting::DnsName(Some(name).filter(|name| name != NO_NAME))),
     ];
     let rulings = session.facts.rulings();
@@ -138,6 +140,7 @@ pub async fn set(
         session.decide(decisions).await?;
     }
     let network = session.try_to_remember().await?;
+    let site_copy_pace = network.roster.site_copy_bytes_per_second().get();
     let (policy, dns_name) = (network.roster.policy, network.map.about.dns_name);
     output.result(
         "settings",
@@ -146,15 +149,16 @@ pub async fn set(
             "replace_after_seconds": policy.replace_after.as_secs(),
             "mailbox_bytes": policy.mailbox_bytes_max,
             "copy_bytes_per_second": policy.copy_bytes_per_second,
+            "site_copy_bytes_per_second": site_copy_pace,
             "feature_level": policy.feature_level,
             "dns_name": dns_name,
         }),
         format!(
-            "retention      {}\nreplace after  {}\nmailbox size   {}\ncopy pace      {}/s\nfeature level  {}\nDNS name       {}",
+            "retention      {}\nreplace after  {}\nmailbox size   {}\ncopy pace      {}/s\nbetween sites  {}/s\nfeature level  {}\nDNS name       {}",
             words::time(policy.retention),
             words::time(policy.replace_after),
             words::bytes(policy.mailbox_bytes_max),
-            words::bytes(policy.copy_bytes_per_second),
+            words::bytes(policy.copy_bytes_per_second), words::bytes(site_copy_pace),
             policy.feature_level,
             dns_name.as_deref().unwrap_or(NO_NAME)
         ),

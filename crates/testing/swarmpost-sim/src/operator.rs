@@ -157,8 +157,14 @@ impl World {
 
     /// Queues the admission of a new node on a new host, without starting it. No time passes.
     pub fn admit(&mut self, role: NodeRole) -> NodeId {
+        self.admit_to(self.nodes.len().checked_rem(self.layout.sites), role)
+    }
+
+    /// As [`World::admit`], in this site.
+    pub fn admit_to(&mut self, site: Option<usize>, role: NodeRole) -> NodeId {
         let id = NodeId(self.nodes.len() as u32 + 1);
-        let node = Node::new(id, role, &mut self.random);
+        let mut node = Node::new(id, role, &mut self.random);
+        node.card.site = site.map(crate::sites::name);
         self.note(format_args!("admit {id} as {role}"));
         if role == NodeRole::Directory {
             self.genesis.later_directory.push(node.card.contact);

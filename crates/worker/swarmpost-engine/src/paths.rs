@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use swarmpost_base::{MailboxId, Moment, NodeId, Random};
-use swarmpost_map::{Duty, Map};
+use swarmpost_map::{Duty, Map, Relay};
 use swarmpost_onion::{Hop, Path};
 
 use crate::retry::Retry;
@@ -115,7 +115,9 @@ impl Paths {
     }
 
     fn is_failing(&self, now: Moment, trip: &Trip, middle: NodeId) -> bool {
-        self.is_shunned(now, middle) || trip.lost_middles.contains(&middle)
+        self.is_shunned(now, middle)
+            || trip.lost_middles.contains(&middle)
+            || trip.map.relays.get(&middle).is_some_and(Relay::is_slow)
     }
 
     fn is_shunned(&self, now: Moment, node: NodeId) -> bool {

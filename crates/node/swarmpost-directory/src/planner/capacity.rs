@@ -43,7 +43,12 @@ impl Capacity {
     }
 
     pub fn most_swarms(&self) -> usize {
-        self.count_while(|swarms| self.nodes_used(swarms) >= swarms * SWARM_MEMBERS_MIN)
+        let most_of = |members| self.count_while(|swarms| self.nodes_used(swarms) >= swarms * members);
+        // Three of five in one site could save mail that is nowhere else. Three of six could not.
+        match self.sites.len() == 2 && self.site_cap < SWARM_MEMBERS_MAX {
+            true => most_of(SWARM_MEMBERS_IDEAL).max(most_of(SWARM_MEMBERS_MIN).min(1)),
+            false => most_of(SWARM_MEMBERS_MIN),
+        }
     }
 
     pub fn fewest_swarms_using_all(&self) -> usize {

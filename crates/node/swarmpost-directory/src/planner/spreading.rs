@@ -71,8 +71,11 @@ impl Groups<'_> {
             }
         }
         // No trade is left, so the smaller sites have too few nodes for this many swarms.
-        if let Some(&(_, worst)) =
-            crowded.iter().find(|(_, swarm)| !self.beyond(*swarm, self.repair_cap).is_empty())
+        let is_exposed = |swarm: &SwarmId| {
+            !self.beyond(*swarm, self.repair_cap.min(self.swarms[swarm].len() / 2)).is_empty()
+        };
+        if let Some(worst) =
+            crowded.iter().map(|(_, swarm)| *swarm).chain(self.swarms.keys().copied()).find(is_exposed)
             && busy.is_empty()
             && self.nodes.values().all(|node| node.up)
             && self.swarms.len() > self.capacity(self.repair_cap).most_swarms()

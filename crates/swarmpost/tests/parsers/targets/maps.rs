@@ -54,7 +54,8 @@ impl Target for Invites {
     fn samples() -> Vec<Vec<u8>> {
         let (invite, card) = (TestNetwork::new(4, 1, 5, 1).invite, card(1, NodeRole::Relay));
         let texts = [invite.to_string().into(), card.to_string().into()];
-        [[codec::encode_versioned(FORMAT, &invite), codec::encode_versioned(FORMAT, &card)], texts].concat()
+        [[codec::encode_versioned(FORMAT, &invite), codec::encode_versioned(FORMAT + 1, &card)], texts]
+            .concat()
     }
 
     fn run(input: &[u8]) -> bool {

@@ -1,0 +1,187 @@
+//! Losing whole sites, with no operator.
+
+use std::time::Duration;
+
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_directory::admin::Status;
+use swarmpost_map::{NodeRole, NodeState, Policy};
+use swarmpost_sim::{Layout, Mailbox, World, shifted};
+
+const REPLACE_AFTER: Duration = Duration::from_secs(45);
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Three relays and six storage nodes in each site, and mail in every shard.
+fn fleet(seed: u64, sites: usize) -> (World, Vec<Mailbox>) {
+    fleet_with(seed, sites, 2 * sites as u32)
+}
+
+fn fleet_with(seed: u64, sites: usize, shards: u32) -> (World, Vec<Mailbox>) {
+    let policy = Policy { replace_after: REPLACE_AFTER, ..Policy::default() };
+    let layout = Layout {
+        directory: 5,
+        relays: 3 * sites,
+        storage: 6 * sites,
+        sites,
+        shards,
+        policy,
+        ..Layout::default()
+    };
+    let mut world = World::new(shifted(seed), layout);
+    let mailboxes: Vec<_> = (0..shards).map(|shard| world.mailbox_in(ShardId(shard))).collect();
+    save_everywhere(&mut world, &mailboxes);
+    (world, mailboxes)
+}
+
+/// Returns how long that took.
+fn save_everywhere(world: &mut World, mailboxes: &[Mailbox]) -> Duration {
+    let start = world.time();
+    mailboxes.iter().for_each(|mailbox| _ = world.save_many(mailbox, 1));
+    world.time() - start
+}
+
+fn burn(world: &mut World, site: usize) -> Vec<NodeId> {
+    let nodes = world.site(site);
+    nodes.iter().for_each(|&node| world.destroy(node));
+    nodes
+}
+
+fn elsewhere(world: &World, site: usize) -> Vec<NodeId> {
+    world.all_nodes().into_iter().filter(|node| !world.site(site).contains(node)).collect()
+}
+
+fn await_repair(world: &mut World, gone: &[NodeId]) -> Status {
+    world.wait_for_status("the repair", REPLACE_AFTER + seconds(90), |status| {
+        status.serving
+            && status.settled
+            && gone.iter().all(|&node| {
+                status.node(node).is_some_and(|node| node.state == NodeState::Lost && node.shards_held == 0)
+            })
+    });
+    world.status()
+}
+
+/// Runs for a while, and returns the most voters that any shard had in one site meanwhile.
+fn most_voters_during(world: &mut World, time: Duration) -> usize {
+    let mut most = 0;
+    world.run_until(time, |world| {
+        world.run(Duration::from_millis(50));
+        most = most.max(world.most_voters_in_one_site());
+        false
+    });
+    most
+}
+
+#[test]
+fn a_site_burns_and_mail_flows_on() {
+    for (seed, sites) in [(0, 3), (1, 3), (2, 3), (3, 5), (4, 8)] {
+        let (mut world, mailboxes) = fleet(seed, sites);
+        let status = world.status();
+        assert_eq!(status.sites.len(), sites);
+        for site in status.sites {
+            assert!(
+                site.stops.is_empty() && site.sole_duties.is_empty() && !site.stops_directory,
+                "{site:?}"
+            );
+        }
+        let gone = burn(&mut world, seed as usize);
+        assert!(save_everywhere(&mut world, &mailboxes) < seconds(10));
+        let most = most_voters_during(&mut world, REPLACE_AFTER + seconds(40));
+        assert!(most <= if sites == 3 { 3 } else { 2 });
+        await_repair(&mut world, &gone);
+        world.audit();
+    }
+}
+
+#[test]
+fn a_third_of_the_fleet_and_one_more_relay_are_replaced_and_a_second_site_may_then_lose_power() {
+    for seed in 0..3 {
+        let (mut world, mailboxes) = fleet(seed, 3);
+        let mut gone = burn(&mut world, 0);
+        gone.push(world.nodes(NodeRole::Relay)[seed as usize]);
+        world.destroy(*gone.last().unwrap());
+        let status = await_repair(&mut world, &gone);
+        assert!(status.sites.iter().all(|site| site.loses.is_empty()), "{:?}", status.sites);
+        world.site(1).into_iter().for_each(|node| world.power_cut(node));
+        world.run(seconds(3));
+        world.end_faults();
+        assert!(save_everywhere(&mut world, &mailboxes) < seconds(10));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_directory_that_alone_cannot_hear_two_sites_replaces_nobody() {
+    let (mut world, _) = fleet(1, 4);
+    let directory = world.nodes(NodeRole::Directory);
+    let mut unheard = [world.site(2), world.site(3)].concat();
+    unheard.retain(|node| !directory.contains(node));
+    world.partition(&directory, &unheard);
+    world.run(3 * REPLACE_AFTER);
+    let status = world.status();
+    assert!(status.suspects_itself && status.nodes.iter().all(|node| node.state == NodeState::Active));
+}
+
+#[test]
+fn a_site_that_was_cut_off_for_long_is_mixed_in_again() {
+    let (mut world, mailboxes) = fleet(1, 3);
+    let (inside, outside) = (world.site(0), elsewhere(&world, 0));
+    world.partition(&inside, &outside);
+    await_repair(&mut world, &inside);
+    save_everywhere(&mut world, &mailboxes);
+    world.end_faults();
+    world.run(seconds(60));
+    world.heal();
+    assert_eq!((world.most_voters_in_one_site(), world.network().map.swarms.len()), (2, 3));
+}
+
+#[test]
+fn growth_in_one_site_never_puts_three_voters_there() {
+    let (mut world, _) = fleet(1, 4);
+    let newcomers = [(); 6].map(|()| world.admit_to(Some(1), NodeRole::Storage));
+    world.end_faults();
+    assert_eq!(most_voters_during(&mut world, seconds(40)), 2);
+    world.heal();
+    let status = world.status();
+    assert!(newcomers.iter().all(|&node| status.node(node).unwrap().shards_held > 0));
+}
+
+#[test]
+fn leaders_and_paths_leave_a_slow_site_until_it_is_quick_again() {
+    let (mut world, _) = fleet_with(1, 3, 18);
+    let slow = world.site(2);
+    let led_there = |world: &World| {
+        (0..18).filter_map(|shard| world.leader(ShardId(shard))).filter(|node| slow.contains(node)).count()
+    };
+    let marked = |world: &World| {
+        Vec::from_iter(
+            world.network().map.relays.iter().filter(|(_, relay)| relay.is_slow()).map(|(node, _)| *node),
+        )
+    };
+    let delay = |world: &mut World, nodes: &[NodeId]| {
+        for (&one, other) in nodes
+            .iter()
+            .flat_map(|one| elsewhere(world, 2).into_iter().map(move |other| (one, other)))
+            .collect::<Vec<_>>()
+        {
+            world.delay(one, other, Duration::from_millis(300));
+            world.delay(other, one, Duration::from_millis(300));
+        }
+    };
+    world.run(seconds(20));
+    assert!(led_there(&world) > 0 && marked(&world).is_empty());
+    delay(&mut world, &slow);
+    world.wait_for("the site to be avoided", seconds(10), |world| {
+        led_there(world) == 0 && marked(world).len() == 3
+    });
+    assert!(marked(&world).iter().all(|relay| slow.contains(relay)));
+    let version = world.network().map.version;
+    world.run(seconds(60));
+    assert_eq!(world.network().map.version, version);
+    world.heal_network();
+    world.wait_for("the site to be used again", seconds(30), |world| {
+        led_there(world) > 0 && marked(world).is_empty()
+    });
+}
