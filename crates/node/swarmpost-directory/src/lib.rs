@@ -33,6 +33,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod updates;
+mod vigil;
 
 use std::{io, sync::Arc};
 

@@ -19,6 +19,7 @@ use crate::office::{Asked, Office, answer};
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
+use crate::vigil::Vigil;
 
 const GROUP: GroupId = ShardId(0);
 const SEGMENT_BYTES: u32 = 4 << 20;
@@ -43,6 +44,9 @@ pub(crate) struct Seat {
     plan: Plan,
     /// Directory nodes that the operator declared lost while there was no leader to record it.
     told_lost: BTreeSet<NodeId>,
+    /// Those that a [`Vigil`] has found silent, until they speak or the map changes.
+    presumed_lost: BTreeSet<NodeId>,
+    vigil: Option<Vigil>,
     /// Whether the operator has, meanwhile, let it go on from whatever logs remain.
     accepts_loss: bool,
     /// See [`Request::Shun`].
@@ -89,6 +93,8 @@ impl Seat {
             compacted: 0,
             plan: Plan::default(),
             told_lost: BTreeSet::new(),
+            presumed_lost: BTreeSet::new(),
+            vigil: None,
             accepts_loss: false,
             shunned: Default::default(),
             office: None,
@@ -135,6 +141,7 @@ impl Seat {
         let Some(office) = &mut self.office else {
             if let Control::Report(report) = control {
                 self.lookout.hear(cx.now, from, &report);
+                self.vigil.iter_mut().for_each(|vigil| vigil.hear(cx.now, from, &report));
                 cx.send(from, Control::NotLeader(self.leader(cx.now, cx.me)).frame());
             }
             return;
@@ -164,7 +171,7 @@ impl Seat {
 
     /// A leader tells each follower that reports, and a follower each new leader, so that one running process is enough.
     fn take_vouch(&mut self, cx: &Context<'_>, version: u64) {
-        if !self.is_sure(cx) {
+        if !self.is_sure(cx) && self.presumed_lost.is_empty() {
             self.sure_from = Some(version);
             self.office.iter_mut().for_each(|office| office.sure_from = Some(version));
         }
@@ -282,9 +289,24 @@ impl Seat {
         // without them, and to count them as its bad disks would let this log fork from that one.
         let voters = self.replicas.voters(GROUP);
         let is_behind = cx.network.signing_nodes().any(|node| !voters.contains(&node));
-        let gone =
-            lost.map(|(node, _)| node).chain(cx.network.departed()).chain(self.told_lost.iter().copied());
+        let gone = lost.map(|(node, _)| node).chain(cx.network.departed()).chain(self.told_lost());
         self.replicas.set_lost(gone.filter(|_| !is_behind || self.accepts_loss).collect());
+    }
+
+    fn keep_vigil(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        if self.leader(cx.now, cx.me).is_some() || !cx.network.roster.founded {
+            self.vigil = None;
+            return None;
+        }
+        let vigil = self.vigil.get_or_insert_with(|| Vigil::begin(cx.now.moment));
+        for node in vigil.flush(cx) {
+            if self.presumed_lost.insert(node) {
+                tracing::warn!(%node, "going on without a silent directory node");
+                // It may have signed a map with one that has since been restored, so the whole fleet must be heard first.
+                self.sure_from = None;
+            }
+        }
+        Some(vigil.due)
     }
 
     /// Indexes mean nothing across an accepted loss, or once the log that they were read from is gone.
@@ -448,6 +470,9 @@ impl Role for Seat {
         if matches!(event, Event::Peer(from, _) if self.shuns(cx, from)) {
             return;
         }
+        if matches!(&event, Event::Peer(from, _) if self.presumed_lost.remove(from)) {
+            self.name_the_lost(cx);
+        }
         match self.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Control(bytes))) => {
                 if let Ok(control) = codec::decode(&bytes) {
@@ -477,13 +502,14 @@ impl Role for Seat {
                 self.told_lost.insert(node);
             }
         }
+        let vigil_due = self.keep_vigil(cx);
         // The log's voters may have changed, or only now be known.
         if matches!(self.replicas.lead(cx.now, GROUP), Lead::NoQuorum | Lead::Soon) {
             self.name_the_lost(cx);
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline()];
+        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vigil_due];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         // A new log may have taken its place by the next flush.
         self.forget_any_former_log();
@@ -499,6 +525,7 @@ impl Role for Seat {
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {
         self.told_lost.clear();
+        self.presumed_lost.clear();
         self.accepts_loss = false;
         self.name_the_lost(cx);
         self.replicas.set_copy_pace(cx.network.roster.policy.copy_bytes_per_second);
@@ -512,7 +539,7 @@ impl Role for Seat {
     }
 
     fn told_lost(&self) -> Vec<NodeId> {
-        self.told_lost.iter().copied().collect()
+        self.told_lost.union(&self.presumed_lost).copied().collect()
     }
 
     fn check_files(&mut self) {

@@ -185,3 +185,90 @@ fn leaders_and_paths_leave_a_slow_site_until_it_is_quick_again() {
         led_there(world) > 0 && marked(world).is_empty()
     });
 }
+
+fn cut_all_power(world: &mut World) {
+    world.all_nodes().into_iter().for_each(|node| world.power_cut(node));
+    world.run(seconds(3));
+    world.end_faults();
+}
+
+#[test]
+fn after_a_fire_all_power_fails_and_a_host_and_a_directory_node_never_return() {
+    for seed in 0..3 {
+        let (mut world, mailboxes) = fleet(seed, 5);
+        let mut gone = burn(&mut world, seed as usize);
+        await_repair(&mut world, &gone);
+        let member = world.members(&mailboxes[0])[0];
+        let (hit, spared): (Vec<_>, Vec<_>) =
+            mailboxes.into_iter().partition(|mailbox| world.members(mailbox).contains(&member));
+        for node in [member, world.nodes(NodeRole::Directory)[seed as usize]] {
+            world.destroy(node);
+            gone.push(node);
+        }
+        cut_all_power(&mut world);
+        let waited = save_everywhere(&mut world, &spared);
+        assert!(waited < seconds(17), "{waited:?}");
+        let waited = waited + save_everywhere(&mut world, &hit);
+        assert!(waited < REPLACE_AFTER + seconds(12), "{waited:?}");
+        await_repair(&mut world, &gone);
+        world.audit();
+    }
+}
+
+#[test]
+fn all_power_fails_and_a_whole_site_never_returns() {
+    let (mut world, mailboxes) = fleet(1, 5);
+    let gone = burn(&mut world, 1);
+    cut_all_power(&mut world);
+    assert!(save_everywhere(&mut world, &mailboxes) < REPLACE_AFTER + seconds(12));
+    await_repair(&mut world, &gone);
+    world.audit();
+}
+
+#[test]
+fn a_second_site_loses_power_before_the_first_is_declared_lost() {
+    for seed in 0..3 {
+        let (mut world, mailboxes) = fleet(seed, 3);
+        burn(&mut world, seed as usize);
+        world.run(seconds(10));
+        save_everywhere(&mut world, &mailboxes);
+        world.site((seed as usize + 1) % 3).into_iter().for_each(|node| world.power_cut(node));
+        world.end_faults();
+        assert!(save_everywhere(&mut world, &mailboxes) < REPLACE_AFTER + seconds(15));
+        world.audit();
+    }
+}
+
+#[test]
+fn mail_flows_again_after_a_power_cut_from_which_most_of_the_directory_never_returns() {
+    let (mut world, mailboxes) = fleet(1, 5);
+    world.nodes(NodeRole::Directory).into_iter().take(3).for_each(|node| world.destroy(node));
+    cut_all_power(&mut world);
+    let waited = save_everywhere(&mut world, &mailboxes);
+    assert!((REPLACE_AFTER..REPLACE_AFTER + seconds(15)).contains(&waited), "{waited:?}");
+    world.audit();
+}
+
+#[test]
+fn a_restored_directory_that_elects_without_one_node_undoes_nothing() {
+    let (mut world, _) = fleet(1, 5);
+    let directory = world.nodes(NodeRole::Directory);
+    let backups: Vec<_> = directory.iter().map(|&node| world.backup(node)).collect();
+    // Two of the directory, and most of the fleet, miss a version that the other three sign.
+    let informed = [world.site(0), directory[1..3].to_vec()].concat();
+    let others: Vec<_> = world.all_nodes().into_iter().filter(|node| !informed.contains(node)).collect();
+    world.partition(&informed, &others);
+    let epoch = world.add_pass();
+    informed.iter().for_each(|&node| world.power_cut(node));
+    world.heal_network();
+    for place in [1, 2] {
+        world.restore_folder(directory[place], &backups[place]);
+        world.start(directory[place]);
+    }
+    world.run(seconds(20));
+    let status = world.status();
+    assert_eq!(status.awaited, world.site(0)[1..]);
+    assert!(status.version < world.network().version);
+    world.heal();
+    assert!(world.status().pass_epochs.contains(&epoch));
+}
