@@ -35,7 +35,8 @@ pub fn duty_of(op: &Op) -> Duty {
     match op {
         Op::Send(_)
         | Op::Probe(_)
-        | Op::Post { .. }
+        | Op::Find(_)
+        | Op::Retired
         | Op::PostIn { .. }
         | Op::PutRecord(_)
         | Op::PutIn(..) => Duty::Send,

@@ -23,10 +23,12 @@ impl Request {
     pub fn check(&self) -> Result<(), Refusal> {
         let is_batch = |len| (1..=BATCH_ITEMS_MAX).contains(&len);
         let valid = match &self.op {
-            Op::Send(items) | Op::Post { items, .. } | Op::PostIn { items, .. } => {
+            Op::Send(items) | Op::PostIn { items, .. } => {
                 is_batch(items.len()) && items.iter().all(Item::is_valid)
             }
             Op::Probe(items) => is_batch(items.len()),
+            Op::Retired => false,
+            Op::Find(heads) => is_batch(heads.len()),
             Op::Parts(ranges) => is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid),
             Op::Fetch(Fetch { cursor, follow, span: Span::Before(held), .. }) => {
                 !follow && cursor.number < held.after && held.after < held.through.number
@@ -57,18 +59,14 @@ pub enum Op {
         /// The reader's cursor, at or past `through`. It shows that the reader has seen this history's items.
         cursor: Cursor,
     },
-    /// A send to a mailbox with a record, in an onion signed by its posting key. Answered by [`Reply::Sent`].
-    Post {
-        /// The record that the items were sealed for. It must be the one in force.
-        record: RecordId,
-        /// As for [`Op::Send`].
-        items: Vec<Item>,
-    },
+    /// Keeps the number of a request that is no longer taken.
+    Retired,
     /// Reads the mailbox's record. Answered by [`Reply::Record`]s.
     GetRecord(Known),
     /// Changes or renews the record, in an onion signed by the put's read key. Answered by [`Reply::RecordPut`].
     PutRecord(Box<Put>),
-    /// An [`Op::Post`] that is refused if the swarm has had a loss which its sender has not heard of.
+    /// A send to a mailbox with a record, in an onion signed by its posting key. Answered by [`Reply::Sent`].
+    /// It is refused if the swarm has had a loss which its sender has not heard of.
     PostIn {
         /// The swarm's era, as far as the sender knows.
         era: Era,
@@ -83,6 +81,8 @@ pub enum Op {
     PutIn(Era, Box<Put>),
     /// An [`Op::GetRecord`] without the slots before this shelf and index, which the reader has from an answer that was cut.
     GetRecordFrom(Known, (u8, u32)),
+    /// Asks what the mailbox holds of some files, before their parts are sent. Answered by [`Reply::Found`].
+    Find(Vec<Sought>),
 }
 
 impl Op {
@@ -129,9 +129,9 @@ impl Item {
         let len = self.body.len();
         len == stored_len(len)
             && match self.kind {
-                ItemKind::Head { parts }
-                | ItemKind::LabelledHead { parts }
-                | ItemKind::ResentHead { parts, .. } => parts <= PARTS_MAX && len <= HEAD_BYTES_MAX,
+                ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
+                    parts <= PARTS_MAX && len <= HEAD_BYTES_MAX
+                }
                 ItemKind::Part { index } => index < PARTS_MAX && len <= PART_BYTES_MAX,
             }
     }
@@ -155,20 +155,13 @@ pub enum ItemKind {
         /// As for [`ItemKind::Head`].
         parts: u16,
     },
-    /// In a request only: the head of a saved file that a person sends again. It is stored again if it has been dropped.
-    ResentHead {
-        /// As for [`ItemKind::Head`].
-        parts: u16,
-        /// Whether it otherwise counts as a [`ItemKind::LabelledHead`].
-        is_labelled: bool,
-    },
 }
 
 impl ItemKind {
     /// The lane that holds such items.
     pub fn lane(self) -> Lane {
         match self {
-            Self::Head { .. } | Self::LabelledHead { .. } | Self::ResentHead { .. } => Lane::Main,
+            Self::Head { .. } | Self::LabelledHead { .. } => Lane::Main,
             Self::Part { .. } => Lane::Bulk,
         }
     }
@@ -187,11 +180,29 @@ impl ItemId {
     /// The name of one piece of message `id`.
     pub fn new(id: MessageId, kind: ItemKind) -> Self {
         let part = match kind {
-            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } | ItemKind::ResentHead { .. } => None,
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => None,
             ItemKind::Part { index } => Some(index),
         };
         Self { id, part }
     }
+}
+
+/// A head that [`Op::Find`] asks after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sought {
+    /// Its ID.
+    pub id: MessageId,
+    /// Whether the first head under its label will do, if it is not there itself.
+    pub is_labelled: bool,
+}
+
+/// A head that is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// Its ID.
+    pub id: MessageId,
+    /// Whether the owner has dropped it. Nothing is stored under that ID again until it expires.
+    pub is_dropped: bool,
 }
 
 /// Consecutive parts of one message.
@@ -339,6 +350,8 @@ pub enum Reply {
     Record(Box<RecordPage>),
     /// The put is committed.
     RecordPut,
+    /// For each head that was sought, the one that is saved and has not expired, if any.
+    Found(Vec<Option<Found>>),
 }
 
 impl Reply {

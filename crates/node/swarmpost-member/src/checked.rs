@@ -21,10 +21,15 @@ impl<'a> CheckedRequest<'a> {
         let request = &unchecked.request;
         request.check()?;
         let key = match &request.op {
-            Op::Send(_) | Op::Probe(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => None,
+            Op::Send(_)
+            | Op::Probe(_)
+            | Op::Find(_)
+            | Op::Retired
+            | Op::GetRecord(_)
+            | Op::GetRecordFrom(..) => None,
             Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
             Op::Drop { .. } => Some(held.admin(&request.mailbox)),
-            Op::Post { .. } | Op::PostIn { .. } => held.record().and_then(|signed| signed.record.poster),
+            Op::PostIn { .. } => held.record().and_then(|signed| signed.record.poster),
             Op::PutRecord(put) | Op::PutIn(_, put) => Some(put.record.record.reader),
         };
         let signer = key.filter(|key| unchecked.is_signed_by(key));

@@ -270,9 +270,8 @@ impl Errand {
     fn bytes(&self) -> usize {
         match &self.unchecked.request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) => codec::encoded_len(put),
-            Op::Send(items) | Op::Post { items, .. } | Op::PostIn { items, .. } => {
-                items.iter().map(|item| item.body.len()).sum()
-            }
+            Op::Send(items) | Op::PostIn { items, .. } => items.iter().map(|item| item.body.len()).sum(),
+            Op::Find(heads) => size_of_val(&heads[..]),
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,
         }
@@ -383,7 +382,7 @@ impl Errand {
         }
         totals.count_reply(&reply);
         match op {
-            Op::Probe(_) => self.circuit.answer(cx, &reply),
+            Op::Probe(_) | Op::Find(_) => self.circuit.answer(cx, &reply),
             _ => refusals.answer(cx, self.circuit, reply),
         }
     }

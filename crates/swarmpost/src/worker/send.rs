@@ -130,7 +130,7 @@ async fn try_to_send(client: &Handle, send: &Send, packed: Packed) -> anyhow::Re
     let owed = || group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }));
     let look = || client.call(ask::GetLine { row });
     let mut is_turned_away = false;
-    if look()?.state.is_unsent() || owed()?.iter().any(|one| !one.held) {
+    if look()?.latest_state().is_unsent() || owed()?.iter().any(|one| !one.held) {
         let wait = async |limit: Duration| {
             let began = Instant::now();
             let is_saved = client.wait_saved(row, limit).await? == State::Saved;
@@ -153,7 +153,7 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
     let Tried { row, group, is_turned_away } = tried;
     let line = client.call(ask::GetLine { row })?;
     let outcome = words::state(&line);
-    let later = if line.state.is_unsent() {
+    let later = if line.latest_state().is_unsent() {
         ". It stays in the outbox, and is tried whenever you connect"
     } else {
         ""
@@ -171,11 +171,11 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
     if owed.iter().any(|one| one.held) {
         owed::ask(client, session.output)?;
     }
-    if line.state == LineState::Failed {
+    if line.latest_state() == LineState::Failed {
         // Otherwise the next `sync` says so again.
         client.call(ask::MarkReported { rows: vec![row] }).ok();
     }
-    match line.state {
+    match line.latest_state() {
         LineState::Saved => Ok(()),
         LineState::Failed if let Some(reason) = &line.reason => {
             Err(Exit::BadInput.because(format!("{reason}; choose another")))
@@ -286,6 +286,12 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
 pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {
     let client = session.offline()?;
     let (tried, line) = (client.call(ask::Cancel { row })?, client.call(ask::GetLine { row })?);
-    let doubt = if tried { ", but an earlier attempt may have arrived" } else { "" };
+    let doubt = if line.resend.is_some() {
+        ", but it was saved before"
+    } else if tried {
+        ", but an earlier attempt may have arrived"
+    } else {
+        ""
+    };
     session.output.result("cancelled", &line, format!("#{row} cancelled{doubt}"))
 }

@@ -41,7 +41,12 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
 }
 
 pub fn state(line: &Line) -> String {
-    match line.state {
+    let latest = latest_state(line);
+    if line.resend.is_some() { format!("saved before; its resend is {latest}") } else { latest }
+}
+
+fn latest_state(line: &Line) -> String {
+    match line.latest_state() {
         LineState::Received => "received",
         LineState::Queued => "queued",
         LineState::Unknown => "unknown: no answer yet",

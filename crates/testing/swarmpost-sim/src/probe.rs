@@ -200,9 +200,7 @@ pub(crate) fn next_of(reply: &Reply) -> Option<u64> {
 /// Each head, with the number of items that make up its message.
 fn heads(items: &[Item]) -> impl Iterator<Item = (&Item, usize)> {
     items.iter().filter_map(|item| match item.kind {
-        ItemKind::Head { parts } | ItemKind::LabelledHead { parts } | ItemKind::ResentHead { parts, .. } => {
-            Some((item, usize::from(parts) + 1))
-        }
+        ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => Some((item, usize::from(parts) + 1)),
         ItemKind::Part { .. } => None,
     })
 }

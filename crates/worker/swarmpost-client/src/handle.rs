@@ -109,11 +109,11 @@ impl Handle {
         self.home().map_or(Ok(()), |home| Downloads::of(home).remove_copies(self, Some(rows)).map(drop))
     }
 
-    /// Waits until a message has left the outbox, or for `limit`, and returns its state then.
+    /// Waits until a message has left the outbox, or for `limit`, and returns the state of its latest delivery then.
     ///
     /// Refusals are retried meanwhile. An attempt that is still unanswered a second later makes the state unknown.
     pub async fn wait_saved(&self, row: Row, limit: Duration) -> Result<State> {
-        let state = || self.call(requests::GetEntry { row }).map(|entry| entry.state);
+        let state = || self.call(requests::GetEntry { row }).map(|entry| entry.latest_state().clone());
         let ended = || {
             Ok(Some(state()?).filter(|state| {
                 matches!(state, State::Saved | State::Cancelled | State::Abandoned | State::Failed)

@@ -212,6 +212,13 @@ impl Downloads {
             return Ok(());
         };
         let Some(next) = job.parts.front().copied() else { return Ok(()) };
+        // A further delivery has replaced the item, which may be gone.
+        if tx.downloading().item(next.row)? != Some(next.id) {
+            job.exchange.close(network);
+            self.jobs.remove(&id);
+            self.stale = true;
+            return Ok(());
+        }
         if let News::Scrap { id, index, body } = &report.news
             && (*id, *index) == (next.id, next.index)
         {

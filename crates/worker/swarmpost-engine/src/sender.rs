@@ -358,7 +358,8 @@ impl Sender {
         let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
         let is_large = bytes > network.round_trip_bytes().clamp(PROBE_ABOVE_BYTES / 4, worth_asking);
         let is_head_refused = job.parts.is_none() && job.retry.is_short_of_room();
-        let probe = !job.just_probed && !is_head_refused && (is_large || job.is_thrifty);
+        let probe =
+            parcels[0].is_question || !job.just_probed && !is_head_refused && (is_large || job.is_thrifty);
         let (mut request, mut key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
         let (mailbox, map) = (request.mailbox, network.map().map());
         let is_new = !probe
@@ -476,6 +477,14 @@ impl Sender {
                 return Ok(());
             }
             News::Ended { failure } => (Vec::new(), Some(failure), false),
+            News::Reply { reply: Reply::Found(found), .. } if job.attempts[place].asks(found.len()) => {
+                for (question, found) in job.attempts[place].parcels.iter().zip(found) {
+                    tx.outgoing().take_answer(question, found)?;
+                }
+                self.alive.note(now, report.hops[1]);
+                network.succeed(&mut job.retry, 0);
+                return self.end_job(tx, network, id);
+            }
             News::Reply { reply, alone } => {
                 let (saved, failure) = job.attempts[place].interpret(reply);
                 let certain = alone && matches!(failure, Some(Failure::Declined(_)));
@@ -627,7 +636,9 @@ impl Job {
                 .take(if is_failing { 1 } else { usize::MAX })
                 .collect();
         }
-        let heads = match self.attempts.iter().rfind(|open| !open.is_opener) {
+        let questions = tx.outgoing().questions(&self.mailbox)?;
+        let heads = match self.attempts.iter().rfind(|open| !open.is_opener && !open.is_question()) {
+            None if !questions.is_empty() => return Ok(questions),
             Some(open) => open.parcels.iter().map(|parcel| parcel.place).collect(),
             // The rest would only be refused with the first.
             None if self.retry.is_short_of_room() => tx.outgoing().ready_heads(&self.mailbox, 1)?,
@@ -649,6 +660,15 @@ impl Job {
 }
 
 impl Attempt {
+    fn is_question(&self) -> bool {
+        self.parcels.iter().any(|parcel| parcel.is_question)
+    }
+
+    /// Whether it asks after so many heads.
+    fn asks(&self, heads: usize) -> bool {
+        self.is_question() && self.parcels.len() == heads
+    }
+
     /// Which parcels a reply shows to be saved, and what went wrong for the others.
     fn interpret(&self, reply: Reply) -> (Vec<bool>, Option<Failure>) {
         match reply {

@@ -47,8 +47,21 @@ pub struct Opened {
     pub record: u32,
     /// How far its stamp lies before that of the last message that its author had received in the conversation.
     pub lag_seconds: u32,
+    /// The message that it is a further delivery of, if its item has another ID.
+    pub message: Option<MessageId>,
     /// What it says.
     pub content: Content,
+}
+
+/// What a letter says after its content.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Postscript {
+    /// See [`Opened::record`].
+    pub record: u32,
+    /// See [`Opened::lag_seconds`].
+    pub lag_seconds: u32,
+    /// See [`Opened::message`]. The two IDs must share their first [`MessageId::CONTENT_BYTES`].
+    pub message: Option<MessageId>,
 }
 
 /// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.
@@ -76,42 +89,17 @@ pub fn seal_head(
     stamp: Stamp,
     content: &Content,
 ) -> Result<Item, SealError> {
-    seal_post(sender, to, (0, 0), id, stamp, content)
+    seal_letter(sender, to, Postscript::default(), id, stamp, content)
 }
 
-/// The same, with an [`Opened::record`] and an [`Opened::lag_seconds`].
-pub fn seal_post(
+/// The same, with a postscript.
+pub fn seal_letter(
     sender: &DeviceKeys,
     to: &Destination,
-    end: (u32, u32),
+    postscript: Postscript,
     id: MessageId,
     stamp: Stamp,
     content: &Content,
-) -> Result<Item, SealError> {
-    seal_letter(sender, to, end, id, stamp, content, false)
-}
-
-/// The same, such that a retry has the same bytes. Whoever has the sender's key can then test a guess at the whole head,
-/// so it is only for a message whose ID allows that already.
-pub fn seal_repeatably(
-    sender: &DeviceKeys,
-    to: &Destination,
-    end: (u32, u32),
-    id: MessageId,
-    stamp: Stamp,
-    content: &Content,
-) -> Result<Item, SealError> {
-    seal_letter(sender, to, end, id, stamp, content, true)
-}
-
-fn seal_letter(
-    sender: &DeviceKeys,
-    to: &Destination,
-    (record, lag_seconds): (u32, u32),
-    id: MessageId,
-    stamp: Stamp,
-    content: &Content,
-    is_repeatable: bool,
 ) -> Result<Item, SealError> {
     content.check()?;
     let (clear, overhead) = match to {
@@ -120,7 +108,7 @@ fn seal_letter(
         Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
-    let mut letter = letter::encode(&sender.address(), stamp, [record, lag_seconds], content, overhead);
+    let mut letter = letter::encode(&sender.address(), stamp, postscript, content, overhead);
     let context = context(&clear, &to.mailbox(), id);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));
@@ -128,14 +116,7 @@ fn seal_letter(
     let sealed = match to {
         Destination::Person(address) => {
             let key = address.sealing_key().ok_or(SealError::BadRecipient)?;
-            let sealed = if is_repeatable {
-                let seed =
-                    sender.derive_secret("swarmpost 4 seed of head", &codec::encode(&(&context, &plaintext)));
-                key.seal_repeatably(&seed, &context, &plaintext)
-            } else {
-                key.seal(&context, &plaintext)
-            };
-            sealed.map_err(|_| SealError::BadRecipient)?
+            key.seal(&context, &plaintext).map_err(|_| SealError::BadRecipient)?
         }
         Destination::Group(keys) => keys.cipher().seal(group_nonce(id), &context, plaintext),
         Destination::Members(_) => return Err(SealError::BadRecipient),
@@ -174,7 +155,7 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
         // The signature comes first and covers the padding, so it is checked whatever kind the letter is of.
         let (signature, letter) = decode_prefix(&plaintext)?;
         verify(&letter::sender(letter)?, letter, &signature)?;
-        letter::decode(letter)?
+        letter::decode(letter, head.id)?
     } else {
         let (opened, rest) = letter::decode_first_version(&plaintext, key_epoch)?;
         verify(&opened.from.0, &plaintext[..plaintext.len() - rest.len()], &decode_prefix(rest)?.0)?;

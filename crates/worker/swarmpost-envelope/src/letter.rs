@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::padding::{padded_len, stored_len};
-use swarmpost_base::{PublicKey, WallTime, codec, limits::HEAD_BYTES_MAX};
+use swarmpost_base::{Extra, Extras, MessageId, PublicKey, WallTime, codec, limits::HEAD_BYTES_MAX};
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
-use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Stamp};
+use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Postscript, Stamp};
 
 /// How many variants [`Said`] has.
 const KINDS: u8 = 6;
@@ -27,6 +27,9 @@ struct Heading {
 /// Flags in the byte that gives a letter's kind.
 const HAS_CHECKED_ADDRESS: u8 = 0x80;
 const IS_URGENT: u8 = 0x40;
+
+/// The end of the message's ID, where the item's differs. Every new field of a letter is such an extra.
+const MESSAGE: Extra<[u8; 16 - MessageId::CONTENT_BYTES]> = Extra::new(0);
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -86,7 +89,7 @@ struct FirstVersion {
 pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
-    [record, lag_seconds]: [u32; 2],
+    Postscript { record, lag_seconds, message }: Postscript,
     content: &Content,
     overhead: usize,
 ) -> Vec<u8> {
@@ -116,13 +119,20 @@ pub(crate) fn encode(
         }
         Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
+    let mut extras = Extras::default();
+    if let Some(id) = message {
+        extras.set(MESSAGE, id.0.last_chunk().expect("an ID is longer than its end"));
+    }
     // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
-    let (around, both) = (overhead + heading.len() + said.len(), codec::encode(&(record, lag_seconds)));
-    let end = match (record, lag_seconds) {
-        (_, 1..) if around + both.len() <= HEAD_BYTES_MAX => both,
+    let end = |lag_seconds: u32| match (record, lag_seconds) {
+        _ if !extras.is_empty() => codec::encode(&(record, lag_seconds, &extras)),
+        (_, 1..) => codec::encode(&(record, lag_seconds)),
         (1.., _) => codec::encode(&record),
         _ => Vec::new(),
     };
+    let around = overhead + heading.len() + said.len();
+    let end =
+        Some(end(lag_seconds)).filter(|end| around + end.len() <= HEAD_BYTES_MAX).unwrap_or_else(|| end(0));
     // The finer steps would show more of a text that is not compressed.
     let stored = if said[0] >= PLAIN_KINDS { stored_len } else { padded_len }(around + end.len());
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
@@ -137,18 +147,28 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
     Ok(decode_prefix(bytes)?.0)
 }
 
-/// Reads a letter, and ignores what follows it.
-pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
+/// Reads the letter of an `item`. It ignores extras that it does not know, and what follows them.
+pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<Opened, OpenError> {
     let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
     let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
     let bytes = [&[kind], fields].concat();
     let (said, rest) = Said::decode(&bytes)?;
     let (mut content, (record, rest)) = (said.content(false)?, decode_prefix(rest).unwrap_or_default());
-    let (lag_seconds, _) = decode_prefix(rest).unwrap_or_default();
+    let (lag_seconds, rest) = decode_prefix(rest).unwrap_or_default();
+    let (extras, _) = decode_prefix::<Extras>(rest).unwrap_or_default();
+    let message = extras.get(MESSAGE).map(|end| {
+        item.0[MessageId::CONTENT_BYTES..].copy_from_slice(&end);
+        item
+    });
     if let Content::Chat { message, .. } = &mut content {
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
-    Ok(Opened { record, lag_seconds, ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content) })
+    Ok(Opened {
+        record,
+        lag_seconds,
+        message,
+        ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content)
+    })
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -249,6 +269,6 @@ impl Heading {
             written_at,
             has_checked_address,
         };
-        Opened { from: Address(self.from), stamp, record: 0, lag_seconds: 0, content }
+        Opened { from: Address(self.from), stamp, record: 0, lag_seconds: 0, message: None, content }
     }
 }

@@ -80,10 +80,28 @@ fn a_post_names_its_groups_record_even_in_the_fullest_head() {
         let (content, _) =
             Packed::with_compression(&message, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
         for end in [(0, 0), (1, 0), (u32::MAX, 0), (0, 1), (u32::MAX, u32::MAX)] {
-            let head = seal_post(&alice(), &to, end, ID, stamp, &content).unwrap();
+            let postscript = Postscript { record: end.0, lag_seconds: end.1, message: None };
+            let head = seal_letter(&alice(), &to, postscript, ID, stamp, &content).unwrap();
             let opened = open(&keys, &head).unwrap();
             assert!(head.body.len() <= HEAD_BYTES_MAX && (opened.record, opened.lag_seconds) == end);
         }
+    }
+}
+
+#[test]
+fn a_further_delivery_names_its_message_even_in_the_fullest_head() {
+    let stamp = Stamp { sequence: u32::MAX.into(), written_at: WallTime(1 << 44), ..STAMP };
+    let file = Message::file("n".repeat(FILE_NAME_BYTES_MAX), vec![0; 1 << 22]);
+    let fullest = Message { text: "x".repeat(8000), ..file }.with_label(&"l".repeat(LABEL_BYTES_MAX));
+    let mut item = ID;
+    item.0[15] ^= 1;
+    for ((to, keys), record) in [(bob(), 0), (group(1), u32::MAX)] {
+        let (content, _) =
+            Packed::with_compression(&fullest, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
+        let postscript = Postscript { record, lag_seconds: u32::MAX, message: Some(ID) };
+        let head = seal_letter(&alice(), &to, postscript, item, stamp, &content).unwrap();
+        assert!(head.body.len() <= HEAD_BYTES_MAX);
+        assert_eq!(open(&keys, &head).unwrap().message, Some(ID));
     }
 }
 

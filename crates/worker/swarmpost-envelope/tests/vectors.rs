@@ -33,7 +33,14 @@ fn the_published_vectors_hold() {
         let head = Item { id, kind: ItemKind::Head { parts: 0 }, body: bytes(name).into() };
         assert_eq!(
             open(reader, &head),
-            Ok(Opened { from: sender.address(), stamp, record: 0, lag_seconds: 0, content: content.clone() }),
+            Ok(Opened {
+                from: sender.address(),
+                stamp,
+                record: 0,
+                lag_seconds: 0,
+                message: None,
+                content: content.clone()
+            }),
             "{name}"
         );
     }

@@ -235,8 +235,10 @@ impl Tx<'_> {
             let (keys, mut after) = (self.incoming().opening_keys(&keys)?, 0);
             // Anybody can use any ID.
             let is_it = |item: &&mut Item| {
-                item.id == record.id
-                    && open_with_any(&keys, item).is_ok_and(|opened| opened.from.0 == record.from)
+                item.id.says_same(record.id)
+                    && open_with_any(&keys, item).is_ok_and(|opened| {
+                        (opened.from.0, opened.message.unwrap_or(item.id)) == (record.from, record.id)
+                    })
             };
             while let Some((mut page, expires_at)) = ahead.next::<Kept>(&name, after)? {
                 after = page.next();
@@ -325,7 +327,7 @@ impl Tx<'_> {
         if listed.phase == Phase::UnderWay && self.db.files().download(row)?.is_none() {
             self.deliver(row, &listed.record, digest)?;
         } else if let Some(arrival) = arrival {
-            self.await_lost_parts(arrival, digest)?;
+            self.await_lost_parts(row, arrival)?;
         }
         Ok(Some(digest))
     }

@@ -4,15 +4,13 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
-use swarmpost_store::{Body, Listed, Meaning, Phase, Queued, Record, Stage};
+use swarmpost_store::{Body, Listed, Meaning, Phase, Record};
 
 use crate::social::InputError;
-use crate::{Error, Result, Row, State, Tx, sent, stored};
+use crate::{Error, Result, Row, Tx, sent, stored};
 
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
-
-const RESENT: &str = "resent files";
 
 /// A message to be queued.
 #[derive(Clone, Debug)]
@@ -129,9 +127,8 @@ impl Tx<'_> {
             return Err(InputError::IdRetired.into());
         }
         let listed = self.add_outgoing(draft, &packed, id, (meaning.device, meaning.sequence))?;
-        self.enter_outbox(&listed, true)?;
-        self.note_resent(listed.row)?;
-        Ok(self.db.outbox().upload_none(listed.row).map(|()| listed.row)?)
+        self.ask_before_uploading(listed.row, &listed.record)?;
+        self.enter_outbox(&listed, true).map(|()| listed.row)
     }
 
     fn queue_again(&self, draft: &Draft, packed: &Packed, row: Row, meaning: Option<Meaning>) -> Result<()> {
@@ -162,40 +159,15 @@ impl Tx<'_> {
             self.changes.borrow_mut().outbox.push(record.mailbox);
         }
         if phase == Phase::UnderWay {
-            return Ok(());
+            // An attempt may have stored a file, which its reader has since dropped and asked for again.
+            return if self.may_be_stored(row) { self.ask_before_uploading(row, &record) } else { Ok(()) };
         }
         // Even one that was saved goes again, since that copy may have expired unread.
         if phase != Phase::Done || !self.can_be_sent(row, &record)? {
             self.restore(row, record, &draft.conversation, packed.message())?;
         }
         self.redirect(row, &draft.to)?;
-        if phase == Phase::Done {
-            self.db.outbox().upload_none(row)?;
-            self.note_resent(row)?;
-        }
         self.outgoing().doubt(row)
-    }
-
-    /// Notes that a person has sent a message again. If it is a file, its reader may have asked for that, after another
-    /// of their devices dropped it. A retry is never noted so, and undoes no drop.
-    fn note_resent(&self, row: Row) -> Result<()> {
-        if stored::parts(&self.listed(row)?.record) == 0 {
-            return Ok(());
-        }
-        let mut rows = vec![row.0];
-        for other in self.resent_files()? {
-            rows.extend(self.db.outbox().get(Row(other))?.filter(|_| other != row.0).map(|_| other));
-        }
-        self.set_setting(RESENT, &rows)
-    }
-
-    /// Their rows. Some may have left the outbox since.
-    pub(crate) fn resent_files(&self) -> Result<Vec<i64>> {
-        match self.setting(RESENT) {
-            // It must not keep mail from going.
-            Err(Error::Damaged(_)) => Ok(Vec::new()),
-            rows => Ok(rows?.unwrap_or_default()),
-        }
     }
 
     /// Makes a message's parts anew, since they may be what was damaged, or deleted. The swarm may hold some of them,
@@ -215,79 +187,6 @@ impl Tx<'_> {
             }
         };
         parts.map_or(Ok(()), |parts| self.drop_parts(row).and_then(|()| self.add_parts(row, &parts)))
-    }
-
-    /// Takes a message out of the outbox. Returns whether it was there.
-    ///
-    /// It is then [`State::Cancelled`] if it certainly has not been stored, and otherwise [`State::Abandoned`].
-    pub fn cancel(&self, row: Row) -> Result<bool> {
-        let Some(queued) = self.leave_outbox(row)? else { return Ok(false) };
-        let phase = match queued.stage {
-            Stage::Queued | Stage::Refused => Phase::Cancelled,
-            Stage::Sending | Stage::Unknown => Phase::Abandoned,
-        };
-        Ok(self.db.messages().set_phase(row, phase).map(|()| true)?)
-    }
-
-    /// Has refused mail tried again now, instead of after its back-off.
-    pub fn retry_refused(&self) -> Result<()> {
-        self.changes.borrow_mut().retry |= self.db.outbox().unsettle()?;
-        Ok(())
-    }
-
-    /// Puts a saved or cancelled message back in the outbox under its ID. The recipient still sees it once.
-    pub fn resend(&self, row: Row) -> Result<()> {
-        let to = stored::destination(&self.listed(row)?.record).ok_or(Error::NoMessage)?;
-        if self.outbox_state(row)?.is_some() { Ok(()) } else { self.redirect(row, &to) }
-    }
-
-    /// Puts an outgoing message at the back of the outbox, under its ID, for `to`. Its parts stay as they are.
-    pub(crate) fn redirect(&self, row: Row, to: &Destination) -> Result<()> {
-        let mut listed = self.listed(row)?;
-        let record = &mut listed.record;
-        if !self.can_be_sent(row, record)? {
-            return Err(Error::Incomplete);
-        }
-        let moved = std::mem::replace(&mut record.mailbox, to.mailbox()) != to.mailbox();
-        // What may have been stored once must never be called refused.
-        let doubted = match self.outbox_state(row)? {
-            Some(State::Queued | State::Refused(_)) => false,
-            Some(_) => true,
-            None => !moved,
-        };
-        if moved {
-            (record.device, record.sequence) =
-                (self.device()?, self.db.seen().next_sequence(&record.mailbox)?);
-        }
-        record.to = Some(stored::to(to));
-        self.leave_outbox(row)?;
-        self.db.messages().put(row, record)?;
-        self.db.messages().set_phase(row, Phase::UnderWay)?;
-        self.enter_outbox(&listed, doubted)
-    }
-
-    /// Whether all of a message is still on the device.
-    pub(crate) fn can_be_sent(&self, row: Row, record: &Record) -> Result<bool> {
-        let is_gone = matches!(record.body, Body::FileDeleted { .. } | Body::Sealed { head: None, .. });
-        Ok(!is_gone && !self.lacks_parts(row, record)?)
-    }
-
-    pub(crate) fn leave_outbox(&self, row: Row) -> Result<Option<Queued>> {
-        let queued = self.db.outbox().remove(row)?;
-        if let Some(Queued { mailbox, .. }) = queued {
-            // A leaver waits for their last post.
-            let is_post = self.db.groups().contains(&mailbox.0)?;
-            let mut changes = self.changes.borrow_mut();
-            changes.outbox.push(mailbox);
-            changes.groups |= is_post;
-        }
-        Ok(queued)
-    }
-
-    fn enter_outbox(&self, listed: &Listed, doubted: bool) -> Result<()> {
-        self.changes.borrow_mut().outbox.push(listed.record.mailbox);
-        self.db.outbox().add(listed.row, &listed.conversation, &listed.record, doubted)?;
-        if listed.record.is_urgent() { self.hurry_texts_before(listed.row) } else { Ok(()) }
     }
 
     /// `origin` is a device and its sequence number.
@@ -326,6 +225,9 @@ impl Tx<'_> {
         self.other_half(row)?.map_or(Ok(()), |received| self.mark_one_read(received))?;
         if draft.id.is_some() {
             self.remember_sent(row, conversation, &record, true)?;
+        }
+        if self.outgoing().is_labelled(row, id)? {
+            self.ask_before_uploading(row, &record)?;
         }
         self.listed(row)
     }

@@ -29,7 +29,7 @@ pub struct WantedFile {
 pub struct MissingParts {
     /// The message.
     pub row: Row,
-    /// Its name in its mailbox.
+    /// See [`Downloading::item`].
     pub id: MessageId,
     /// Each missing part, with its stored size.
     pub parts: Vec<(u16, usize)>,
@@ -80,13 +80,18 @@ impl Downloading<'_> {
         Ok(self.0.db.files().download(row)?.is_some_and(|download| download.wanted))
     }
 
+    /// The ID of a message's parts in the swarm. It changes if a further delivery brings them.
+    pub fn item(&self, row: Row) -> Result<Option<MessageId>> {
+        Ok(self.0.db.deliveries().item(row)?)
+    }
+
     /// What a message lacks, if that is wanted.
     pub fn missing(&self, row: Row) -> Result<Option<MissingParts>> {
-        let Some((record, manifest)) = self.may_go_on(row)? else { return Ok(None) };
+        let Some(((_, manifest), id)) = self.may_go_on(row)?.zip(self.item(row)?) else { return Ok(None) };
         let held = self.0.db.files().indexes_held(row)?;
         let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
         let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
-        Ok(Some(MissingParts { row, id: record.id, parts }))
+        Ok(Some(MissingParts { row, id, parts }))
     }
 
     /// The same for the oldest that is.

@@ -7,7 +7,7 @@ use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
 use swarmpost_store::{Body, Listed, Loss, Phase, Stage};
 use swarmpost_wire::mail::Refusal;
 
-use crate::{Error, Result, Row, Tx, stored};
+use crate::{Delivery, Error, MessageRef, Result, Row, Tx, stored};
 
 /// Stands in for a text that only its recipient can still read.
 const LOST_TEXT: &str = "(This device lost the text. The recipient gets it as it was written.)";
@@ -78,9 +78,11 @@ pub struct Entry {
     pub parts: u16,
     /// How many of them have been saved, or received.
     pub parts_done: u16,
-    /// How far it has come.
+    /// How far it has come. Once [`State::Saved`], it stays so.
     pub state: State,
-    /// Why, if that is [`State::Lost`]; or [`Loss::IdTaken`], if that is why it is [`State::Failed`].
+    /// If it was saved and has been sent again: that delivery, until it is saved too.
+    pub resend: Option<Delivery>,
+    /// Why, if it is [`State::Lost`]; or [`Loss::IdTaken`], if that is why its latest delivery is [`State::Failed`].
     pub loss: Option<Loss>,
     /// Its place in the order of delivery, once it has been delivered. See [`Tx::delivered_after`].
     pub delivery: Option<u64>,
@@ -91,6 +93,16 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// What names it on every device.
+    pub fn reference(&self) -> MessageRef {
+        MessageRef { author: self.from, id: self.id }
+    }
+
+    /// How far its latest delivery has come.
+    pub fn latest_state(&self) -> &State {
+        self.resend.as_ref().map_or(&self.state, |delivery| &delivery.state)
+    }
+
     /// Whether it has or had anything but text.
     pub fn has_file(&self) -> bool {
         let text_bytes = self.message.text.len().max(self.text_bytes as usize);
@@ -283,6 +295,18 @@ impl Tx<'_> {
             _ => (false, manifest.map_or(0, |manifest| manifest.unpacked_bytes().into())),
         };
         let preview = if let Body::Chat { preview, .. } = &record.body { preview.clone() } else { None };
+        let loss = match state {
+            State::Lost => Some(self.db.messages().loss(row)?),
+            State::Failed => Some(self.db.messages().loss(row)?).filter(|loss| *loss == Loss::IdTaken),
+            _ => None,
+        };
+        let (state, resend) = if outgoing && phase != Phase::Done && self.db.deliveries().was_saved(row)? {
+            let message = MessageRef { author: Address(record.from), id: record.id };
+            let item = self.db.deliveries().item(row)?.unwrap_or(record.id);
+            (State::Saved, Some(Delivery { message, item, state }))
+        } else {
+            (state, None)
+        };
         let message = head_of(record.body);
         Ok(Entry {
             row,
@@ -300,12 +324,9 @@ impl Tx<'_> {
             text_bytes: manifest.map_or(0, |manifest| manifest.text_bytes),
             parts,
             parts_done,
-            loss: match state {
-                State::Lost => Some(self.db.messages().loss(row)?),
-                State::Failed => Some(self.db.messages().loss(row)?).filter(|loss| *loss == Loss::IdTaken),
-                _ => None,
-            },
+            loss,
             state,
+            resend,
             delivery,
             unread,
             stored_at: record.stored_at,

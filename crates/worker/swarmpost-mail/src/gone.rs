@@ -100,10 +100,6 @@ impl Incoming<'_> {
         self.lose_gone_files(name, page)?;
         let [age, life] =
             [page.age_seconds, page.expires_in_seconds].map(|time| Duration::from_secs(time.into()));
-        // A member of release 0.3.0 says nothing of that.
-        if (age + life).is_zero() {
-            return Ok(());
-        }
         let (number, at) = (page.after.saturating_add(page.gone()).saturating_add(1), self.0.wall() + life);
         Ok(self.0.db.mailboxes().correct_expiry(name, number, at, at + age)?)
     }

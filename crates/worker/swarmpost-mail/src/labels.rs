@@ -126,7 +126,7 @@ impl Tx<'_> {
         conversation: &PublicKey,
         ids: std::ops::RangeInclusive<MessageId>,
     ) -> Result<Option<(Row, Record)>> {
-        for row in self.db.messages().received_among(conversation, ids)? {
+        for row in self.db.messages().received_among(Some(conversation), ids)? {
             if let Some(record) =
                 self.intact(row)?.filter(|record| record.from == self.identity().address().0)
             {
@@ -146,8 +146,6 @@ impl Tx<'_> {
     }
 
     /// Whether a message that another device sent as `other` is this one of the same label, however either is packed.
-    ///
-    /// An earlier release's ID for a message without parts says nothing of it, and is taken for the same.
     pub(crate) fn is_same_message(
         &self,
         conversation: &PublicKey,
@@ -158,10 +156,9 @@ impl Tx<'_> {
         if own.id.says_same(other) {
             return Ok(true);
         }
-        let Body::Chat { label: Some(label), .. } = &own.body else { return Ok(false) };
-        let name = self.db.seen().labelled(long_name(conversation, own.id))?;
-        let name = name.unwrap_or_else(|| self.identity().message_id(conversation, label));
-        let Some(parts) = stored::manifest(own) else { return Ok(other == name) };
+        let Some((name, parts)) = self.name_of_label(conversation, own)?.zip(stored::manifest(own)) else {
+            return Ok(false);
+        };
         let is_of = |digest| self.released_id(name, digest) == other;
         if is_of(Some(parts.digest)) || is_of(Some(parts.unpacked_digest())) {
             return Ok(true);
@@ -174,6 +171,22 @@ impl Tx<'_> {
             .is_some_and(|packed| self.is_released_as(other, name, &packed)))
     }
 
+    /// Whether `other` is the ID that an earlier release gave any message under this one's label, whatever it said.
+    pub(crate) fn says_nothing(
+        &self,
+        conversation: &PublicKey,
+        own: &Record,
+        other: MessageId,
+    ) -> Result<bool> {
+        Ok(own.id != other && self.name_of_label(conversation, own)? == Some(other))
+    }
+
+    fn name_of_label(&self, conversation: &PublicKey, own: &Record) -> Result<Option<MessageId>> {
+        let Body::Chat { label: Some(label), .. } = &own.body else { return Ok(None) };
+        let name = self.db.seen().labelled(long_name(conversation, own.id))?;
+        Ok(name.or_else(|| Some(self.identity().message_id(conversation, label))))
+    }
+
     /// Whether a release up to 0.3.0 would have sent a message as `id`, under the label with this `name`.
     fn is_released_as(&self, id: MessageId, name: MessageId, packed: &Packed) -> bool {
         packed.has_had_digest(|digest| self.released_id(name, digest) == id)
@@ -184,7 +197,8 @@ impl Tx<'_> {
         let Some(own) = self.tied_id(group, id)?.filter(|own| *own != id) else { return Ok(id) };
         let is_same = match self.find(group, own, true)? {
             Some(row) if let Some(record) = self.intact(row)? => {
-                self.is_same_message(group, row, &record, id)?
+                self.says_nothing(group, &record, id)? && stored::parts(&record) == 0
+                    || self.is_same_message(group, row, &record, id)?
             }
             _ => own.says_same(id),
         };

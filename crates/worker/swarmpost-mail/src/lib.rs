@@ -5,10 +5,12 @@
 //! Nothing here touches a socket, a file, a thread or a clock.
 
 mod ahead;
+mod asking;
 mod budget;
 mod compose;
 mod crowding;
 mod delete;
+mod delivery;
 mod display;
 mod downloading;
 mod entry;
@@ -34,6 +36,7 @@ mod urgent;
 pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
 pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
+pub use delivery::{Delivery, MessageRef};
 pub use downloading::{Downloading, MissingParts, WantedFile};
 pub use entry::{Entry, State, StillPacked};
 pub use error::{Error, Result};

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
-use swarmpost_envelope::{Destination, seal_post, seal_repeatably};
-use swarmpost_store::{Body, Listed, Loss, Phase, Queued, Record, Stage, Upload};
-use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
+use swarmpost_envelope::{Destination, Postscript, seal_letter};
+use swarmpost_store::{Body, Listed, Phase, Queued, Record, Stage, Upload};
+use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request, Sought};
 
 use crate::social::Route;
 use crate::{Error, Event, Result, Row, State, Tx, is_want_of_room, stored};
@@ -23,8 +23,8 @@ pub struct Parcel {
     pub tried: bool,
     /// Whether it is a head whose ID comes from a label.
     pub is_labelled: bool,
-    /// Whether it is the head of a saved file that a person has sent again.
-    pub is_resent: bool,
+    /// Whether it is one of [`Outgoing::questions`], which store nothing.
+    pub is_question: bool,
 }
 
 impl Parcel {
@@ -34,10 +34,6 @@ impl Parcel {
 
     fn in_request(&self) -> Item {
         match self.item.kind {
-            ItemKind::Head { parts } if self.is_resent => Item {
-                kind: ItemKind::ResentHead { parts, is_labelled: self.is_labelled },
-                ..self.item.clone()
-            },
             ItemKind::Head { parts } if self.is_labelled => {
                 Item { kind: ItemKind::LabelledHead { parts }, ..self.item.clone() }
             }
@@ -67,7 +63,7 @@ pub enum Way {
 }
 
 /// What the engine needs in order to empty the outbox.
-pub struct Outgoing<'a>(&'a Tx<'a>);
+pub struct Outgoing<'a>(pub(crate) &'a Tx<'a>);
 
 impl Tx<'_> {
     /// The engine's way to the outbox.
@@ -112,9 +108,22 @@ impl Outgoing<'_> {
         Ok(!self.0.db.outbox().rows_for(mailbox)?.is_empty())
     }
 
-    /// Whether all of their messages are still in the outbox.
+    /// Whether all of their deliveries still wait for them.
     pub fn are_waiting(&self, parcels: &[Parcel]) -> Result<bool> {
-        parcels.iter().try_fold(true, |all, parcel| Ok(all && self.0.db.outbox().at(parcel.place)?.is_some()))
+        parcels.iter().try_fold(true, |all, parcel| Ok(all && self.is_waiting(parcel)?))
+    }
+
+    pub(crate) fn is_waiting(&self, parcel: &Parcel) -> Result<bool> {
+        let deliveries = self.0.db.deliveries();
+        Ok(self.0.db.outbox().at(parcel.place)?.is_some()
+            && deliveries.item(parcel.row)?.is_none_or(|item| item == parcel.item.id)
+            && !(parcel.is_head() && deliveries.is_asking(parcel.row)?))
+    }
+
+    /// Whether a message's `item` is the one that its label stands for. A further one has passed the swarm's check.
+    pub(crate) fn is_labelled(&self, row: Row, item: MessageId) -> Result<bool> {
+        let Some(conversation) = self.0.db.messages().conversation(row)? else { return Ok(false) };
+        Ok(self.0.tied_id(&conversation, item)? == Some(item))
     }
 
     /// Shows as refused the posts whose way is held.
@@ -136,6 +145,10 @@ impl Outgoing<'_> {
             _ => (*mailbox, None),
         };
         let (op, key) = match post {
+            _ if parcels.iter().any(|parcel| parcel.is_question) => {
+                let sought = |head: &Parcel| Sought { id: head.item.id, is_labelled: head.is_labelled };
+                (Op::Find(parcels.iter().map(sought).collect()), None)
+            }
             _ if probe => (Op::Probe(items.map(|item| item.item_id()).collect()), None),
             Some((record, signer)) => (self.0.groups().post(queue, record, items.collect())?, Some(signer)),
             None => (Op::Send(items.collect()), None),
@@ -180,22 +193,14 @@ impl Outgoing<'_> {
             Some(_) => return Ok(None),
             None => None,
         };
-        let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
-        let is_labelled = match self.0.db.messages().id(queued.row)? {
-            Some(id) => self.0.tied_id(&conversation, id)? == Some(id),
-            None => false,
-        };
-        let item = self.unless_damaged(queued.row, |record| {
-            let lag_seconds = self.0.lag_seconds(queued.row, record)?;
-            Ok(self
-                .seal(record, group, has_checked_address, lag_seconds, is_labelled)
-                .filter(|_| record.mailbox == *mailbox))
-        })?;
-        let Some(item) = item else { return Ok(None) };
-        let is_resent =
-            item.kind != ItemKind::Head { parts: 0 } && self.0.resent_files()?.contains(&queued.row.0);
-        let tried = queued.stage == Stage::Unknown;
-        Ok(Some(Parcel { place, row: queued.row, item, tried, is_labelled, is_resent }))
+        let (row, tried) = (queued.row, queued.stage == Stage::Unknown);
+        self.unless_damaged(row, |record, id| {
+            let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
+            let item = self
+                .seal(record, id, group, has_checked_address, lag_seconds)
+                .filter(|_| record.mailbox == *mailbox);
+            Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled, is_question: false }))
+        })
     }
 
     /// One part, unless it has been saved or cancelled, or must let an earlier file go first. If it is damaged, the message fails.
@@ -206,39 +211,42 @@ impl Outgoing<'_> {
             return Ok(None);
         }
         let Some(tried) = outbox.is_part_tried(row, index)? else { return Ok(None) };
-        let item = self.unless_damaged(row, |record| {
+        let item = self.unless_damaged(row, |record, id| {
             let body = self.0.db.files().part(row, index)?;
             let opens =
                 stored::manifest(record).is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
-            Ok(opens.then_some(Item { id: record.id, kind: ItemKind::Part { index }, body }))
+            Ok(opens.then_some(Item { id, kind: ItemKind::Part { index }, body }))
         })?;
-        Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled: false, is_resent: false }))
+        Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled: false, is_question: false }))
     }
 
     /// A post is sealed for a `group`'s keys, and names its record.
     fn seal(
         &self,
         record: &Record,
+        id: MessageId,
         group: Option<(Destination, u32)>,
         has_checked_address: bool,
         lag_seconds: u32,
-        is_labelled: bool,
     ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
         let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
-        // By its bytes a swarm tells a retry of a dropped file from another device's resend.
-        let seal = if is_labelled && content.parts() > 0 { seal_repeatably } else { seal_post };
-        seal(self.0.identity(), &to, (group_record, lag_seconds), record.id, stamp, &content).ok()
+        let postscript =
+            Postscript { record: group_record, lag_seconds, message: (id != record.id).then_some(record.id) };
+        seal_letter(self.0.identity(), &to, postscript, id, stamp, &content).ok()
     }
 
-    fn unless_damaged(
+    /// Gives `load` a message in the outbox, and the ID of its item. If that finds damage, the delivery fails.
+    pub(crate) fn unless_damaged<T>(
         &self,
         row: Row,
-        load: impl FnOnce(&Record) -> Result<Option<Item>>,
-    ) -> Result<Option<Item>> {
+        load: impl FnOnce(&Record, MessageId) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let item = self.0.db.deliveries().item(row)?;
+        let load = |record: &Record| load(record, item.unwrap_or(record.id));
         let record = self.0.db.outbox().record(row).map_err(Error::from);
         match record.and_then(|record| record.as_ref().map_or(Ok(None), load)) {
             Ok(None) | Err(Error::Damaged(_)) => {
@@ -305,6 +313,10 @@ impl Outgoing<'_> {
     pub fn mark_saved(&self, parcel: &Parcel) -> Result<()> {
         let (tx, row) = (self.0, parcel.row);
         match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
+            // The message has been sent again since this left, and that needs an answer of its own.
+            (Some(_), _) if !self.is_waiting(parcel)? => {
+                Ok(if parcel.is_head() { tx.db.deliveries().note_saved(row) } else { Ok(()) }?)
+            }
             (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
             (Some(_), _) => self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(parcel)),
             // It was cancelled too late.
@@ -320,23 +332,6 @@ impl Outgoing<'_> {
         }
     }
 
-    /// Hears that another of the worker's devices has saved `other` under a head's label. If that is the same message,
-    /// this one is saved. Otherwise it never can be.
-    pub fn mark_taken(&self, head: &Parcel, other: MessageId) -> Result<()> {
-        let (tx, row) = (self.0, head.row);
-        let Some((conversation, record)) = tx.db.messages().conversation(row)?.zip(tx.intact(row)?) else {
-            return self.end(row, Phase::Failed, State::Failed);
-        };
-        if tx.is_same_message(&conversation, row, &record, other)? {
-            return self.mark_saved(head);
-        }
-        if tx.db.outbox().get(row)?.is_some() {
-            self.end(row, Phase::Failed, State::Failed)?;
-            tx.db.messages().lose(row, Loss::IdTaken)?;
-        }
-        tx.tie(&conversation, other)
-    }
-
     fn note_saved(&self, parcel: &Parcel) -> Result<()> {
         if let Some(conversation) = self.0.db.messages().conversation(parcel.row)? {
             self.0.db.sent().saved(&conversation, parcel.item.id)?;
@@ -347,7 +342,8 @@ impl Outgoing<'_> {
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.
     pub fn mark_refused(&self, mailbox: &MailboxId, parcels: &[Parcel], refusal: &Refusal) -> Result<()> {
         let Some(first) = parcels.first() else { return Ok(()) };
-        self.refuse(mailbox, first.place, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
+        let from = if first.is_question { 0 } else { first.place };
+        self.refuse(mailbox, from, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
     }
 
     fn refuse(

@@ -7,11 +7,12 @@ use swarmpost_store::{Body, Phase, Record, To};
 
 use crate::ahead::Awaited;
 use crate::display::{Follows, Timing};
-use crate::{Error, Event, Result, Row, State, Tx, sent, social, stored};
+use crate::{Error, Event, MessageRef, Result, Row, State, Tx, sent, social, stored};
 
 /// Where a head was found.
 pub(crate) struct Arrival<'a> {
     pub mailbox: MailboxId,
+    /// The item's, which need not be its message's.
     pub id: MessageId,
     pub number: u64,
     pub expires_at: WallTime,
@@ -32,7 +33,7 @@ impl Tx<'_> {
     }
 
     pub(crate) fn take_head(&self, arrival: &Arrival, opened: Opened, digest: [u8; 32]) -> Result<()> {
-        let Arrival { mailbox, id, .. } = *arrival;
+        let (mailbox, id) = (arrival.mailbox, opened.message.unwrap_or(arrival.id));
         if arrival.awaited.any && self.pass_if_resent(arrival)? {
             return Ok(());
         }
@@ -42,20 +43,14 @@ impl Tx<'_> {
         let (is_new, follows) = (self.first_sight(&mailbox, id)?, Follows::of(&opened));
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
-            Content::Chat { manifest: Some(_), .. } if self.repack_lost(arrival, &opened)? => {
-                // If it is new, it goes on to be counted, and is hidden as a repeat.
-                self.await_lost_parts(arrival, digest)?;
-                if !is_new {
-                    return Ok(());
-                }
-            }
             Content::Group(event) if arrival.repeated || !is_new => {
                 return self.unless_rejected(|| self.groups().hear(&mailbox, opened.from, event)).map(drop);
             }
-            Content::Chat { manifest, .. } if !is_new => {
-                return manifest.map_or(Ok(()), |_| self.await_lost_parts(arrival, digest));
-            }
+            Content::Chat { manifest: Some(_), .. } => self.mend_file(arrival, &opened)?,
             _ => {}
+        }
+        if !is_new {
+            return Ok(());
         }
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
@@ -80,6 +75,7 @@ impl Tx<'_> {
     /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
     pub(crate) fn show_head(&self, arrival: &Arrival, row: Row, opened: Opened) -> Result<()> {
         if !matches!(opened.content, Content::Chat { .. })
+            || opened.message.is_some()
             || !self.first_sight(&arrival.mailbox, arrival.id)?
             || !self.db.ahead().is_free(row)?
         {
@@ -98,7 +94,7 @@ impl Tx<'_> {
 
     /// A new head's record, and the conversation that shows it, unless it is passed over.
     fn admit(&self, arrival: &Arrival, opened: Opened) -> Result<(Option<PublicKey>, Record)> {
-        let Arrival { mailbox, id, number, .. } = *arrival;
+        let (mailbox, number, id) = (arrival.mailbox, arrival.number, opened.message.unwrap_or(arrival.id));
         if !opened.stamp.has_checked_address {
             self.write_plainly_if_new(&opened.from)?;
         }
@@ -176,7 +172,7 @@ impl Tx<'_> {
         Ok(names.try_for_each(|name| self.db.seen().add(&name, None))?)
     }
 
-    fn may_be_stored(&self, outgoing: Row) -> bool {
+    pub(crate) fn may_be_stored(&self, outgoing: Row) -> bool {
         let state = self.entry(outgoing).map(|entry| entry.state);
         matches!(state, Ok(State::Sending | State::Unknown | State::Saved | State::Abandoned))
     }
@@ -210,6 +206,7 @@ impl Tx<'_> {
             self.emit(Event::Shown { row, mailbox: record.mailbox, id: record.id });
         }
         if has_parts {
+            self.db.deliveries().set_item(row, arrival.id)?;
             self.await_parts(row, record, arrival.number, arrival.expires_at)?;
         }
         Ok(())
@@ -231,6 +228,9 @@ impl Tx<'_> {
     /// Records a received message as seen, under every name that it has.
     pub(crate) fn remember(&self, conversation: &PublicKey, record: &Record, row: Option<Row>) -> Result<()> {
         self.remember_printed(conversation, record, row)?;
+        if let Some(printed) = labelled_as(&record.body).filter(|_| stored::parts(record) > 0) {
+            self.db.seen().add(&spelt_name(&record.mailbox, &record.from, printed), row)?;
+        }
         let mut names =
             label_name(conversation, record).into_iter().chain([name(&record.mailbox, record.id)]);
         Ok(names.try_for_each(|name| self.db.seen().add(&name, row))?)
@@ -260,8 +260,10 @@ impl Tx<'_> {
     /// Whether a conversation has had this message already, by another mailbox or ID.
     fn is_repeat(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         // A post may be stored in two of a group's mailboxes, one after the other.
-        let earlier = self.find(conversation, record.id, false)?.and_then(|row| self.listed(row).ok());
-        if earlier.is_some_and(|earlier| earlier.record.from == record.from) {
+        if self
+            .received_row(conversation, MessageRef { author: Address(record.from), id: record.id })?
+            .is_some()
+        {
             return Ok(true);
         }
         if self.is_under_printed_id(conversation, record)? {
@@ -303,48 +305,53 @@ impl Tx<'_> {
         Ok(name.map_or(Ok(()), |name| self.db.seen().add(&name, row))?)
     }
 
-    /// If a head is a lost file's under another ID, gives that message its ID and parts. Returns whether it is.
+    /// Gives a head's parts to any message that it repeats and that lacks its own.
     ///
     /// Its sender's other device may have packed it another way, or made a label of its printed ID.
-    fn repack_lost(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
-        let (id, key, body) = (arrival.id, &arrival.mailbox.0, stored::body(opened.content.clone()));
-        // The halves of a note to oneself are matched by their ID.
-        if *key == opened.from.0 {
-            return Ok(false);
-        }
-        let mut rows = self.db.messages().lost_among(id.under_same_label())?;
+    fn mend_file(&self, arrival: &Arrival, opened: &Opened) -> Result<()> {
+        let (id, body) = (opened.message.unwrap_or(arrival.id), stored::body(opened.content.clone()));
+        let (key, Body::Chat { parts: new_parts, .. }) = (&arrival.mailbox.0, &body) else { return Ok(()) };
+        let mut rows = self.db.messages().received_among(None, id.under_same_label())?;
         if let Some(printed) = labelled_as(&body) {
-            rows.extend(self.db.messages().lost_among(printed..=printed)?);
+            rows.extend(self.db.messages().received_among(None, printed..=printed)?);
         }
+        rows.extend(self.db.seen().row_of(&spelt_name(&arrival.mailbox, &opened.from.0, id))?);
         for row in rows {
-            let Some(old) = self.intact(row)? else { continue };
+            let Some(mut old) = self.intact(row)? else { continue };
             let new = Record { id, body: body.clone(), from: opened.from.0, ..old.clone() };
             let is_same = [label_name, printed_name]
                 .iter()
                 .any(|name| name(key, &old).is_some_and(|old| name(key, &new) == Some(old)));
-            if old.id != id && old.mailbox == arrival.mailbox && is_same && self.lacks_parts(row, &old)? {
-                self.drop_parts(row)?;
-                return Ok(self.db.messages().put_with_id(row, &new).map(|()| true)?);
+            let is_barred = self.is_blocked(&old.from)? && self.db.files().download(row)?.is_none();
+            if old.mailbox != arrival.mailbox || !is_same || is_barred {
+                continue;
             }
-        }
-        Ok(false)
-    }
-
-    /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
-    pub(crate) fn await_lost_parts(&self, arrival: &Arrival, digest: [u8; 32]) -> Result<()> {
-        for row in self.db.messages().received_as(arrival.id)? {
-            let Ok(listed) = self.listed(row) else { continue };
-            let is_same = listed.record.mailbox == arrival.mailbox
-                && stored::manifest(&listed.record)
-                    .is_some_and(|manifest| manifest.unpacked_digest() == digest);
-            if is_same && self.lacks_parts(row, &listed.record)? {
-                if listed.phase == Phase::Failed {
-                    self.db.messages().set_phase(row, Phase::UnderWay)?;
-                }
-                self.await_parts(row, &listed.record, arrival.number, arrival.expires_at)?;
+            let is_incomplete = self.lacks_parts(row, &old)? || self.listed(row)?.phase == Phase::Failed;
+            if is_incomplete
+                && stored::manifest(&old) != stored::manifest(&new)
+                && let Body::Chat { parts, .. } = &mut old.body
+            {
+                *parts = *new_parts;
+                self.db.files().remove_parts(row)?;
+                self.db.messages().put(row, &old)?;
             }
+            self.await_lost_parts(row, arrival)?;
         }
         Ok(())
+    }
+
+    /// If a message lacks its parts, the swarm has them with the head that has just come.
+    pub(crate) fn await_lost_parts(&self, row: Row, arrival: &Arrival) -> Result<()> {
+        let listed = self.listed(row)?;
+        if !self.lacks_parts(row, &listed.record)? {
+            return Ok(());
+        }
+        if listed.phase == Phase::Failed {
+            self.db.messages().set_phase(row, Phase::UnderWay)?;
+        }
+        self.changes.borrow_mut().downloads = true;
+        self.db.deliveries().set_item(row, arrival.id)?;
+        self.await_parts(row, &listed.record, arrival.number, arrival.expires_at)
     }
 
     /// Returns whether a later message from the same device has come first.
@@ -377,7 +384,7 @@ fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
 }
 
 /// The ID that a message's label spells, if any.
-fn labelled_as(body: &Body) -> Option<MessageId> {
+pub(crate) fn labelled_as(body: &Body) -> Option<MessageId> {
     let Body::Chat { label: Some(label), .. } = body else { return None };
     Some(MessageId(HEXLOWER.decode(label.as_bytes()).ok()?.try_into().ok()?))
 }
@@ -387,6 +394,11 @@ fn printed_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     let has_label = matches!(record.body, Body::Chat { label: Some(_), .. });
     let id = if has_label { labelled_as(&record.body)? } else { record.id };
     Some(short_hash(&conversation.0, &[&record.from.0[..], &id.0, &sent::hash_of(record)?].concat()))
+}
+
+/// What leads from a printed ID to the file that has it for a label.
+fn spelt_name(mailbox: &MailboxId, from: &PublicKey, printed: MessageId) -> [u8; 16] {
+    short_hash(mailbox.as_bytes(), &[&from.0[..], &printed.0].concat())
 }
 
 /// What earlier releases knew a labelled message by.

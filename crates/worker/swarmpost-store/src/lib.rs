@@ -5,6 +5,7 @@
 
 mod ahead;
 mod copies;
+mod deliveries;
 mod display;
 mod erasing;
 mod files;
@@ -31,6 +32,7 @@ use swarmpost_base::Random;
 
 pub use ahead::Ahead;
 pub use copies::Copies;
+pub use deliveries::Deliveries;
 pub use display::{Display, Time};
 pub use files::{Download, Files};
 pub use groups::Groups;

@@ -12,15 +12,16 @@ use crate::layout::{self, FAILS_CHECK};
 use crate::{Error, Record, Result, Time, Transaction};
 
 /// The tables that say more about a message that is not in the outbox.
-pub(crate) const TABLES_BY_ROW: [&str; 9] =
-    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost"];
+pub(crate) const TABLES_BY_ROW: [&str; 10] =
+    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost", "deliveries"];
 
 /// Leaves out the received half of a note to oneself, once it is read, unless its file must be asked for.
 /// `?1` is the worker's key, or NULL to leave out nothing.
 pub(crate) const IS_SHOWN: &str = "(conversation IS NOT ?1 OR outgoing OR unread
     OR row IN (SELECT row FROM downloads WHERE NOT wanted) OR NOT EXISTS (
     SELECT 1 FROM messages AS sent INDEXED BY messages_by_id
-    WHERE sent.id = messages.id AND sent.conversation = ?1 AND sent.outgoing AND sent.phase <= 1))";
+    WHERE sent.id = messages.id AND sent.conversation = ?1 AND sent.outgoing
+        AND (sent.phase <= 1 OR EXISTS (SELECT 1 FROM deliveries WHERE row = sent.row AND was_saved))))";
 
 /// Names a message on this device, for good. Later messages of a mailbox have higher rows, and none is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ impl FromSql for Row {
     }
 }
 
-/// How far a message has come.
+/// How far a received message has come, or the latest delivery of an outgoing one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// In the outbox, being downloaded, or shown ahead of the cursor.
@@ -177,30 +178,15 @@ impl Messages<'_> {
         Ok(self.0.column(sql, (id.0, conversation.0, outgoing))?.pop())
     }
 
-    /// The received messages with this ID, in any conversation.
-    pub fn received_as(&self, id: MessageId) -> Result<Vec<Row>> {
-        self.0.column(
-            "SELECT row FROM messages INDEXED BY messages_by_id WHERE id = ? AND NOT outgoing",
-            [id.0],
-        )
-    }
-
-    /// A conversation's received messages whose IDs are among these.
+    /// The received messages whose IDs are among these, in one conversation or in any.
     pub fn received_among(
         &self,
-        conversation: &PublicKey,
+        conversation: Option<&PublicKey>,
         ids: RangeInclusive<MessageId>,
     ) -> Result<Vec<Row>> {
         let sql = "SELECT row FROM messages INDEXED BY messages_by_id
-                   WHERE id BETWEEN ? AND ? AND conversation = ? AND NOT outgoing ORDER BY row";
-        self.0.column(sql, (ids.start().0, ids.end().0, conversation.0))
-    }
-
-    /// The received messages that have failed, and whose IDs are among these.
-    pub fn lost_among(&self, ids: RangeInclusive<MessageId>) -> Result<Vec<Row>> {
-        let sql = "SELECT row FROM messages INDEXED BY messages_by_id
-                   WHERE id BETWEEN ? AND ? AND phase = 3 AND NOT outgoing ORDER BY row";
-        self.0.column(sql, (ids.start().0, ids.end().0))
+                   WHERE id BETWEEN ? AND ? AND conversation = coalesce(?, conversation) AND NOT outgoing ORDER BY row";
+        self.0.column(sql, (ids.start().0, ids.end().0, conversation.map(|key| key.0)))
     }
 
     /// How many are delivered and not yet handed to a program.
@@ -210,7 +196,7 @@ impl Messages<'_> {
 
     /// How many failed before they were saved.
     pub fn failed_count(&self) -> Result<u64> {
-        self.0.count("messages WHERE phase = 3 AND outgoing")
+        self.0.count("messages WHERE phase = 3 AND outgoing AND row NOT IN (SELECT row FROM deliveries WHERE was_saved)")
     }
 
     /// Those of them that have no [`Messages::note`], or none that `is_final`.
@@ -258,12 +244,6 @@ impl Messages<'_> {
     pub fn put(&self, row: Row, record: &Record) -> Result<()> {
         let sql = "UPDATE messages SET sealed = ?, urgent = urgent OR ? WHERE row = ?";
         self.0.run(sql, (self.0.seal(record), record.is_urgent(), row))
-    }
-
-    /// The same, where the record has another ID.
-    pub fn put_with_id(&self, row: Row, record: &Record) -> Result<()> {
-        self.0.run("UPDATE messages SET id = ? WHERE row = ?", (record.id.0, row))?;
-        self.put(row, record)
     }
 
     /// Turns a received message into one that this device has sent, in the same place.
@@ -370,9 +350,9 @@ impl Messages<'_> {
 
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
-        self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
-        self.0.run("DELETE FROM lost WHERE row = ?", [row])?;
-        self.0.run("DELETE FROM messages WHERE row = ?", [row])
+        ["noted", "lost", "deliveries", "messages"]
+            .iter()
+            .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))
     }
 
     pub(crate) fn last_row(&self) -> Result<i64> {

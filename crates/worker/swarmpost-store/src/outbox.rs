@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rusqlite::Params;
 use swarmpost_base::{MailboxId, PublicKey};
 
+use crate::deliveries::IS_ASKING;
 use crate::layout;
 use crate::mailboxes::mailbox_id;
 use crate::{Error, Record, Result, Row, Transaction};
@@ -161,7 +162,7 @@ impl Outbox<'_> {
     /// before other files.
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
         let sql = format!(
-            "SELECT place, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
+            "SELECT place, {IS_ASKING} OR EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
              WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
@@ -190,7 +191,7 @@ impl Outbox<'_> {
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
         let sql = format!(
             "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
-             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS}
+             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT {IS_ASKING}
              ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), limit as u32), |found| {

@@ -20,6 +20,7 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {string} text
  * @property {number} written_at
  * @property {"received" | "queued" | "unknown" | "refused" | "saved" | "cancelled" | "failed"} state
+ * @property {string | null} resend The state of a saved message's resend, until that is saved too.
  * @property {string | null} reason
  * @property {Attachment | null} file
  * @property {boolean} [unread]

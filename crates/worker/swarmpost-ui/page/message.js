@@ -24,7 +24,7 @@ const STATES = {
  * @param {Entry} entry
  * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
  */
-export function drawMessage({ row, from, from_name, text, written_at, state, reason, file, urgent }, where) {
+export function drawMessage({ row, from, from_name, text, written_at, state, resend, reason, file, urgent }, where) {
   const { inGroup, me, isOver } = where;
   const mine = state !== "received" || (inGroup && from === me);
   let label = STATES[state];
@@ -36,7 +36,8 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
     const staying = await erase(row);
     if (staying.length) throw new Error(`Deleted, but these files stay, and may still hold it: ${staying.join(", ")}`);
   });
-  const unsent = state === "queued" || state === "unknown" || state === "refused";
+  const unsent = ["queued", "unknown", "refused"].includes(resend ?? state);
+  if (resend && unsent) label += ", sending again";
   return make(
     "li",
     { id: `m${row}`, className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },

@@ -8,7 +8,9 @@ use swarmpost_base::{
     limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX},
 };
 use swarmpost_wire::held::RecordError;
-use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
+use swarmpost_wire::mail::{
+    Cursor, Found, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Sought, Tag,
+};
 
 use super::{Desk, Verdict};
 use crate::command::{Command, Lanes, Mail};
@@ -45,9 +47,7 @@ impl From<Fault> for Stop {
 /// An item without what only a request says of it.
 fn as_stored(item: &Item) -> Item {
     match item.kind {
-        ItemKind::LabelledHead { parts } | ItemKind::ResentHead { parts, .. } => {
-            Item { kind: ItemKind::Head { parts }, ..item.clone() }
-        }
+        ItemKind::LabelledHead { parts } => Item { kind: ItemKind::Head { parts }, ..item.clone() },
         ItemKind::Head { .. } | ItemKind::Part { .. } => item.clone(),
     }
 }
@@ -63,15 +63,12 @@ impl Desk<'_> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
             let stored = match right {
-                Ok(()) if self.renews_dropped_file(mailbox, item)? => {
-                    match self.store(mailbox, &as_stored(item)) {
-                        // It has been stored, and probably read, so it must not be called refused.
-                        Ok(_) | Err(Stop::Refused(Refusal::MailboxFull | Refusal::DiskFull)) => Ok(()),
-                        Err(stop) => Err(stop),
-                    }
-                }
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
-                _ if let Some(other) = self.rival(mailbox, item)? => Err(Refusal::IdTaken(other).into()),
+                _ if matches!(item.kind, ItemKind::LabelledHead { .. })
+                    && let Some((other, _)) = self.first_under_label(mailbox, item.id)? =>
+                {
+                    Err(Refusal::IdTaken(other).into())
+                }
                 Ok(()) => self.store(mailbox, &as_stored(item)).map(drop),
                 Err(error) => Err(Stop::Refused(error.into())),
             };
@@ -99,7 +96,7 @@ impl Desk<'_> {
     pub(super) fn judge_probe(&self, mailbox: &MailboxId, items: &[ItemId]) -> Result<Verdict, Fault> {
         let is_held = |&item: &ItemId| {
             Ok(item.part.is_some() && self.kept_part(mailbox, item)?.is_some()
-                || self.holds(mailbox, item)? && !self.is_dropped_file(mailbox, item.id)?)
+                || self.holds(mailbox, item)?)
         };
         let held = items.iter().map(is_held).collect::<Result<Vec<_>, Fault>>()?;
         // A full mailbox can then be watched without sending it a part each time.
@@ -114,6 +111,21 @@ impl Desk<'_> {
         }
         let verdict = if held.contains(&true) { Verdict::OnCommit } else { Verdict::Now };
         Ok(verdict(Reply::Probed(held)))
+    }
+
+    /// A sender calls saved what is found, so that waits for a commit too.
+    pub(super) fn judge_find(&self, mailbox: &MailboxId, heads: &[Sought]) -> Result<Verdict, Fault> {
+        let dropped = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.main.dropped);
+        let find = |&Sought { id, is_labelled }| {
+            let head = match self.unexpired_head(mailbox, id)? {
+                None if is_labelled => self.first_under_label(mailbox, id)?,
+                own => own.map(|place| (id, place)),
+            };
+            Ok(head.map(|(id, place)| Found { id, is_dropped: place.number <= dropped }))
+        };
+        let found = heads.iter().map(find).collect::<Result<Vec<_>, Fault>>()?;
+        let verdict = if found.iter().any(Option::is_some) { Verdict::OnCommit } else { Verdict::Now };
+        Ok(verdict(Reply::Found(found)))
     }
 
     pub(super) fn judge_drop(
@@ -135,39 +147,20 @@ impl Desk<'_> {
         Ok(Verdict::OnCommit(Reply::Dropped))
     }
 
-    /// Whether a head is for a file that has been dropped, and is no retry of the head that was stored.
-    fn renews_dropped_file(&mut self, mailbox: &MailboxId, item: &Item) -> Result<bool, Fault> {
-        let (ItemKind::LabelledHead { parts: 1.. } | ItemKind::ResentHead { .. }) = item.kind else {
-            return Ok(false);
-        };
-        let Some(place) = self.unexpired_head(mailbox, item.id)? else {
-            return Ok(false);
-        };
-        // A device seals a labelled file's head alike each time, so other bytes are another device's.
-        Ok(self.is_dropped_file(mailbox, item.id)?
-            && (matches!(item.kind, ItemKind::ResentHead { .. })
-                || self
-                    .read_item(mailbox, item.item_id(), &place)
-                    .is_none_or(|first| first.body != item.body)))
-    }
-
-    /// The head that has had a labelled head's label first, unless that has expired.
-    fn rival(&self, mailbox: &MailboxId, item: &Item) -> Result<Option<MessageId>, Fault> {
-        let (ItemKind::LabelledHead { .. } | ItemKind::ResentHead { is_labelled: true, .. }) = item.kind
-        else {
-            return Ok(None);
-        };
+    /// The first head that has the label of `id`, and has not expired.
+    fn first_under_label(
+        &self,
+        mailbox: &MailboxId,
+        id: MessageId,
+    ) -> Result<Option<(MessageId, Place)>, Fault> {
         let (ids, expired) =
-            (item.id.under_same_label(), self.ledger.expired().main.max(self.leader.draft.expired.main));
+            (id.under_same_label(), self.ledger.expired().main.max(self.leader.draft.expired.main));
         let heads = self
             .ledger
             .heads_among(mailbox, &ids)?
             .into_iter()
             .chain(self.leader.draft.heads_among(mailbox, &ids));
-        Ok(heads
-            .filter(|(_, place)| place.index > expired)
-            .min_by_key(|(_, place)| place.index)
-            .map(|(id, _)| id))
+        Ok(heads.filter(|(_, place)| place.index > expired).min_by_key(|(_, place)| place.index))
     }
 
     /// The ID check: whether sending this item again should change nothing.
@@ -176,10 +169,6 @@ impl Desk<'_> {
             && self.kept_part(mailbox, item)?.is_some_and(|place| self.is_claimable(mailbox, &place))
         {
             return Ok(true);
-        }
-        // Its head may be stored again, and will need a part that cannot be read.
-        if item.part.is_some() && self.is_dropped_file(mailbox, item.id)? {
-            return Ok(self.kept_part(mailbox, item)?.is_some());
         }
         Ok(self.unexpired_head(mailbox, item.id)?.is_some())
     }
@@ -190,23 +179,14 @@ impl Desk<'_> {
         Ok(self.find(mailbox, ItemId { id, part: None })?.filter(|head| head.index > expired))
     }
 
-    /// Whether the owner has dropped this message, and it has parts. Another of their devices may have only its head, and
-    /// have asked for it again.
-    fn is_dropped_file(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool, Fault> {
-        let dropped = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.main.dropped);
-        Ok(dropped > 0
-            && self.unexpired_head(mailbox, id)?.is_some_and(|head| head.number <= dropped)
-            && self.find(mailbox, ItemId { id, part: Some(0) })?.is_some())
-    }
-
     pub(super) fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {
         if !self.replicas.has_room(self.now, self.shard) {
             return Err(Refusal::DiskFull.into());
         }
         let places = match item.kind {
-            ItemKind::Head { parts }
-            | ItemKind::LabelledHead { parts }
-            | ItemKind::ResentHead { parts, .. } => self.find_parts(mailbox, item.id, parts)?,
+            ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
+                self.find_parts(mailbox, item.id, parts)?
+            }
             ItemKind::Part { .. } => Vec::new(),
         };
         if !self.has_quota_for(mailbox, item, &places) {
@@ -238,7 +218,7 @@ impl Desk<'_> {
         let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
         let free = self.free_bytes(mailbox);
         match item.kind {
-            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } | ItemKind::ResentHead { .. } => {
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
             }
             ItemKind::Part { index } => {

@@ -16,7 +16,7 @@ use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::Network;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
-use swarmpost_wire::held::{Mark, RecordError};
+use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Era, Lane, LossMark, NotSaved, Op, Refusal, Reply};
 
@@ -191,15 +191,6 @@ impl Desk<'_> {
                 Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
             }
             Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
-            Op::Post { record, items } => {
-                let held = self.held(mailbox);
-                // Its sender knows nothing of eras, so the swarm waits for the admins on their behalf.
-                let era = if let Some(Mark::Vouched(era)) = held.mark() { era } else { Era::default() };
-                let right = held
-                    .check_post(Some(*record), request.signer())
-                    .and_then(|()| self.check_era(era).map_err(|_| RecordError::Behind));
-                self.judge_send(mailbox, items, right)
-            }
             Op::PostIn { era, record, is_exact, items } => {
                 let (held, signer) = (self.held(mailbox), request.signer());
                 let right = self.check_era(*era).and_then(|()| match is_exact {
@@ -213,8 +204,9 @@ impl Desk<'_> {
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
+            Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
-            Op::Fetch(_) | Op::Parts(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
+            Op::Retired | Op::Fetch(_) | Op::Parts(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
                 Ok(Verdict::Now(Reply::Declined(Refusal::Malformed)))
             }
         }
@@ -291,9 +283,7 @@ impl Desk<'_> {
 /// The reply which says that nothing of a request was carried out.
 pub fn refused(op: &Op, refusal: Refusal) -> Reply {
     match op {
-        Op::Send(_) | Op::Post { .. } | Op::PostIn { .. } => {
-            Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) }
-        }
+        Op::Send(_) | Op::PostIn { .. } => Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) },
         _ => Reply::Declined(refusal),
     }
 }

@@ -1,7 +1,7 @@
 //! One label has one head, whichever device sends first.
 
 use swarmpost_base::{MessageId, NodeId};
-use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Found, Item, ItemKind, Op, Refusal, Reply, Sought};
 
 use crate::fleet::{DAY, Fleet, nodes};
 use crate::worker::{Mail, Owner, head, part, refused_after, saved, text, texts};
@@ -53,20 +53,13 @@ fn after_a_drop_and_a_resend(kind: ItemKind) -> Vec<Item> {
     let file = Item { kind, ..head(1, 2) };
     fleet.store(LEADER, &ada, &[part(1, 0), part(1, 1), file.clone()]);
     assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
-    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![file.item_id()])), Reply::Probed(vec![false]));
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![file.item_id()])), Reply::Probed(vec![true]));
     (0..2).for_each(|_| assert_eq!(fleet.send(LEADER, &ada, vec![file.clone()]), saved(1)));
     let heads = Vec::from_iter(
         fleet.pages(LEADER, &ada, ada.fetch()).unwrap().into_iter().flat_map(|page| page.items),
     );
     assert_eq!(fleet.has_parts(LEADER, &ada, 1, 2), [!heads.is_empty(); 2]);
     heads
-}
-
-#[test]
-fn a_dropped_file_that_a_person_sends_again_is_stored_once_more() {
-    for is_labelled in [false, true] {
-        assert_eq!(after_a_drop_and_a_resend(ItemKind::ResentHead { parts: 2, is_labelled }), [head(1, 2)]);
-    }
 }
 
 #[test]
@@ -77,16 +70,20 @@ fn a_late_retry_does_not_undo_a_drop() {
 }
 
 #[test]
-fn a_dropped_file_is_stored_again_from_another_device() {
+fn a_sender_finds_a_head_by_its_id_or_its_label_and_hears_of_a_drop() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    let file = |device| {
-        let head = Item { kind: ItemKind::LabelledHead { parts: 1 }, ..head(device, 1) };
-        Vec::from([part(1, 0), head].map(|item| Item { id: version(1).id, ..item }))
+    let sought = [(1, false), (2, true), (2, false)]
+        .map(|(number, is_labelled)| Sought { id: version(number).id, is_labelled });
+    let find = |fleet: &mut Fleet| fleet.ask(LEADER, &ada, Op::Find(sought.to_vec()));
+    let found = |is_dropped| {
+        let first = Some(Found { id: version(1).id, is_dropped });
+        Reply::Found(vec![first, first, None])
     };
-    fleet.store(LEADER, &ada, &file(1));
+    assert_eq!(find(&mut fleet), Reply::Found(vec![None; 3]));
+    fleet.store(LEADER, &ada, &labelled(1));
+    assert_eq!(find(&mut fleet), found(false));
     assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
-    (0..2).for_each(|_| assert_eq!(fleet.send(LEADER, &ada, file(2)), saved(2)));
-    let pages = fleet.pages(LEADER, &ada, ada.fetch()).unwrap();
-    let heads = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
-    assert_eq!(heads, [Item { id: version(1).id, ..head(2, 1) }]);
+    assert_eq!(find(&mut fleet), found(true));
+    fleet.age(DAY * 14 + DAY / 2);
+    assert_eq!(find(&mut fleet), Reply::Found(vec![None; 3]));
 }

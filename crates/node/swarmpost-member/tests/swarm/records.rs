@@ -84,7 +84,11 @@ impl Group {
     }
 
     fn post(&self, fleet: &mut Fleet, items: Vec<Item>) -> Reply {
-        self.ask(fleet, &self.keys[1], Op::Post { record: self.held.id(), items })
+        self.ask(
+            fleet,
+            &self.keys[1],
+            Op::PostIn { era: Default::default(), is_exact: true, record: self.held.id(), items },
+        )
     }
 
     fn known(&self) -> Known {
@@ -153,10 +157,17 @@ fn a_post_needs_the_record_in_force_and_its_key_but_a_resend_needs_neither() {
     assert_eq!(new.post(&mut fleet, vec![text(2)]), refused_after(0, Refusal::Behind));
     // The post comes while the change is not yet committed.
     new.begin(&mut fleet, LEADER, &new.keys[0], Op::PutRecord(new.pieces(1).remove(0).into()));
-    let late =
-        old.begin(&mut fleet, LEADER, &old.keys[1], Op::Post { record: old.held.id(), items: texts(1..=2) });
+    let late = old.begin(
+        &mut fleet,
+        LEADER,
+        &old.keys[1],
+        Op::PostIn { era: Default::default(), is_exact: true, record: old.held.id(), items: texts(1..=2) },
+    );
     assert_eq!(fleet.replies(late), [refused_after(1, Refusal::Stale)]);
-    for op in [Op::Post { record: new.held.id(), items: vec![text(3)] }, Op::Send(vec![text(3)])] {
+    for op in [
+        Op::PostIn { era: Default::default(), is_exact: true, record: new.held.id(), items: vec![text(3)] },
+        Op::Send(vec![text(3)]),
+    ] {
         assert_eq!(old.ask(&mut fleet, &old.keys[1], op), refused_after(0, Refusal::NotOwner));
     }
     assert_eq!(new.post(&mut fleet, vec![text(2)]), saved(1));
@@ -200,7 +211,12 @@ fn an_open_stream_gets_the_new_record_and_no_later_post() {
     fleet.run_for(SECOND);
     // Both entries are applied in one step.
     new.begin(&mut fleet, LEADER, &new.keys[0], Op::PutRecord(new.pieces(1).remove(0).into()));
-    new.begin(&mut fleet, LEADER, &new.keys[1], Op::Post { record: new.held.id(), items: vec![text(2)] });
+    new.begin(
+        &mut fleet,
+        LEADER,
+        &new.keys[1],
+        Op::PostIn { era: Default::default(), is_exact: true, record: new.held.id(), items: vec![text(2)] },
+    );
     assert_eq!(old.learn(fleet.replies(told)), (vec![text(1)], new.held));
     let mut replies = fleet.replies(plain);
     assert_eq!(replies.pop(), Some(Reply::Declined(Refusal::NotOwner)));

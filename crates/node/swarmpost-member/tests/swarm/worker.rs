@@ -149,7 +149,7 @@ pub fn pages(replies: &[Reply], mut after: u64) -> Result<Vec<Page>, Refusal> {
 impl Fleet {
     pub fn open(&mut self, member: NodeId, mailbox: MailboxId, signer: &Owner, op: Op) -> CircuitId {
         let path = self.path_to(member);
-        let is_signed = op.is_owner_only() || matches!(op, Op::Post { .. } | Op::PutRecord(_));
+        let is_signed = op.is_owner_only() || matches!(op, Op::PostIn { .. } | Op::PutRecord(_));
         let signer = is_signed.then_some(&signer.0);
         let duty = duty_of(&op);
         let request = Request { mailbox, op };

@@ -133,6 +133,7 @@ impl Target for GroupNotices {
             for (number, (epoch, data)) in (0u128..).zip(notices) {
                 let mailbox = epoch.map_or(READER.mailbox(), |epoch| group_keys(epoch.into()).mailbox());
                 let opened = Opened {
+                    message: None,
                     from: SENDER.address(),
                     stamp: Stamp::default(),
                     record: 0,

@@ -153,7 +153,10 @@ impl Target {
     /// Returns how many onions it took.
     async fn store(&self, courier: &Courier, item: Item) -> Result<u32> {
         let (op, key) = match &self.posting {
-            Some((known, key)) => (Op::Post { record: known.id, items: vec![item] }, Some(key)),
+            Some((known, key)) => (
+                Op::PostIn { era: Default::default(), is_exact: true, record: known.id, items: vec![item] },
+                Some(key),
+            ),
             None => (Op::Send(vec![item]), None),
         };
         Ok(courier.ask(&Request { mailbox: self.mailbox(), op }, key).await?.1)

@@ -72,7 +72,7 @@ queries!(
     fn Outcomes(tx: &Tx, rows: Vec<Row>) -> Result<(u64, Vec<Row>)> {
         let (mut saved, mut failed) = (0, Vec::new());
         for row in rows {
-            match tx.entry(row).map(|entry| entry.state) {
+            match tx.entry(row).map(|entry| entry.latest_state().clone()) {
                 Ok(State::Saved) => saved += 1,
                 Ok(State::Failed) => failed.push(row),
                 _ => {}

@@ -104,7 +104,9 @@ pub struct Line {
     pub written_at: WallTime,
     /// How far it has come.
     pub state: LineState,
-    /// Why it was refused or has failed, or that it may have been delivered although it was cancelled.
+    /// If it was saved and has been sent again: how far that has come, until it is saved too.
+    pub resend: Option<LineState>,
+    /// Why its latest delivery was refused or has failed, or that it may have been delivered although it was cancelled.
     pub reason: Option<String>,
     /// Its file; or its text, if that is long and not here yet.
     pub file: Option<File>,
@@ -163,6 +165,13 @@ pub enum FileState {
     Lost,
     /// Removed by [`Tx::delete_file`].
     Deleted,
+}
+
+impl Line {
+    /// How far its latest delivery has come.
+    pub fn latest_state(&self) -> LineState {
+        self.resend.unwrap_or(self.state)
+    }
 }
 
 impl LineState {
@@ -255,7 +264,8 @@ impl Tx<'_> {
         let about = self.about(&entry.conversation)?.unwrap_or_default();
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
         let to_person = entry.outgoing && about.group.is_none() && entry.conversation == entry.mailbox.0;
-        let is_waiting = about.group.is_some() && LineState::of(&entry.state).is_unsent();
+        let latest = entry.latest_state().clone();
+        let is_waiting = about.group.is_some() && LineState::of(&latest).is_unsent();
         let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
         let mut file =
             File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
@@ -277,7 +287,8 @@ impl Tx<'_> {
             urgent: entry.message.urgent,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
-            reason: match entry.state {
+            resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),
+            reason: match latest {
                 _ if hold.is_some() => hold,
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 State::Refused(refusal) => Some(refusal.to_string()),

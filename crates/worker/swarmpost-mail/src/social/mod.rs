@@ -66,7 +66,7 @@ impl Tx<'_> {
         if self.entry(row)?.notice {
             Err(InputError::NoticeStays.into())
         } else if self.cancel(row)? {
-            Ok(self.entry(row)?.state == State::Abandoned)
+            Ok(*self.entry(row)?.latest_state() == State::Abandoned)
         } else {
             Err(InputError::NotInOutbox(row).into())
         }

@@ -61,7 +61,10 @@ fn post_with(
     let (mailbox, to) = (keys.mailbox(), Destination::Group(keys));
     let items =
         swarmpost_envelope::seal(author, &to, tx.random_id(), Stamp::default(), &Message::text(text))?;
-    Ok((Request { mailbox, op: Op::Post { record, items } }, signer))
+    Ok((
+        Request { mailbox, op: Op::PostIn { era: Default::default(), is_exact: true, record, items } },
+        signer,
+    ))
 }
 
 /// Forgets which names the worker chose, so that a list of groups that was made without them is complete.

@@ -60,6 +60,8 @@ fn a_label_that_an_earlier_release_used_keeps_its_id() {
     let row = other.with(|tx| tx.post(&to, Message::text("a"), Some("x")));
     let head = other.ready().remove(0);
     other.with(|tx| tx.outgoing().mark_taken(&head, released));
+    assert_eq!(other.state(row), State::Unknown, "that ID says nothing of the text");
+    other.save_all();
     assert_eq!(other.state(row), State::Saved);
 }
 
@@ -68,7 +70,7 @@ fn what_an_earlier_release_sent_is_known_under_any_label_and_packing() {
     use swarmpost_envelope::Packed;
     let to = peer().address().0;
     for label in ["x".to_owned(), "long ".repeat(40)] {
-        for (message, is_same) in [(Message::text("a"), true), (report(1), true), (report(2), false)] {
+        for (message, is_same) in [(report(1), true), (report(2), false)] {
             for (then, now) in [(true, true), (true, false), (false, true)] {
                 let first = if is_same { message.clone() } else { report(1) };
                 let digest = Packed::with_compression(&first, then).unwrap().parts_digest();
@@ -161,51 +163,5 @@ fn a_file_that_the_second_release_packed_is_known_on_another_device_or_once_it_i
         upgraded.with(|tx| Ok(tx.db.seen().add_label(tx.identity().message_id(&to, "x"), then)?));
         let again = upgraded.store.write(WallTime(0), |tx| tx.post(&to, survey.clone(), Some("x")));
         assert_eq!(again.is_ok(), state == State::Saved);
-    }
-}
-
-/// That release's ID is the same for every content, so nothing can tell a repeat from another file.
-#[test]
-#[should_panic(expected = "called another message")]
-fn open_n651_a_file_that_the_first_release_sent_is_known_on_another_device() {
-    let (device, to) = (Device::new(), peer().address().0);
-    let row = device.with(|tx| tx.post(&to, report(1), Some("x")));
-    device.with(|tx| {
-        let head = tx.outgoing().head_parcel(&peer().mailbox(), 1)?.unwrap();
-        tx.outgoing().mark_taken(&head, tx.identity().message_id(&to, "x"))
-    });
-    assert_eq!(device.state(row), State::Saved, "it is called another message");
-}
-
-/// Sends a file under a label, and says whether its head asks to be stored again after a drop.
-fn goes_as_resent(device: &Device) -> bool {
-    device.with(|tx| tx.post(&peer().address().0, report(1), Some("x")));
-    device.with(|tx| {
-        let place = tx.db.outbox().get(tx.outbox_rows()?[0])?.unwrap().place;
-        let head = tx.outgoing().head_parcel(&peer().mailbox(), place)?.unwrap();
-        tx.outgoing().mark_saved(&head).map(|()| head.is_resent)
-    })
-}
-
-#[test]
-fn only_a_file_that_is_sent_again_undoes_a_drop_even_if_it_was_deleted() {
-    let device = Device::new();
-    assert_eq!([goes_as_resent(&device), goes_as_resent(&device)], [false, true]);
-    device.with(|tx| tx.delete(Row(1)));
-    assert!(goes_as_resent(&device));
-}
-
-#[test]
-fn only_a_labelled_files_head_is_sealed_alike_each_time() {
-    for (message, label, is_alike) in
-        [(report(1), Some("x"), true), (report(1), None, false), (Message::text("a"), Some("x"), false)]
-    {
-        let device = Device::new();
-        let row = device.with(|tx| tx.post(&peer().address().0, message, label));
-        let [first, retry] = [(); 2].map(|()| {
-            let place = device.with(|tx| Ok(tx.db.outbox().get(row)?)).unwrap().place;
-            device.with(|tx| tx.outgoing().head_parcel(&peer().mailbox(), place)).unwrap().item
-        });
-        assert_eq!(first == retry, is_alike);
     }
 }

@@ -1,5 +1,6 @@
 mod ahead;
 mod deleting;
+mod deliveries;
 mod display;
 mod held;
 mod histories;
@@ -17,7 +18,7 @@ use rand::SeedableRng;
 use swarmpost_base::{MailboxId, MessageId, Random, WallTime};
 use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_map::testing::TestNetwork;
-use swarmpost_wire::mail::{Item, ItemKind, Page, Refusal};
+use swarmpost_wire::mail::{Found, Item, ItemKind, Page, Refusal};
 
 use crate::social::InputError;
 use crate::*;
@@ -372,7 +373,7 @@ fn a_saved_message_that_is_resent_is_never_refused() {
     let parcels = device.ready();
     device.with(|tx| tx.outgoing().mark_saved(&parcels[0]).and_then(|()| tx.resend(row)));
     device.attempt(Verdict::NotStored);
-    assert_eq!(device.state(row), State::Unknown);
+    assert_eq!(*device.with(|tx| tx.entry(row)).latest_state(), State::Unknown);
 }
 
 #[test]

@@ -11,6 +11,7 @@ impl Device {
 
     /// Has the swarm acknowledge all that waits. Returns the IDs and bodies of the parts.
     pub(super) fn save_all(&self) -> Vec<Item> {
+        self.answer(|_| None);
         let parts = self.with(|tx| {
             let waiting = tx.outgoing().unsaved_parts(&peer().mailbox(), 100)?.into_iter();
             waiting.filter_map(|part| tx.outgoing().part_parcel(part.place, part.index).transpose()).collect()
@@ -72,9 +73,11 @@ fn the_same_message_really_goes_again_as_it_went_and_is_never_called_refused() {
             device.with(|tx| tx.delete(first));
         }
         let again = device.post(&message).unwrap();
-        let (entry, heads) = (device.with(|tx| tx.entry(again)), device.ready());
-        assert_eq!((entry.id, entry.stamp, entry.state), (before.id, before.stamp, State::Unknown));
-        // The head goes first, since the swarm may still have the parts.
+        let entry = device.with(|tx| tx.entry(again));
+        assert_eq!((entry.id, entry.stamp, entry.latest_state()), (before.id, before.stamp, &State::Unknown));
+        // No part goes to a swarm that still has the head.
+        device.answer(|id| Some(Found { id, is_dropped: false }));
+        let heads = device.ready();
         assert_eq!(heads.len(), 1);
         device.with(|tx| tx.outgoing().upload_again(&heads[0]));
         assert_eq!(device.save_all(), parts);

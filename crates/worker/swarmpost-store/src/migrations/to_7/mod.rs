@@ -2,11 +2,14 @@
 //!
 //! A store counts the steps that it has taken, so a new step goes last, and one that is here keeps its tables.
 
+mod deliveries;
+
 use crate::{Result, Transaction};
 
 /// In the order in which they are taken.
 pub(crate) const STEPS: &[Step] = &[
     // One on each line.
+    deliveries::STEP,
 ];
 
 /// One change to the tables, or to what they hold.
