@@ -19,7 +19,7 @@ mod worker;
 pub use keyring::{HeaderOpener, Keyring, OpenedHeader};
 pub use member::{Opened, ReplyWriter, UncheckedRequest};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
-pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal};
+pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal, seal_with};
 
 /// Why a node could not peel its layer. The node answers with a reset.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

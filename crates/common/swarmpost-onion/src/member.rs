@@ -142,7 +142,9 @@ fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest,
     else {
         return Err(Refusal::Malformed);
     };
-    unchecked.extras = codec::decode_prefix(rest).map_err(|_| Refusal::Malformed)?.0;
+    if !rest.is_empty() {
+        unchecked.extras = codec::decode_prefix(rest).map_err(|_| Refusal::Malformed)?.0;
+    }
     unchecked.proof.take_if(|proof| proof.headers.len() > ROUTES_MAX || !proof.headers.contains(header));
     Ok(unchecked)
 }

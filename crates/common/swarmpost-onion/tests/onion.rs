@@ -5,11 +5,13 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::limits::{
     CIRCUIT_WINDOW_BYTES, ONION_KEY_PERIOD, PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX,
 };
-use swarmpost_base::{MailboxId, MessageId, Moment, NodeId, Random, SigningKey, padding::padded_len};
+use swarmpost_base::{
+    Extra, Extras, MailboxId, MessageId, Moment, NodeId, Random, SigningKey, padding::padded_len,
+};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_onion::{
     Hop, Keyring, MiddleCircuit, MiddleFailure, Opened, Path, PeelError, ReadError, ReplyReader, SealError,
-    seal,
+    seal, seal_with,
 };
 use swarmpost_wire::link::Onion;
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Op, Reply, Request};
@@ -96,6 +98,23 @@ fn either_route_carries_the_request_and_its_reply() {
         assert_eq!(opened.request.as_ref().unwrap().request, send(384));
         assert_eq!(reader.read(route as u8, &acknowledge(&mut middle, &mut opened)), Ok(vec![SAVED]));
         assert!(reader.ended());
+    }
+}
+
+#[test]
+fn extras_go_both_ways_however_much_padding_is_left() {
+    let mut world = World::new();
+    for extras in [Extras::default(), Extras::default().with(Extra::new(9), &7u8)] {
+        for bytes in 1..=128 {
+            let (onion, mut reader) =
+                seal_with(&send(bytes), &extras, None, &[world.path], false, &mut world.random).unwrap();
+            let (mut middle, mut opened) = world.peel(&onion, 0).unwrap();
+            assert_eq!(opened.request.as_ref().unwrap().extras, extras);
+            opened.writer.epoch = [5; 4];
+            opened.writer.write_with(&SAVED, &extras);
+            assert_eq!(reader.read(0, &frames(&mut middle, &mut opened)[0]), Ok(vec![SAVED]));
+            assert_eq!((reader.extras(), reader.epoch()), (&extras, Some([5; 4])));
+        }
     }
 }
 
