@@ -176,8 +176,9 @@ impl Keeper {
                 if job.pages.last().is_some_and(|page| !page.end) {
                     return tx.groups().keep_page(task, &job.pages).map(|()| Heard::More);
                 }
-                (job.answered_at, answered) = (Some(now), Some(Answered::Done));
-                tx.groups().take_record(task, std::mem::take(&mut job.pages)).map(|()| Heard::Last)
+                job.answered_at = Some(now);
+                let taken = answered.insert(tx.groups().take_record(task, std::mem::take(&mut job.pages))?);
+                Ok(if *taken == Answered::Done { Heard::Last } else { Heard::Wrong })
             }
             reply => match answered.insert(tx.groups().take_reply(task, &reply)?) {
                 Answered::Done => Ok(Heard::Last),

@@ -8,15 +8,15 @@ use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_LEAVE_NOTES};
 
+use crate::bridge::STOPGAP;
 use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
-use crate::fork::STOPGAP;
 use crate::group::{post_key, read_key, seal_body};
 use crate::review::{Review, carry_forward};
-use crate::tree::{Holder, Shape, Tree};
+use crate::tree::{Holder, Shape, Start, Tree, write_start};
 use crate::{
-    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, LISTED_MAX, MEMBERS_MAX, Mark,
-    NAME_BYTES_MAX, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, MEMBERS_MAX, Mark,
+    Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
@@ -38,6 +38,26 @@ pub struct Changed {
     /// The intents that are over once `next` is in force. It lists the rejected ones too, or a backup could bring them
     /// back at a better time. Any others wait for the record after it.
     pub carried: Vec<Outcome>,
+}
+
+/// What goes into a record besides its changes.
+pub(crate) struct Plan<'a> {
+    pub me: &'a DeviceKeys,
+    /// A new one calls for a record by itself.
+    pub mark: Option<Mark>,
+    /// The swarm's word on the oldest record whose posts it holds.
+    pub oldest: u32,
+    /// Where newcomers begin, if any post has been stored.
+    pub start: Option<Start>,
+    /// Lost steps that the author knew, and so is not overtaken by.
+    pub known: Vec<IntentId>,
+}
+
+impl<'a> Plan<'a> {
+    /// A record that keeps the mark of `group`.
+    pub fn after(group: &Group, me: &'a DeviceKeys, oldest: u32) -> Self {
+        Self { me, mark: group.mark(), oldest, start: None, known: Vec::new() }
+    }
 }
 
 impl Group {
@@ -63,27 +83,23 @@ impl Group {
     /// `None` if this admin lacks part of the tree.
     pub fn change(
         &self,
-        me: Address,
+        me: &DeviceKeys,
         intents: &[Intent],
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
-        self.change_with_mark(me, intents, self.mark(), None, oldest, random)
+        self.change_by(&Plan::after(self, me, oldest), intents, random)
     }
 
-    /// The same, with a `mark` on the next record. A new one calls for a record by itself. A `signer` signs its step.
-    pub(crate) fn change_with_mark(
+    pub(crate) fn change_by(
         &self,
-        me: Address,
+        plan: &Plan,
         intents: &[Intent],
-        mark: Option<Mark>,
-        signer: Option<&DeviceKeys>,
-        oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
-        let (mut changed, review) = (Changed::default(), Review::new(self, intents));
-        let mut work =
-            if self.is_admin() { Some(Work { mark, signer, ..Work::on(self, me)? }) } else { None };
+        let (me, mut changed) = (plan.me.address(), Changed::default());
+        let review = Review::new(self, intents.iter().map(|intent| intent.id).chain(plan.known.clone()));
+        let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
@@ -140,25 +156,31 @@ impl Group {
                 || self.state.needs_renewal
                 || self.lacks_roll()
                 || self.has_leavers()
-                || mark != self.mark()
+                || plan.mark != self.mark()
         }) {
-            changed.next = Some(work.finish(self, None, changed.carried.clone(), oldest, random)?);
+            changed.next = Some(work.finish(self, plan, None, changed.carried.clone(), random)?);
         }
         Some(changed)
     }
 
-    /// The next record, with all `wishes` in it, under a new admin key that the key of the `lost` state vouches for.
-    pub(crate) fn change_over(
+    /// The next record, which has the union of both lines. With the `trusted` record that `merge` was made by, it has a new
+    /// admin key, and a bridge to that.
+    pub fn merged(
         &self,
-        lost: &Self,
-        me: Address,
-        wishes: &[Wish],
+        me: &DeviceKeys,
+        merge: Merge,
+        trusted: Option<&Self>,
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
-        let mut work = Work { new_admin_secret: true, ..Work::on(self, me)? };
-        wishes.iter().try_for_each(|wish| work.grant(wish)).ok()?;
-        work.finish(self, Some(lost), Vec::new(), oldest, random)
+        let mut work = Work::on(self, me.address())?;
+        // The lost records may have given the keys to somebody whom they then put out.
+        work.new_key = true;
+        work.new_admin_secret |= trusted.is_some();
+        work.merge(&merge);
+        // A former admin may have forged the mark.
+        let plan = Plan { mark: self.mark().filter(|_| trusted.is_none()), ..Plan::after(self, me, oldest) };
+        work.finish(self, &plan, trusted, merge.listed, random)
     }
 }
 
@@ -185,7 +207,7 @@ impl Turn {
 }
 
 /// The group as the wishes so far leave it.
-struct Work<'a> {
+struct Work {
     me: Address,
     number: u32,
     state: State,
@@ -193,15 +215,14 @@ struct Work<'a> {
     leaves: BTreeMap<Address, u16>,
     empty: BTreeSet<u16>,
     to_write: BTreeSet<u16>,
+    newcomers: Vec<u16>,
     events: Vec<Event>,
     successions: usize,
     new_key: bool,
     new_admin_secret: bool,
-    mark: Option<Mark>,
-    signer: Option<&'a DeviceKeys>,
 }
 
-impl Work<'_> {
+impl Work {
     fn on(group: &Group, me: Address) -> Option<Self> {
         let holders = group.holders_in_tree()?;
         let numbered = || holders.iter().zip(0..=u16::MAX);
@@ -213,12 +234,11 @@ impl Work<'_> {
             empty: numbered().filter(|(holder, _)| holder.is_none()).map(|(_, leaf)| leaf).collect(),
             holders,
             to_write: BTreeSet::new(),
+            newcomers: Vec::new(),
             events: Vec::new(),
             successions: group.held.slots().on(SUCCESSIONS).count(),
             new_key: false,
             new_admin_secret: group.state.needs_renewal,
-            mark: None,
-            signer: None,
         };
         group.leavers().for_each(|leaver| work.unseat(leaver));
         if work.number == 1 {
@@ -244,7 +264,7 @@ impl Work<'_> {
             Wish::Add(people) => (EventKind::Joined, those(people, &|person| *person != self.me)),
             Wish::Remove(people) => (EventKind::Removed, those(people, &is_member)),
             Wish::Release(person, joined) | Wish::Close(person, joined) => {
-                let holder = self.leaves.get(person).and_then(|&leaf| self.holders[usize::from(leaf)]);
+                let holder = self.holder(person);
                 (
                     EventKind::Left,
                     those(&[*person], &|_| holder.is_some_and(|holder| holder.joined == *joined)),
@@ -294,6 +314,33 @@ impl Work<'_> {
         Ok(())
     }
 
+    /// A grant past a limit is left out. Nothing stops an ending, but that the group needs an admin.
+    fn merge(&mut self, Merge { changes, name, .. }: &Merge) {
+        let (me, mut going) = (self.me, Vec::new());
+        for (&kind, people) in changes.iter().filter(|(kind, _)| !kind.gives()) {
+            let others = Vec::from_iter(people.iter().copied().filter(|person| *person != me));
+            let end = if kind == EventKind::Demoted { Self::demote } else { Self::unseat };
+            others.iter().for_each(|person| end(self, person));
+            if !others.is_empty() {
+                self.tell(kind, &others);
+            }
+            let joined = self.holder(&me).map_or(0, |holder| holder.joined);
+            going.extend(people.contains(&me).then(|| match kind {
+                EventKind::Demoted => Wish::Demote(vec![me]),
+                EventKind::Closed => Wish::Close(me, joined),
+                _ => Wish::Release(me, joined),
+            }));
+        }
+        let given = |kind| Vec::from_iter(changes.get(&kind).into_iter().flatten().copied());
+        let promotions = given(EventKind::Promoted).into_iter().map(|person| Wish::Promote(vec![person]));
+        let wishes = [Wish::Add(given(EventKind::Joined))].into_iter().chain(promotions);
+        wishes.chain(name.clone().map(Wish::Rename)).chain(going).for_each(|wish| _ = self.grant(&wish));
+    }
+
+    fn holder(&self, person: &Address) -> Option<Holder> {
+        self.holders[usize::from(*self.leaves.get(person)?)]
+    }
+
     fn rename(&mut self, name: &str) -> Result<(), Rejection> {
         if name.len() > NAME_BYTES_MAX {
             return Err(Rejection::BadInput);
@@ -312,7 +359,9 @@ impl Work<'_> {
                 (self.holders.len() - 1) as u16
             });
         self.holders[usize::from(leaf)] = Some(Holder { address, joined: self.number });
-        self.leaves.insert(address, leaf);
+        if self.leaves.insert(address, leaf).is_none() {
+            self.newcomers.push(leaf);
+        }
         self.to_write.insert(leaf);
     }
 
@@ -349,15 +398,15 @@ impl Work<'_> {
     fn finish(
         mut self,
         group: &Group,
+        plan: &Plan,
         lost: Option<&Group>,
         intents: Vec<Outcome>,
-        oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
-        draft.put_mark(self.mark);
+        draft.put_mark(plan.mark);
         // A lost record may have given the key to somebody whom no admin remembers.
-        self.new_key |= self.mark != group.mark();
+        self.new_key |= plan.mark != group.mark();
         let mut admin_secret = group.admin_secret.clone()?;
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;
@@ -378,6 +427,9 @@ impl Work<'_> {
         let with_role = |holder: Holder| (holder, self.is_admin(&holder.address));
         let leaves = self.to_write.iter().map(|&leaf| (leaf, self.holders[usize::from(leaf)].map(with_role)));
         tree.write(&mut draft, leaves, random)?;
+        if let Some(start) = plan.start {
+            self.newcomers.iter().for_each(|&leaf| write_start(&mut draft, leaf, start));
+        }
 
         let mut key = group.key.clone();
         let old_key = (self.new_key || self.new_admin_secret)
@@ -387,10 +439,8 @@ impl Work<'_> {
         for rider in &group.riders {
             draft.put_ancestor(rider.parent, &rider.step.seal(&rider.key));
         }
-        draft.put_history(&step.seal(&key.1), oldest);
-        if let Some(author) = self.signer {
-            group.sign_step(&mut draft, &step, &key.1, author);
-        }
+        draft.put_history(&step.seal(&key.1), plan.oldest);
+        group.sign_step(&mut draft, &step, &key.1, plan.me);
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
         self.state.count = self.leaves.len() as u32;

@@ -12,7 +12,7 @@ use crate::{Outcome, Secret};
 pub struct Step {
     /// The record's number.
     pub number: u32,
-    /// The admin who made it, by their own word.
+    /// The admin who made it. Since release 0.5.0 they sign it too.
     pub by: Address,
     /// What it did, in order.
     pub events: Vec<Event>,
@@ -34,7 +34,7 @@ pub struct Event {
 }
 
 /// New variants go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// The group was made.

@@ -4,15 +4,16 @@
 //! only one next record, so every device finds the same group. Nothing here touches a socket, a disk or a clock.
 //! `docs/protocol/groups.md` has the formats.
 
+mod bridge;
 mod change;
 mod charter;
 mod draft;
-mod fork;
 mod group;
 mod history;
 mod intent;
 mod list;
 mod mark;
+mod merge;
 mod review;
 mod rider;
 mod roll;
@@ -23,11 +24,11 @@ mod tree;
 
 pub use change::Changed;
 pub use charter::{Charter, Seat};
-pub use fork::Undone;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
 pub use list::{Choice, Entry, List, Reserved};
+pub use merge::{Lost, Merge};
 pub use review::{Cause, Question};
 pub use roll::Authors;
 pub use secret::Secret;

@@ -33,12 +33,14 @@ mod tests {
     use swarmpost_wire::record::SignedRecord;
 
     use super::*;
+    use crate::change::Plan;
     use crate::charter::admin_key;
 
     const VOUCHED: Option<Mark> = Some(Mark::Vouched(Era { maps: 7, loss: None }));
 
     fn marked(group: &Group, me: &DeviceKeys, mark: Option<Mark>) -> Group {
-        let changed = group.change_with_mark(me.address(), &[], mark, None, 0, &mut Random::seed_from_u64(1));
+        let plan = Plan { mark, ..Plan::after(group, me, 0) };
+        let changed = group.change_by(&plan, &[], &mut Random::seed_from_u64(1));
         Group::open(group.mailbox, changed.unwrap().next.unwrap().0, me, 0).unwrap()
     }
 

@@ -39,6 +39,8 @@ pub enum Cause {
     OwnWord,
     /// It was waiting when the device's store was copied, so its author may since have thought better of it.
     Inherited,
+    /// It has waited for longer than mail does, perhaps in a disk image.
+    Aged,
 }
 
 /// Takes out of `questions` what their author's `later` wish answers.
@@ -81,14 +83,14 @@ pub(crate) struct Review<'a> {
     group: &'a Group,
     steps: Vec<Step>,
     roster: Option<BTreeMap<Address, Seat>>,
-    /// Steps that carried only this device's intents, which its later ones reckon with. Riders count too: like a leave
+    /// Steps that carried only this device's intents, or merged what it knew. Riders count too: like a leave
     /// that waits in an admin's mailbox, they are no other admin's decision.
     own: BTreeSet<u32>,
 }
 
 impl<'a> Review<'a> {
-    pub fn new(group: &'a Group, intents: &[Intent]) -> Self {
-        let (steps, ids) = (group.steps(), BTreeSet::from_iter(intents.iter().map(|intent| intent.id)));
+    pub fn new(group: &'a Group, ids: impl IntoIterator<Item = IntentId>) -> Self {
+        let (steps, ids) = (group.steps(), BTreeSet::from_iter(ids));
         let is_own = |step: &&Step| step.intents.iter().all(|(id, _)| ids.contains(id));
         let own = steps.iter().filter(|step| !step.intents.is_empty()).filter(is_own);
         let own = own.chain(group.riders.iter().map(|rider| &rider.step)).map(|step| step.number).collect();

@@ -134,7 +134,7 @@ mod tests {
         let wish = Wish::Add((1..members).map(|leaf| person(leaf).address()).collect());
         let founding = Group::founding(&person(0), [0; 16], "team", false);
         let add = Intent { id: [0; 8], made_at: 0, wish };
-        let changed = founding.change(person(0).address(), &[add], 0, &mut random()).unwrap();
+        let changed = founding.change(&person(0), &[add], 0, &mut random()).unwrap();
         Group::open(founding.mailbox, changed.next.unwrap().0, &person(0), 0).unwrap()
     }
 
@@ -158,7 +158,7 @@ mod tests {
     }
 
     fn renewed(group: &Group) -> Option<Group> {
-        let changed = group.change(person(0).address(), &[], 0, &mut Random::seed_from_u64(2)).unwrap();
+        let changed = group.change(&person(0), &[], 0, &mut Random::seed_from_u64(2)).unwrap();
         Some(after(group, changed.next?.0))
     }
 

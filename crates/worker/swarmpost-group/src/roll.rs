@@ -246,7 +246,7 @@ mod tests {
         let people = (1..=250).map(|seed| DeviceKeys::from_seed([seed; 32]).address());
         let add = Intent { id: [0; 8], made_at: 0, wish: Wish::Add(people.collect()) };
         let founding = Group::founding(&me, [0; 16], "team", false);
-        let changed = founding.change(me.address(), &[add], 0, &mut Random::seed_from_u64(1)).unwrap();
+        let changed = founding.change(&me, &[add], 0, &mut Random::seed_from_u64(1)).unwrap();
         let mut group = Group::open(founding.mailbox, changed.next.unwrap().0, &me, 0).unwrap();
         assert!(!group.authors().include(&outsider.address(), 1), "the roll is not used");
 

@@ -1,4 +1,6 @@
-//! Proof of who made a step. After a loss a former admin may hold the admin key, so admins then sign as themselves too.
+//! Proof of who made a step. After a loss a former admin may hold the admin key, so admins sign as themselves too.
+
+use std::collections::BTreeSet;
 
 use swarmpost_base::{Signature, codec};
 use swarmpost_envelope::DeviceKeys;
@@ -19,16 +21,16 @@ impl Group {
         draft.put(SUMS, slot(step), key.seal(&(PURPOSE, step.number), &signature));
     }
 
-    /// The steps that their authors have signed.
-    pub(crate) fn signed_steps(&self) -> Vec<Step> {
-        let (mut steps, mut key) = (Vec::new(), self.key.1.clone());
+    /// The numbers of the steps that their authors have signed.
+    pub(crate) fn signed_steps(&self) -> BTreeSet<u32> {
+        let (mut steps, mut key) = (BTreeSet::new(), self.key.1.clone());
         for step in self.steps().into_iter().rev() {
             let sealed = self.held.slots().get(SUMS, slot(&step));
             let signature = sealed.and_then(|sealed| key.open::<Signature>(&(PURPOSE, step.number), sealed));
             key = step.old_key.as_ref().map_or(key, |(_, old)| old.clone());
             let signed = codec::encode(&(self.mailbox, &step));
             if signature.is_some_and(|signature| step.by.0.verify(PURPOSE, &signed, &signature).is_ok()) {
-                steps.push(step);
+                steps.insert(step.number);
             }
         }
         steps

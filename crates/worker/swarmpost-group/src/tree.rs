@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Slots;
+use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::Shelves;
 
 use crate::draft::Draft;
@@ -25,8 +26,13 @@ const FIRST_BLOCK: u8 = 4;
 const BLOCK_LEVELS: u32 = 10;
 const BLOCK_LEAVES: u32 = 1 << BLOCK_LEVELS;
 const BLOCKS: u32 = 64;
+/// After a block's leaves, a slot for each says which posts came before its holder. The swarm sees that anyway.
+const STARTS: u32 = 2 * BLOCK_LEAVES;
 /// The fewest members who ask for the same shelves, unless the whole group is smaller.
 const CROWD_MIN: usize = 1024;
+
+/// The number of the first post that may have been stored since a member joined. It holds only in that era.
+pub(crate) type Start = (u64, Era);
 
 /// Whom a leaf is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +159,21 @@ pub(crate) fn open_leaf(
     let (joined, secret) =
         codec::decode(&me.opening_key().open(&leaf_info(mailbox, leaf), &sealed).ok()?).ok()?;
     Some((Seat { joined, leaf }, secret))
+}
+
+/// Where the holder of `leaf` began, or an earlier holder if release 0.4.0 added them.
+pub(crate) fn start_of(slots: &Slots, leaf: u16) -> Option<Start> {
+    let (shelf, index) = start_slot(leaf);
+    codec::decode(slots.get(shelf, index)?).ok()
+}
+
+pub(crate) fn write_start(draft: &mut Draft, leaf: u16, start: Start) {
+    let (shelf, index) = start_slot(leaf);
+    draft.put(shelf, index, codec::encode(&start));
+}
+
+fn start_slot(leaf: u16) -> (u8, u32) {
+    (Place::leaf(leaf.into()).slot().0, STARTS + u32::from(leaf) % BLOCK_LEAVES)
 }
 
 /// The root's key, from a leaf's.

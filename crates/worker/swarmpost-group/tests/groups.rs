@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Random, codec};
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Entry, Group, Intent, List, MEMBERS_MAX, Rejection, Seat, Shut, Wish};
+use swarmpost_group::{Entry, Group, Intent, List, Lost, MEMBERS_MAX, Rejection, Seat, Shut, Wish};
 use swarmpost_wire::held::{Held, RecordError};
 use swarmpost_wire::record::{Known, RecordId, Shelves, Slot};
 
@@ -82,7 +82,7 @@ impl World {
         self.seed += 1;
         let mut random = Random::seed_from_u64(self.seed);
         let intent = Intent { id: random.random(), made_at: group.held.id().number, wish };
-        let changed = group.change(person(who).address(), &[intent], self.oldest, &mut random).unwrap();
+        let changed = group.change(&person(who), &[intent], self.oldest, &mut random).unwrap();
         let base = group.held.id().number;
         let bytes =
             changed.next.map_or(0, |(next, _)| put(&mut self.swarm, &self.mailbox, &next, base).unwrap());
@@ -212,7 +212,7 @@ fn of_two_changes_made_at_once_the_swarm_takes_one() {
     let before = world.open(0).unwrap();
     world.change(0, Wish::Remove(addresses([1]))).unwrap();
     let intent = Intent { id: [1; 8], made_at: 1, wish: Wish::Remove(addresses([2])) };
-    let next = before.change(person(0).address(), &[intent], 0, &mut Random::seed_from_u64(9)).unwrap().next;
+    let next = before.change(&person(0), &[intent], 0, &mut Random::seed_from_u64(9)).unwrap().next;
     assert_eq!(put(&mut world.swarm, &world.mailbox, &next.unwrap().0, 1), Err(RecordError::Stale));
     let poster = before.post_key().map(|key| key.public());
     assert_eq!(world.swarm.check_post(Some(before.held.id()), poster), Err(RecordError::Stale));
@@ -252,7 +252,7 @@ fn an_intent_that_a_backup_brings_back_is_not_carried_out_again() {
     let (mut world, mut random) = (World::new(2, false), Random::seed_from_u64(1));
     let intents = [Intent { id: [1; 8], made_at: 1, wish: Wish::Add(addresses([5])) }];
     let mut attempt = |world: &World, oldest| {
-        world.open(0).unwrap().change(person(0).address(), &intents, oldest, &mut random).unwrap()
+        world.open(0).unwrap().change(&person(0), &intents, oldest, &mut random).unwrap()
     };
     let next = attempt(&world, 0).next.unwrap().0;
     put(&mut world.swarm, &world.mailbox, &next, 1).unwrap();
@@ -264,7 +264,7 @@ fn an_intent_that_a_backup_brings_back_is_not_carried_out_again() {
         let group = world.open(0).unwrap();
         let (base, wish) = (group.held.id().number, Wish::Rename(number.to_string()));
         let intent = Intent { id: [number + 2; 8], made_at: base, wish };
-        let changed = group.change(person(0).address(), &[intent], base, &mut Random::seed_from_u64(2));
+        let changed = group.change(&person(0), &[intent], base, &mut Random::seed_from_u64(2));
         put(&mut world.swarm, &world.mailbox, &changed.unwrap().next.unwrap().0, base).unwrap();
     }
     assert_eq!(world.open(1).unwrap().steps().len(), 64);
@@ -278,8 +278,7 @@ fn an_intent_from_before_a_demotion_stays_rejected_after_a_promotion() {
     let intents = [Intent { id: [1; 8], made_at: 2, wish: Wish::Add(addresses([5])) }];
     for wish in [Wish::Demote, Wish::Promote] {
         world.change(1, wish(addresses([0]))).unwrap();
-        let changed =
-            world.open(0).unwrap().change(person(0).address(), &intents, 0, &mut Random::seed_from_u64(1));
+        let changed = world.open(0).unwrap().change(&person(0), &intents, 0, &mut Random::seed_from_u64(1));
         assert_eq!(changed.unwrap().settled, [([1; 8], Err(Rejection::NotAdmin))]);
     }
 }
@@ -289,11 +288,7 @@ fn an_intent_that_was_rejected_stays_so_when_it_could_be_carried_out() {
     let mut world = World::new(2, false);
     let intents = [Intent { id: [1; 8], made_at: 1, wish: Wish::Demote(addresses([0])) }];
     let attempt = |world: &World| {
-        world
-            .open(0)
-            .unwrap()
-            .change(person(0).address(), &intents, 0, &mut Random::seed_from_u64(1))
-            .unwrap()
+        world.open(0).unwrap().change(&person(0), &intents, 0, &mut Random::seed_from_u64(1)).unwrap()
     };
     let next = attempt(&world).next.unwrap().0;
     put(&mut world.swarm, &world.mailbox, &next, 1).unwrap();
@@ -333,14 +328,15 @@ fn an_admin_makes_again_what_a_fork_lost() {
     world.change(1, Wish::Remove(addresses([3]))).unwrap();
     assert_eq!(put(&mut world.swarm, &world.mailbox, &admin.held, 0), Err(RecordError::Stale));
 
-    let mut owed = member.undone_by(&world.open(4).unwrap()).unwrap();
-    assert_eq!(owed.readmitted, addresses([2]));
-    for intent in admin.undone_by(&world.open(0).unwrap()).unwrap().intents {
-        world.change(0, intent.wish).unwrap();
-    }
+    let (fork, [mut seen, mut known]) = (world.open(0).unwrap(), <[Lost; 2]>::default());
+    seen.gather(&member, &world.open(4).unwrap());
+    assert_eq!(seen.readmitted(&world.open(4).unwrap()), addresses([2]));
+    known.gather(&admin, &fork);
+    let merge = known.merge(&fork, None, person(0).address()).unwrap();
+    let (next, _) = fork.merged(&person(0), merge, None, 0, &mut Random::seed_from_u64(99)).unwrap();
+    put(&mut world.swarm, &world.mailbox, &next, fork.held.id().number).unwrap();
     let group = world.open(4).unwrap();
-    group.settle(owed.after, &mut owed.readmitted);
-    assert!(owed.readmitted.is_empty() && group.state.name == "pumps");
+    assert!(seen.readmitted(&group).is_empty() && group.state.name == "pumps");
     assert_eq!(BTreeSet::from_iter(group.state.listed), BTreeSet::from_iter(addresses([0, 1, 4, 8])));
 }
 

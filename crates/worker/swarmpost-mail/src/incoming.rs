@@ -279,7 +279,11 @@ impl Incoming<'_> {
 
     /// Counts, once each, the items that were gone before this device could fetch them.
     fn count_gone(&self, mailbox: &mut Mailbox, page: &Page) -> Result<()> {
-        let counted = mailbox.cursor.number.max(mailbox.counted_through);
+        let counted = mailbox
+            .cursor
+            .number
+            .max(mailbox.counted_through)
+            .max(self.0.gone_before_joining(mailbox, page)?);
         let missed = |count| match page.after.saturating_add(count) {
             through if through <= counted => Ok(0),
             through => self

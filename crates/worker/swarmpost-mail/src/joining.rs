@@ -1,12 +1,13 @@
 //! Posts that expired before the worker joined their group were never theirs to miss.
 //!
-//! A page says only how many are gone. But all mail lives equally long, so until an invitation would have expired,
-//! whatever has expired in its group is older than it.
+//! The group's record says at which post they joined, unless release 0.4.0 or an earlier one added them. But all mail lives
+//! equally long, so until an invitation would have expired, whatever has expired in its group is older than it.
 
 use std::collections::BTreeMap;
 
 use swarmpost_base::WallTime;
 use swarmpost_store::{Keys, Mailbox};
+use swarmpost_wire::mail::Page;
 
 use crate::{Result, Tx};
 
@@ -35,6 +36,16 @@ impl Tx<'_> {
         invited.retain(|_, until| *until > self.wall());
         invited.insert(group, expires_at);
         self.set_setting(INVITED, &invited)
+    }
+
+    /// The number through which what a group's first `page` calls gone was never the worker's.
+    pub(crate) fn gone_before_joining(&self, mailbox: &Mailbox, page: &Page) -> Result<u64> {
+        match mailbox.keys {
+            Keys::Group(group) if mailbox.cursor.number == 0 && page.gone() > 0 => {
+                self.groups().posts_before_joining(&group)
+            }
+            _ => Ok(0),
+        }
     }
 
     /// Whether this is the first page of a group, and its invitation has yet to expire.

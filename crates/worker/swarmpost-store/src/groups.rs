@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::codec::DecodeError;
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
 
 use crate::{Result, Time, Transaction};
@@ -22,8 +23,12 @@ pub struct Groups<'a>(pub(crate) &'a Transaction<'a>);
 
 impl Groups<'_> {
     /// One group.
-    pub fn get<T: DeserializeOwned>(&self, key: &PublicKey) -> Result<Option<T>> {
-        self.0.unseal_first("SELECT sealed FROM groups WHERE conversation = ?", [key.0])
+    pub fn get<T>(
+        &self,
+        key: &PublicKey,
+        decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        self.first("SELECT sealed FROM groups WHERE conversation = ?", key, decode)
     }
 
     /// Whether there is such a group.
@@ -32,8 +37,8 @@ impl Groups<'_> {
     }
 
     /// Every group.
-    pub fn all<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
-        self.0.rows("SELECT sealed FROM groups", [], |found| self.0.unseal(found.get(0)?))
+    pub fn all<T>(&self, decode: impl Fn(&[u8]) -> Result<T, DecodeError>) -> Result<Vec<T>> {
+        self.0.rows("SELECT sealed FROM groups", [], |found| self.0.unseal_with(found.get(0)?, &decode))
     }
 
     /// Stores a group.
@@ -51,8 +56,21 @@ impl Groups<'_> {
     }
 
     /// The large part of a group.
-    pub fn archive<T: DeserializeOwned>(&self, key: &PublicKey) -> Result<Option<T>> {
-        self.0.unseal_first("SELECT sealed FROM group_archives WHERE conversation = ?", [key.0])
+    pub fn archive<T>(
+        &self,
+        key: &PublicKey,
+        decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        self.first("SELECT sealed FROM group_archives WHERE conversation = ?", key, decode)
+    }
+
+    fn first<T>(
+        &self,
+        sql: &str,
+        key: &PublicKey,
+        decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        self.0.column(sql, [key.0])?.pop().map(|sealed| self.0.unseal_with(sealed, decode)).transpose()
     }
 
     /// Stores it.

@@ -44,8 +44,12 @@ impl Vault {
     }
 
     /// Reads what [`Transaction::seal`] wrote, even if the store itself cannot be opened.
-    pub fn open<T: DeserializeOwned>(&self, mut sealed: Vec<u8>) -> Result<T> {
-        let value = self.decrypt(&mut sealed).and_then(|plaintext| codec::decode(plaintext).ok());
+    pub fn open<T: DeserializeOwned>(&self, sealed: Vec<u8>) -> Result<T> {
+        self.open_with(sealed, |plaintext| codec::decode(plaintext))
+    }
+
+    fn open_with<T, E>(&self, mut sealed: Vec<u8>, decode: impl FnOnce(&[u8]) -> Result<T, E>) -> Result<T> {
+        let value = self.decrypt(&mut sealed).and_then(|plaintext| decode(plaintext).ok());
         value.ok_or_else(|| Error::Damaged("a record fails its check".into()))
     }
 
@@ -71,5 +75,14 @@ impl Transaction<'_> {
     /// Reads what [`Transaction::seal`] wrote. Any change to it is noticed.
     pub fn unseal<T: DeserializeOwned>(&self, sealed: Vec<u8>) -> Result<T> {
         self.database.vault.open(sealed)
+    }
+
+    /// The same, for a value that has had several encodings.
+    pub(crate) fn unseal_with<T, E>(
+        &self,
+        sealed: Vec<u8>,
+        decode: impl FnOnce(&[u8]) -> Result<T, E>,
+    ) -> Result<T> {
+        self.database.vault.open_with(sealed, decode)
     }
 }

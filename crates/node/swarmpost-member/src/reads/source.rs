@@ -139,13 +139,13 @@ impl Source<'_> {
         Ok(in_force.min(self.slot(Lane::Main, oldest, oldest)?.record))
     }
 
-    /// Where records came into force, from `latest` back to `since`. The first record can put nobody out.
+    /// Where records came into force, from `latest` back to `since`.
     pub fn turns(&self, latest: u32, since: u32) -> Result<Vec<Turn>, Failure> {
         let record_of = |number| Ok::<_, Failure>(self.slot(Lane::Main, number, number)?.record);
         let (gone, last) =
             (self.ledger.gone(self.mailbox, Lane::Main), self.ledger.last(self.mailbox, Lane::Main));
         let (mut turns, mut turn) = (Vec::new(), Turn { record: latest, first: last + 1 });
-        while turn.record >= since.max(2) && turns.len() < TURNS_MAX {
+        while turn.record >= since.max(1) && turns.len() < TURNS_MAX {
             // Most turns are near the end, which is in memory. So the search goes back in steps that double.
             let (mut before, mut step) = (gone, 1);
             while before + 1 < turn.first {

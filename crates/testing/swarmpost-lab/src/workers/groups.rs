@@ -37,7 +37,7 @@ pub async fn found(depot: &Depot, people: &Population, groups: impl Iterator<Ite
         let intents = [Intent { id: [1; 8], made_at: 0, wish: Wish::Add(members.collect()) }];
         depot.run(move |courier| async move {
             let empty = Group::founding(&founder, charter.nonce, &format!("group {group}"), false);
-            let changed = empty.change(founder.address(), &intents, 0, &mut system_random());
+            let changed = empty.change(&founder, &intents, 0, &mut system_random());
             let (held, key) =
                 changed.and_then(|changed| changed.next).context("a group cannot be founded")?;
             upload(&courier, charter.mailbox, &held, 0, &key).await
@@ -118,9 +118,10 @@ impl Groups {
                 for (name, _) in names {
                     let Some(task) = tx.groups().task(name)? else { continue };
                     match (&task.request.op, records.get(&task.request.mailbox)) {
-                        (Op::GetRecord(known), Some(held)) => {
-                            tx.groups().take_record(&task, held.pages(known, held.id().number).collect())?
-                        }
+                        (Op::GetRecord(known), Some(held)) => tx
+                            .groups()
+                            .take_record(&task, held.pages(known, held.id().number).collect())
+                            .map(drop)?,
                         // It renews a lease that began a moment ago.
                         (Op::PutRecord(put), Some(held)) if put.record.id() == held.id() => {
                             tx.groups().take_reply(&task, &Reply::RecordPut)?;

@@ -34,7 +34,9 @@ impl Story {
                     self.numbers(&roll.admins),
                     self.numbers(&roll.members)
                 ));
+                self.unsettled.clear();
                 self.posts.iter_mut().for_each(|post| post.behind.clear());
+                self.note_refusals();
                 // If everyone here has left, only those who are away can say how the group stands.
                 if !roll.members.is_empty() {
                     let is_open = |person: &Address| !roll.admins.is_empty() && roll.members.contains(person);
@@ -120,7 +122,7 @@ impl Story {
             };
             let may_be_undone = change
                 .is_some_and(|(kind, is_done)| !is_done || kind == Kind::Leave && !self.away.is_empty());
-            if is != wanted && !(may_be_undone && is == was) {
+            if is != wanted && !(may_be_undone && is == was) && !self.unsettled.contains(person) {
                 return Err(format!("in force: person {number} was {was:?}, and is {is:?} after {change:?}"));
             }
         }
@@ -148,6 +150,9 @@ impl Story {
                     return Err(format!("saved: {:?} of {:?} is {state:?}", post.id, post.device));
                 }
                 continue;
+            }
+            if post.is_refused && !post.is_copied {
+                return Err(format!("held: {:?} was refused, and has gone unasked", post.id));
             }
             if !post.is_copied && post.behind.iter().any(|person| roll.members.contains(person)) {
                 return Err(format!("held: {:?} was saved, and the removal before it was not made", post.id));
@@ -190,6 +195,15 @@ impl Story {
             }
         }
         Ok(())
+    }
+
+    fn note_refusals(&mut self) {
+        for post in &mut self.posts {
+            post.is_refused |= self.world.look(post.device, |tx| {
+                let is_out = tx.membership(&self.group)? == Some(Membership::Removed);
+                Ok(is_out && matches!(tx.entry(post.row)?.state, State::Queued | State::Refused(_)))
+            });
+        }
     }
 
     fn numbers(&self, some: &BTreeSet<Address>) -> Vec<usize> {

@@ -1,6 +1,7 @@
 //! Real groups on real engines: helpers for tests, and a random story for each seed.
 
 mod checks;
+mod forks;
 mod returns;
 mod stale;
 mod story;

@@ -1,8 +1,10 @@
 //! A story's last chapter: somebody who comes and goes, or a restore of the whole network.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
+use swarmpost_client::social::Word;
 
 use super::story::{Kind, Story};
 use crate::Worker;
@@ -10,6 +12,9 @@ use crate::ledger::Verdict;
 
 /// Time for restored nodes to take up the new history.
 const RESTART_TIME: Duration = Duration::from_secs(30);
+
+/// A merge can make another admin, who is asked in their turn.
+const VOUCHING_ROUNDS: usize = 4;
 
 impl Story {
     /// Somebody is removed and added many times, at times unseen, and the group takes a name that every worker has
@@ -65,14 +70,7 @@ impl Story {
         self.away = self.devices.iter().copied().filter(|&device| device != admin).collect();
         self.change(admin, Kind::Remove, ousted);
         self.calm();
-        self.world.disconnect_workers();
-        self.world.note(format_args!("restore the network"));
-        // The ledger has the tags of the posts that the checks have read, and not their IDs.
-        self.world.ledger.mailboxes.clear();
-        self.world.restore_everything(&backup);
-        self.world.start_new_history();
-        self.world.run(RESTART_TIME);
-        self.posts.clear();
+        self.restore_network(&backup);
 
         for device in std::mem::take(&mut self.away) {
             self.post(device);
@@ -81,14 +79,32 @@ impl Story {
             }
         }
         self.world.sync(&[admin]);
-        // Admins give their word when they are asked to.
-        self.world.sync(&self.present());
-        let group = self.group;
-        for device in self.present() {
-            let summary =
-                self.world.look(device, |tx| Ok(tx.conversations()?.into_iter().find_map(|one| one.group)));
-            if summary.is_some_and(|one| one.asks_your_word) {
-                self.attempt(device, |tx| tx.vouch_for_group(&group));
+        self.vouch();
+    }
+
+    pub(super) fn restore_network(&mut self, backup: &crate::losses::NetworkBackup) {
+        self.world.disconnect_workers();
+        self.world.note(format_args!("restore the network"));
+        // The ledger has the tags of the posts that the checks have read, and not their IDs.
+        self.world.ledger.mailboxes.clear();
+        self.world.restore_everything(backup);
+        self.world.start_new_history();
+        self.world.run(RESTART_TIME);
+        self.posts.clear();
+    }
+
+    /// Once every device has connected, each admin who is asked gives their word on one. Some devices drop their mail meanwhile.
+    pub(super) fn vouch(&mut self) {
+        let (group, mut vouched) = (self.group, BTreeSet::new());
+        for _ in 0..VOUCHING_ROUNDS {
+            self.world.sync(&self.present());
+            for device in self.present() {
+                let is_asked = self.world.look(device, |tx| tx.own_word(&group)) == Word::Asked;
+                if is_asked && vouched.insert(self.world.address(device)) {
+                    self.attempt(device, |tx| tx.vouch_for_group(&group));
+                } else if self.world.random.random_bool(0.1) {
+                    self.drop_mail(device);
+                }
             }
         }
         self.calm();

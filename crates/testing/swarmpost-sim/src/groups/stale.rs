@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use swarmpost_client::social::Owed;
-use swarmpost_client::{Address, State};
+use swarmpost_client::{Address, State, Tx};
 
 use super::story::{Kind, Story};
 use crate::Worker;
@@ -56,7 +56,7 @@ impl Story {
         self.calm();
     }
 
-    /// Has every device give up its held changes. Returns whether any had some.
+    /// Has every device give up its held changes, or at times send its held posts. Returns whether any had some.
     pub(super) fn answer_questions(&mut self) -> bool {
         let mut is_answered = false;
         for device in self.present() {
@@ -66,7 +66,19 @@ impl Story {
                 self.release_posts(device, &owed);
                 let group = self.group;
                 self.world.note(format_args!("{device:?} gives up {} held changes", owed.len()));
-                self.world.command(device, |tx| tx.cancel_changes(&group)).expect("it has some");
+                let is_of_posts = |owed: &Owed| owed.text.starts_with("sending");
+                let is_confirmed = owed.iter().all(is_of_posts) && self.world.random.random_bool(0.5);
+                let answer = |tx: &Tx| {
+                    if is_confirmed { tx.confirm_changes(&group) } else { tx.cancel_changes(&group) }
+                };
+                self.world.command(device, answer).expect("it has some");
+                if owed.iter().any(is_of_posts) {
+                    self.posts.retain_mut(|post| {
+                        post.is_refused &= post.device != device || !is_confirmed;
+                        self.world.look(post.device, |tx| tx.entry(post.row)).state != State::Cancelled
+                            || is_confirmed
+                    });
+                }
                 is_answered = true;
             }
         }

@@ -53,6 +53,8 @@ pub(super) struct Post {
     pub behind: BTreeSet<Address>,
     /// Whether another device may send it too.
     pub is_copied: bool,
+    /// Whether it was unsent at a calm when its device could not post.
+    pub is_refused: bool,
 }
 
 pub(super) struct Story {
@@ -67,6 +69,8 @@ pub(super) struct Story {
     pub changes: BTreeMap<Address, Change>,
     /// Those who are known to be out, and whom nobody has tried to add since.
     pub shut_out: BTreeSet<Address>,
+    /// Those whom rival changes concern, until the next calm.
+    pub unsettled: BTreeSet<Address>,
     /// Those that cannot have expired.
     pub posts: Vec<Post>,
     /// Whether any leaver has agreed that the group may close.
@@ -95,10 +99,11 @@ pub(crate) fn simulate(seed: u64) -> Outcome {
         }
     }
     if story.world.failure.is_none() && !story.roll.admins.is_empty() {
-        match story.world.random.random_range(0..3) {
-            0 => story.comings_and_goings(),
-            1 => story.declared_loss(),
-            _ => {}
+        match story.world.random.random_range(0..7) {
+            0..2 => story.comings_and_goings(),
+            2 => story.declared_loss(),
+            3..6 => story.forked_loss(),
+            _ => story.return_as_only_admin(),
         }
     }
     let Story { world, acts, posts, .. } = story;
@@ -145,6 +150,7 @@ impl Story {
             roll,
             changes: BTreeMap::new(),
             shut_out: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
             posts: Vec::new(),
             may_be_closed: false,
             backups: Vec::new(),
@@ -299,7 +305,16 @@ impl Story {
             |change: &Change| change.kind == Kind::Remove && change.device == device && !change.is_done;
         let behind =
             self.changes.iter().filter(|(_, change)| is_ahead(change)).map(|(person, _)| *person).collect();
-        self.posts.push(Post { id, author, device, row, barred, behind, is_copied: false });
+        self.posts.push(Post {
+            id,
+            author,
+            device,
+            row,
+            barred,
+            behind,
+            is_copied: false,
+            is_refused: false,
+        });
     }
 
     fn change_something(&mut self) {

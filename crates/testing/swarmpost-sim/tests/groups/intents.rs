@@ -136,6 +136,11 @@ fn a_post_behind_a_removal_that_fails_is_held_until_its_author_answers_or_the_pe
             false => make(&mut world, bob, REMOVE, group, carol),
         }
         world.sync(&[ann]);
+        if seed == 29 {
+            // Her post was refused while she was out, so she is asked about that too.
+            world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+            world.sync(&[ann]);
+        }
         world.sync(&[carol, dan]);
         assert_eq!([carol, dan].map(|worker| texts(&world, worker, group).len()), [is_given_up.into(), 1]);
     }

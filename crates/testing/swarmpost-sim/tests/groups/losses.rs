@@ -309,7 +309,9 @@ fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId,
             let held = swarm.entry(task.request.mailbox).or_default();
             first.get_or_insert(task.request.mailbox);
             match &task.request.op {
-                Op::GetRecord(known) => tx.groups().take_record(&task, held.pages(known, 0).collect())?,
+                Op::GetRecord(known) => {
+                    tx.groups().take_record(&task, held.pages(known, 0).collect()).map(drop)?
+                }
                 Op::PutRecord(put) => {
                     held.apply(put);
                     tx.groups().take_reply(&task, &Reply::RecordPut)?;
@@ -417,7 +419,7 @@ fn a_restored_device_takes_the_lists_names_while_only_the_spare_is_unread() {
     let read_list = |tx: &Tx| {
         let task = tx.groups().task(TaskName::List)?.unwrap();
         let Op::GetRecord(known) = &task.request.op else { panic!("it reads first") };
-        tx.groups().take_record(&task, swarm[&list].pages(known, 0).collect())?;
+        tx.groups().take_record(&task, swarm[&list].pages(known, 0).collect()).map(drop)?;
         tx.resolve("team")
     };
     assert_eq!(world.command(restored, read_list).unwrap(), group);

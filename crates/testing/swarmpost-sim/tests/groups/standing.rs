@@ -453,8 +453,7 @@ fn an_invitation_that_expired_comes_again_from_another_admin() {
 }
 
 #[test]
-#[should_panic(expected = "the backup has made")]
-fn open_k17_a_disk_image_does_not_make_a_change_that_it_queued_long_ago() {
+fn a_disk_image_does_not_make_a_change_that_it_queued_long_ago() {
     let mut world = world(140);
     let (group, [admin]) = team(&mut world, 0);
     let late = world.add_worker();
@@ -465,6 +464,9 @@ fn open_k17_a_disk_image_does_not_make_a_change_that_it_queued_long_ago() {
     let restored = world.restore_home(&backup);
     world.sync(&[restored]);
     assert_eq!(summaries(&world, restored)[0].member_count, 1, "the backup has made the change");
+    world.command(restored, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored)[0].member_count, 2);
 }
 
 #[test]

@@ -257,28 +257,22 @@ fn is_member(world: &World, admin: Worker, group: PublicKey, person: Worker) -> 
 }
 
 #[test]
-fn an_admin_whose_lost_removal_a_waiting_addition_has_undone_is_asked_before_posts_go() {
-    for is_confirmed in [true, false] {
-        let mut world = network(130);
-        let (group, [remover, absent, bob, carol]) = team(&mut world, 0);
-        make(&mut world, remover, PROMOTE, group, &[absent]);
-        world.sync(&[absent]);
-        lose(&mut world, Loss::Restored, |world| {
-            queue(world, absent, ADD, group, &[carol]);
-            remove(world, remover, group, carol);
-        });
-        take_turns(&mut world, &[absent, remover]);
-        post(&mut world, bob, group, "private");
-        take_turns(&mut world, &[bob, carol]);
-        assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
+fn a_lost_removal_beats_an_addition_that_was_waiting() {
+    let mut world = network(130);
+    let (group, [remover, absent, bob, carol]) = team(&mut world, 0);
+    make(&mut world, remover, PROMOTE, group, &[absent]);
+    world.sync(&[absent]);
+    lose(&mut world, Loss::Restored, |world| {
+        queue(world, absent, ADD, group, &[carol]);
+        remove(world, remover, group, carol);
+    });
+    take_turns(&mut world, &[absent, remover]);
+    post(&mut world, bob, group, "private");
+    take_turns(&mut world, &[bob, carol]);
+    assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
 
-        let answer =
-            |tx: &Tx| if is_confirmed { tx.confirm_changes(&group) } else { tx.cancel_changes(&group) };
-        world.command(remover, answer).unwrap();
-        take_turns(&mut world, &[remover, absent, bob, carol]);
-        assert_eq!(texts(&world, remover, group), ["private"]);
-        assert_eq!(texts(&world, carol, group).is_empty(), is_confirmed);
-    }
+    assert_eq!(texts(&world, bob, group), ["private"]);
+    assert!(!is_member(&world, absent, group, carol) && world.stored_posts(bob).len() == 1);
 }
 
 #[test]
@@ -301,9 +295,6 @@ fn an_admin_who_saw_only_an_addition_does_not_undo_the_removal_that_was_lost_wit
         post(&mut world, absent, group, "private");
         take_turns(&mut world, &[absent, carol]);
         assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
-        if !is_remover_first {
-            world.command(remover, |tx| tx.confirm_changes(&group)).unwrap();
-        }
         take_turns(&mut world, &order);
         assert!(!is_member(&world, remover, group, carol) && texts(&world, remover, group) == ["private"]);
         let stored = world.stored_posts(remover).remove(0);

@@ -5,15 +5,20 @@ use std::collections::BTreeSet;
 use rand::CryptoRng;
 use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::Address;
+use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
-use super::{Ask, Context, Effect, Parting, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
-use crate::{Cause, Group, Intent, Rejection, Secret, Wish};
+use super::{
+    Archive, Ask, Context, Effect, Parting, Standing, Tracker, Trouble, Upload, Uploaded, is_time_to_repeat,
+};
+use crate::change::Plan;
+use crate::{Cause, Group, Intent, Outcome, Rejection, Secret, Wish};
 
 impl Tracker {
     /// Whether [`Tracker::ask`] has anything to do.
     pub fn is_due(&self, now: WallTime) -> bool {
-        self.standing != Standing::Invited && (self.is_busy() || self.is_time_to_renew(now))
+        self.standing() != Standing::Invited
+            && (self.is_busy() || self.awaits_mirror() || self.is_time_to_renew(now))
     }
 
     /// Whether it has work besides what the calendar brings.
@@ -23,13 +28,13 @@ impl Tracker {
 
     /// Whether this device has a record to make.
     pub fn is_changing(&self) -> bool {
-        let must_renew = self.view.as_ref().is_some_and(|view| view.is_admin && view.state.needs_renewal);
-        self.intents > 0 || self.founding.is_some() || must_renew
+        let has_chore = self.view.as_ref().is_some_and(|view| view.chore.is_some());
+        self.queue.intents > 0 || self.founding.is_some() || has_chore
     }
 
     fn is_time_to_renew(&self, now: WallTime) -> bool {
         let is_open = self.view.as_ref().is_none_or(|view| !view.state.closed);
-        let cares = matches!(self.standing, Standing::Member | Standing::Leaving | Standing::Left);
+        let cares = matches!(self.standing(), Standing::Member | Standing::Leaving | Standing::Left);
         cares && is_open && is_time_to_repeat(self.renewed_at, now)
     }
 
@@ -45,18 +50,18 @@ impl Tracker {
         if self.upload.is_none() && is_sure && self.is_time_to_renew(cx.now) {
             self.renewed_at = cx.now;
             self.repeat_word();
-            match self.standing {
+            match self.standing() {
                 Standing::Left => self.leave(),
                 _ => self.send_again(cx.archive.held.id().number, Shelves::default()),
             }
         }
         if let Some(upload) = &self.upload {
             let held =
-                cx.archive.attempt.as_ref().filter(|_| upload.carried.is_some()).unwrap_or(&cx.archive.held);
+                cx.archive.attempt.as_ref().filter(|_| upload.is_attempt()).unwrap_or(&cx.archive.held);
             let put = held.upload(upload.base, upload.lacking).into_iter().nth(upload.piece.into());
             match put.filter(|put| put.record.id() == upload.record) {
                 Some(put) => {
-                    let era = upload.carried.as_ref().map(|_| self.era());
+                    let era = upload.is_attempt().then(|| self.era());
                     return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0), era));
                 }
                 // A repair has lost the archive.
@@ -64,12 +69,13 @@ impl Tracker {
             }
         }
         let held = self.view.as_ref().map(|view| view.known).filter(|known| known.id == cx.archive.held.id());
-        let known = match self.wanted_whole {
+        let known = match self.fetch.whole {
             Some(shelves) => Known { shelves, ..Known::default() },
             // With no shelves the answer is the record alone, which says which to ask for.
             None => held.unwrap_or_default(),
         };
-        (self.is_in_doubt() || self.trouble.is_some()).then_some(Ask::Get(known, self.doubts))
+        (self.is_in_doubt() || self.trouble.is_some() || self.awaits_mirror())
+            .then_some(Ask::Get(known, self.fetch.doubts))
     }
 
     /// Hears whether the swarm took a piece. Any refusal has the record fetched, and the upload planned afresh.
@@ -84,7 +90,7 @@ impl Tracker {
             return;
         }
         self.renewed_at = cx.now;
-        let carried = self.upload.take().and_then(|upload| Some((upload.carried?, upload.reader)));
+        let carried = self.upload.take().and_then(|upload| Some((upload.carried()?, upload.reader)));
         if let Some(((carried, reader), next)) = carried.zip(cx.archive.attempt.take()) {
             let group = self.open(cx.me, &next).ok();
             self.settle_attempt(cx, group.as_ref(), next.id().number, &carried);
@@ -93,13 +99,13 @@ impl Tracker {
                     let has_new_key = group.held.id().number > 1 && group.key.0 == group.held.id().number;
                     self.adopt(cx, group, Shelves::default());
                     if has_new_key {
-                        self.awaits_turn = true;
-                        self.doubt();
+                        self.fetch.awaits_mirror = true;
+                        self.await_turns();
                     }
                 }
                 None => {
+                    self.shut_out(cx, next.id().number);
                     cx.archive.parting = Some(Parting(Some((next, reader))));
-                    self.shut_out(cx);
                 }
             }
         }
@@ -109,7 +115,7 @@ impl Tracker {
     pub fn put_too_large(&mut self, cx: &mut Context<impl CryptoRng>, put: &Put) {
         let Some(upload) = self.upload.take_if(|upload| upload.record == put.record.id()) else { return };
         cx.archive.attempt = None;
-        match upload.carried.filter(|_| self.founding.is_none()) {
+        match upload.carried().filter(|_| self.founding.is_none()) {
             Some(carried) => {
                 self.settle(
                     cx,
@@ -129,8 +135,23 @@ impl Tracker {
             lacking,
             piece: 0,
             reader: view.read.clone(),
-            carried: None,
+            of: Uploaded::Held,
         });
+    }
+
+    /// Uploads `next`, which follows the record of `group` and ends the intents that it has `carried`.
+    pub(super) fn attempt(
+        &mut self,
+        archive: &mut Archive,
+        group: &Group,
+        next: Held,
+        reader: &SigningKey,
+        carried: Vec<Outcome>,
+    ) {
+        let (record, base, reader) = (next.id(), group.held.id().number, Secret(*reader.seed()));
+        let (lacking, of) = (Shelves::default(), Uploaded::Attempt(carried));
+        self.upload = Some(Upload { record, base, lacking, piece: 0, reader, of });
+        archive.attempt = Some(next);
     }
 
     /// The attempt is kept, since an earlier try may have been taken.
@@ -144,19 +165,22 @@ impl Tracker {
         let founding =
             self.founding.map(|announce| Group::founding(cx.me, charter.nonce, &self.entry.name, announce));
         let Some(group) = founding.or_else(|| self.group(cx.archive, cx.me)) else {
-            return if self.is_in() && self.view.is_some() { self.doubt() } else { self.shut_out(cx) };
+            return if self.is_in() && self.view.is_some() { self.doubt() } else { self.shut_out(cx, 0) };
         };
+        if self.plan_merge(cx, &group) {
+            return;
+        }
         if self.founding.is_none() {
             self.reconcile_move(cx, &group);
             self.hold_inherited(cx, &group);
         }
-        let (me, mark) = (cx.me.address(), self.mark_change(cx, &group));
+        let mark = self.mark_change(cx, &group);
         self.hold_going(cx, &group);
-        let signer = Some(cx.me).filter(|_| !self.is_sound());
-        let Some(changed) =
-            group.change_with_mark(me, &cx.archive.intents, mark, signer, self.oldest, cx.random)
-        else {
-            self.wanted_whole = Some(group.shelves());
+        let start = self.next_post.map(|number| (number, self.era()));
+        let plan =
+            Plan { me: cx.me, mark, start, oldest: self.oldest, known: cx.archive.lost.ids().collect() };
+        let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {
+            self.fetch.whole = Some(group.shelves());
             return;
         };
         cx.archive.intents = changed.intents;
@@ -169,13 +193,9 @@ impl Tracker {
             return self.plan_change(cx);
         }
         if let Some((next, reader)) = changed.next {
-            let (record, base, reader) = (next.id(), group.held.id().number, Secret(*reader.seed()));
-            let carried = Some(changed.carried);
-            self.upload =
-                Some(Upload { record, base, lacking: Shelves::default(), piece: 0, reader, carried });
-            cx.archive.attempt = Some(next);
+            self.attempt(cx.archive, &group, next, &reader, changed.carried);
         } else if let Some(view) = &mut self.view {
-            view.state.needs_renewal = false;
+            view.chore = None;
             self.vouch(cx, &group);
         }
     }

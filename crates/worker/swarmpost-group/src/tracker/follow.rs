@@ -7,9 +7,9 @@ use swarmpost_envelope::DeviceKeys;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
-use super::{Archive, Context, Effect, Parting, Standing, Tracker, Trouble, View};
-use crate::fork::may_follow;
-use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, State, Wish, shelves_for};
+use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
+use crate::bridge::may_follow;
+use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -28,22 +28,25 @@ impl Tracker {
                 self.doubt()
             };
         }
+        let keeping = pages.last().and_then(RecordPage::keeping);
+        self.hear_whole_in(keeping.and_then(|keeping| keeping.whole_in));
         if let Some(doubts) = doubts {
-            self.doubts_answered = doubts;
-            self.awaits_turn &= doubts != self.doubts;
-            self.wanted_whole.take_if(|wanted| *wanted == known.shelves && known.id.number == 0);
+            self.fetch.awaits_mirror &=
+                doubts != self.fetch.doubts || keeping.is_some_and(|it| it.awaits_mirror);
+            self.fetch.answered = doubts;
+            self.fetch.awaits_turn &= doubts != self.fetch.doubts;
+            self.fetch.whole.take_if(|wanted| *wanted == known.shelves && known.id.number == 0);
         }
         (self.trouble, self.oldest) = (None, oldest);
+        self.next_post =
+            pages.iter().flat_map(RecordPage::turns).map(|turn| turn.first).max().filter(|first| *first > 1);
 
         let id = record.as_ref().map(SignedRecord::id).unwrap_or_default();
         let can_fill = Shelves(lacking.0 & !held.lacking().0) != Shelves::default();
-        // Somebody who is out must not give themselves back a seat that the swarm has lost too.
-        let may_put_back =
-            self.view.as_ref().is_some_and(|view| !self.is_out() || view.seat.joined <= id.number);
-        if may_put_back && self.put_back_leave(cx, id, lacking) {
+        if self.put_back_leave(cx, id, lacking) {
             return self.doubt();
         }
-        if held.descends_from(id) && (id != held.id() || can_fill) && may_put_back {
+        if held.descends_from(id) && (id != held.id() || can_fill) && self.may_put_back(cx, id.number) {
             // Only a record that has been in force is ever held, so the swarm has lost it.
             self.send_again(id.number, lacking);
             return self.doubt();
@@ -51,7 +54,7 @@ impl Tracker {
         let Some(record) = record else {
             self.trouble = (self.founding.is_none() && self.is_in()).then_some(Trouble::Lost);
             return if !self.is_in() {
-                self.shut_out(cx)
+                self.shut_out(cx, 0)
             };
         };
         let needed =
@@ -62,15 +65,15 @@ impl Tracker {
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
         let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match self.open(cx.me, &next) {
-            Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx),
+            Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx, 0),
             // Somebody who is out takes a new seat as any newcomer does.
-            Ok(group) if is_usurped && (!self.is_out() || self.entry.seats.contains(&group.seat)) => {
+            Ok(group) if is_usurped && (!self.is_out() || self.has_ended(group.seat)) => {
                 self.resist(cx, Some(group), lacking)
             }
             Err(Shut::NotMember) if is_usurped && !self.is_out() => self.resist(cx, None, lacking),
             Ok(group) => self.adopt(cx, group, lacking),
             Err(Shut::Incomplete) if !was_whole && !lacking.meets(known.shelves) => {
-                self.wanted_whole = Some(Shelves(needed));
+                self.fetch.whole = Some(Shelves(needed));
             }
             Err(Shut::Incomplete) if needed != 0 => self.trouble = Some(Trouble::Lost),
             Err(Shut::Incomplete | Shut::Unreadable) => self.trouble = Some(Trouble::Unreadable),
@@ -78,11 +81,14 @@ impl Tracker {
                 // The swarm may have lost the record that an invitation speaks of.
                 self.offers.retain(|seat| seat.joined > id.number);
                 if self.view.is_some() || self.offers.is_empty() {
-                    self.shut_out(cx);
+                    self.shut_out(cx, id.number);
                 }
                 self.trouble = (!self.offers.is_empty()).then_some(Trouble::Lost);
             }
         }
+        let receipts = cx.archive.receipt.into_iter().chain(keeping.map(|keeping| keeping.receipt));
+        cx.archive.receipt =
+            receipts.filter(|one| one.record == cx.archive.held.id()).min_by_key(|one| one.age);
     }
 
     /// Ends the intents of this device's last upload if `in_force` follows from it, though no answer said that it was taken.
@@ -92,7 +98,7 @@ impl Tracker {
             return;
         };
         let upload = self.upload.take_if(|upload| upload.record == attempt.id());
-        let (carried, reader) = upload.map(|upload| (upload.carried, upload.reader)).unzip();
+        let (carried, reader) = upload.map(|upload| (upload.carried(), upload.reader)).unzip();
         let group = self.open(cx.me, &attempt).ok();
         if group.is_none() && cx.archive.parting.is_none() {
             cx.archive.parting = Some(Parting(reader.map(|reader| (attempt.clone(), reader))));
@@ -128,24 +134,15 @@ impl Tracker {
     pub(super) fn adopt(&mut self, cx: &mut Context<impl CryptoRng>, group: Group, lost: Shelves) {
         let (id, missing) = (group.held.id(), Shelves(group.shelves().0 & group.held.lacking().0));
         if group.is_admin() && missing.0 & !lost.0 != 0 {
-            self.wanted_whole = Some(group.shelves());
+            self.fetch.whole = Some(group.shelves());
             return;
         }
-        if let Some(undone) = self.group(cx.archive, cx.me).and_then(|old| old.undone_by(&group)) {
-            self.forked_after =
-                if self.readmitted.is_empty() { undone.after } else { self.forked_after.min(undone.after) };
-            self.shown_through = self.shown_through.min(Some(undone.after));
-            self.readmitted.extend(undone.readmitted);
-            cx.archive.intents.splice(..0, undone.intents);
-            // None of them was made knowing of the records that took the lost ones' place.
-            cx.archive
-                .intents
-                .iter_mut()
-                .for_each(|intent| intent.made_at = intent.made_at.min(undone.after));
-            cx.archive.intents.extend(undone.amends);
-            cx.effects.push(Effect::Forked);
-        }
-        group.settle(self.forked_after, &mut self.readmitted);
+        let chore = match self.gather_lost(cx, &group) {
+            _ if !group.is_admin() => None,
+            true => Some(Chore::Merge),
+            false => (group.state.needs_renewal || group.lacks_roll() || group.has_leavers())
+                .then_some(Chore::Renew),
+        };
         let effects_before = cx.effects.len();
 
         // Keys of lost records stay, for posts that were fetched and not yet opened.
@@ -154,12 +151,8 @@ impl Tracker {
         self.keys.extend(keys);
         self.view = Some(View {
             known: Known { id, shelves: Shelves(group.shelves().0 & !(missing.0 & lost.0)) },
-            // A missing roll, or a leaver in the tree, calls for a record just as a stale admin secret does.
-            state: State {
-                needs_renewal: group.state.needs_renewal
-                    || group.is_admin() && (group.lacks_roll() || group.has_leavers()),
-                ..group.state.clone()
-            },
+            state: group.state.clone(),
+            chore,
             is_admin: group.is_admin(),
             seat: group.seat,
             read: Secret(*group.read_key().seed()),
@@ -187,7 +180,7 @@ impl Tracker {
         self.plan_rider(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
-            (self.trouble, self.wanted_whole) = (Some(Trouble::Lost), Some(group.shelves()));
+            (self.trouble, self.fetch.whole) = (Some(Trouble::Lost), Some(group.shelves()));
         }
     }
 
@@ -195,45 +188,44 @@ impl Tracker {
         let (me, joined, may_close) = (cx.me.address(), group.seat.joined, cx.decisions.may_close);
         let release = if may_close { Wish::Close(me, joined) } else { Wish::Release(me, joined) };
         // Only a leave that would have closed the group makes an admin give themselves a seat.
-        let is_kept = matches!(self.standing, Standing::Leaving | Standing::Left)
+        let is_kept = matches!(self.standing(), Standing::Leaving | Standing::Left)
             && !self.entry.left.contains(&group.seat)
             && joined > 1
             && group.steps().iter().any(|step| step.number == joined && step.by == me);
+        let is_new = self.phase.is_leave_new() && (!is_kept || may_close);
         if is_kept && !may_close {
-            self.is_leave_new = false;
             cx.hold(Question { wish: release.clone(), made_at: joined, cause: Cause::WouldClose });
         }
-        if (self.is_leave_new || is_kept && may_close) && !self.has_been_out(cx.me, group) {
+        if (is_new || is_kept && may_close) && !self.has_been_out(cx.me, group) {
             // They were added again while still a member, and asked to leave before they heard of it.
             self.entry.merge(&crate::Entry { left: [group.seat].into(), ..self.entry.clone() });
         }
-        if self.is_leave_new && !self.entry.left.contains(&group.seat) {
+        let is_given_up = self.entry.left.contains(&group.seat);
+        if is_new && !is_given_up {
             // The leave may be an old one that a backup has brought back, so they are asked to repeat it.
             cx.effects.push(Effect::Rejected(Rejection::Outdated));
         }
-        self.is_leave_new &= self.standing == Standing::Leaving && self.entry.left.contains(&group.seat);
-        if cx.archive.parting.take().is_some() && self.standing == Standing::Gone {
-            // Its leave is lost, and is made again.
-            self.standing = Standing::Left;
+        if let Phase::Left { is_new, .. } = &mut self.phase {
+            *is_new = false;
         }
-        match self.standing {
+        if cx.archive.parting.take().is_some() && self.standing() == Standing::Gone {
+            // Its leave is lost, and is made again.
+            self.phase = Phase::new(Standing::Left);
+        }
+        match &self.phase {
             // A swarm that has gone back may have a seat from before the worker was added again.
-            Standing::Member | Standing::Invited
-                if self.entry.left.contains(&group.seat) && self.has_left() =>
-            {
-                self.standing = Standing::Leaving;
+            Phase::Member | Phase::Invited if is_given_up && self.has_left() => {
+                self.phase = Phase::new(Standing::Leaving);
             }
-            Standing::Member | Standing::Invited => {}
-            _ if !self.entry.left.contains(&group.seat) => {
-                (self.standing, cx.decisions.may_close) = (Standing::Member, false);
-            }
-            Standing::Leaving => {}
-            _ if group.state.closed => self.standing = Standing::Gone,
-            _ if !group.is_admin() => {
+            Phase::Member | Phase::Invited => {}
+            _ if !is_given_up => (self.phase, cx.decisions.may_close) = (Phase::Member, false),
+            Phase::Leaving { .. } => {}
+            _ if group.state.closed => self.phase = Phase::new(Standing::Gone),
+            phase if !group.is_admin() => {
                 let admins: Vec<_> = group.state.admins.iter().map(|admin| admin.address).collect();
-                if self.told != admins {
+                if !matches!(phase, Phase::Left { told, .. } if *told == admins) {
                     cx.effects.push(Effect::Leave(admins.clone(), group.seat));
-                    (self.standing, self.told, self.renewed_at) = (Standing::Left, admins, cx.now);
+                    (self.phase, self.renewed_at) = (Phase::Left { is_new: false, told: admins }, cx.now);
                 }
             }
             _ if cx.archive.wishes().any(|wish| *wish == release) => {}
@@ -254,23 +246,24 @@ impl Tracker {
         })
     }
 
-    /// The worker has no seat. The record that they last held is kept: it may show an admin whom nobody else knows of.
-    pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>) {
-        self.standing = if self.has_left() { Standing::Gone } else { Standing::Removed };
+    /// Record `number` has no seat for the worker. The one that they last held is kept: it may show an admin whom nobody
+    /// else knows of.
+    pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>, number: u32) {
+        self.go_out(number);
         let outcomes: Vec<_> =
             cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
         self.settle(cx, None, &outcomes);
-        let Archive { held, parting, .. } = std::mem::take(cx.archive);
-        (*cx.archive, self.is_leave_new) = (Archive { held, parting, ..Archive::default() }, false);
+        let Archive { held, parting, lost, .. } = std::mem::take(cx.archive);
+        *cx.archive = Archive { held, parting, lost, ..Archive::default() };
         // Posts that are held would go if the worker were added again.
         let asked = cx.decisions.questions.len();
         cx.decisions.questions.retain(|question| matches!(question.wish, Wish::Remove(_)));
         cx.effects
             .extend((cx.decisions.questions.len() < asked).then_some(Effect::Rejected(Rejection::NotAdmin)));
         cx.decisions.may_close = false;
-        (self.upload, self.founding, self.wanted_whole, self.told) = (None, None, None, Vec::new());
+        (self.upload, self.founding, self.fetch.whole) = (None, None, None);
         if let Some(view) = &mut self.view {
-            (view.is_admin, view.post) = (false, None);
+            (view.is_admin, view.chore, view.post) = (false, None, None);
         }
     }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::time::Duration;
+
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Effect, Tracker};
+use super::{Archive, Context, Effect, Tracker};
 use crate::review::{Review, carry_forward, supersede};
 use crate::{Cause, Group, Intent, IntentId, Outcome, Question, Rejection, Wish};
+
+/// A disk image cannot tell itself from a device that has been offline. So a grant that is older than this is asked about.
+const GRANT_AGE_MAX: Duration = Duration::from_hours(14 * 24);
 
 /// What only the worker can decide about a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +43,10 @@ impl Tracker {
                 .archive
                 .wishes()
                 .all(|other| !matches!(other, Wish::Remove(_)) && !other.shares_people(&wish));
-        let can_be_small = self.view.as_ref().is_some_and(|view| !view.state.needs_renewal);
+        let can_be_small = self.view.as_ref().is_some_and(|view| view.chore.is_none());
         if is_first_removal && can_be_small {
             // A large change starts again behind it.
-            self.upload.take_if(|upload| upload.carried.is_some() && upload.piece > 0);
+            self.upload.take_if(|upload| upload.is_attempt() && upload.piece > 0);
         }
         cx.decisions.supersede(&wish);
         if let Wish::Promote(people) = &wish {
@@ -51,6 +56,7 @@ impl Tracker {
             let wishes = cx.archive.intents.iter_mut().map(|intent| &mut intent.wish);
             wishes.filter(is_last).for_each(|earlier| earlier.strike(people));
         }
+        cx.archive.queued_at.insert(id, cx.now);
         cx.archive.intents.push(Intent { id, made_at: cx.archive.held.id().number, wish });
         self.count_intents(cx);
         self.doubt();
@@ -69,7 +75,7 @@ impl Tracker {
 
     /// Keeps posts held if a repair has lost the removal that they waited for. It comes before every other step.
     pub fn check_removal(&mut self, cx: &mut Context<impl CryptoRng>) {
-        if self.is_removing && !cx.has_removal() {
+        if self.queue.is_removing && !cx.has_removal() {
             cx.effects.push(self.hold_forgotten_removal(cx.decisions));
         }
         // Or it has lost the tracker, and kept the intents.
@@ -80,7 +86,7 @@ impl Tracker {
     pub fn hold_forgotten_removal(&mut self, decisions: &mut Decisions) -> Effect {
         let question = Question { wish: Wish::Remove(Vec::new()), made_at: 0, cause: Cause::Forgotten };
         decisions.questions.push(question.clone());
-        self.is_removing = true;
+        self.queue.is_removing = true;
         Effect::Held(question)
     }
 
@@ -97,20 +103,32 @@ impl Tracker {
         !held.is_empty()
     }
 
-    /// Holds what a backup has brought back, unless the record shows that it is over, or it would change nothing.
+    /// Holds what a backup may have brought back, unless the record shows that it is over, or it would change nothing.
     pub(super) fn hold_inherited(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
-        if !group.is_admin() || cx.archive.intents.iter().all(|intent| !cx.inherited.contains(&intent.id)) {
+        let Archive { intents, queued_at, .. } = cx.archive;
+        queued_at.retain(|id, _| intents.iter().any(|intent| intent.id == *id));
+        let is_old_grant = |intent: &Intent| {
+            let age = queued_at.get(&intent.id).map_or(0, |then| cx.now.0.saturating_sub(then.0));
+            matches!(intent.wish, Wish::Add(_) | Wish::Promote(_) | Wish::Rename(_))
+                && Duration::from_millis(age) > GRANT_AGE_MAX
+        };
+        let doubted = intents.iter().filter_map(|intent| match cx.inherited.contains(&intent.id) {
+            true => Some((intent.id, Cause::Inherited)),
+            false => is_old_grant(intent).then_some((intent.id, Cause::Aged)),
+        });
+        let doubted = BTreeMap::from_iter(doubted);
+        if !group.is_admin() || doubted.is_empty() {
             return;
         }
-        let (review, mut held) = (Review::new(group, &cx.archive.intents), Vec::new());
+        let (review, mut held) = (Review::new(group, cx.archive.intent_ids()), Vec::new());
         for mut intent in std::mem::take(&mut cx.archive.intents) {
             carry_forward(group, &mut held, &intent.wish);
-            let is_open = cx.inherited.contains(&intent.id)
-                && review.listing(&intent.id).is_none()
+            let is_open = review.listing(&intent.id).is_none()
                 && !matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
+            let cause = doubted.get(&intent.id).filter(|_| is_open);
             let question =
-                Question { wish: intent.wish.clone(), made_at: intent.made_at, cause: Cause::Inherited };
-            let Some(question) = review.what_is_left(question).filter(|_| is_open) else {
+                cause.map(|&cause| Question { wish: intent.wish.clone(), made_at: intent.made_at, cause });
+            let Some(question) = question.and_then(|question| review.what_is_left(question)) else {
                 cx.archive.intents.push(intent);
                 continue;
             };
@@ -126,7 +144,7 @@ impl Tracker {
     }
 
     pub(super) fn count_intents(&mut self, cx: &Context<impl CryptoRng>) {
-        (self.intents, self.is_removing) = (cx.archive.intents.len() as u32, cx.has_removal());
+        (self.queue.intents, self.queue.is_removing) = (cx.archive.intents.len() as u32, cx.has_removal());
     }
 
     /// Ends the intents of this device's record `number`. Those behind them were made knowing of it.
@@ -137,6 +155,12 @@ impl Tracker {
         number: u32,
         outcomes: &[Outcome],
     ) {
+        if cx.archive.intent_ids().all(|id| outcomes.iter().all(|(carried, _)| *carried != id)) {
+            // A merge adds people by no intent.
+            let roster = group.and_then(Group::roster).into_iter().flatten();
+            let added = roster.filter(|(_, seat)| seat.joined == number);
+            cx.effects.extend(added.map(|(person, seat)| Effect::Invite(person, seat)));
+        }
         self.settle(cx, group, outcomes);
         let behind = cx.archive.intents.iter_mut().filter(|intent| intent.made_at + 1 == number);
         behind.for_each(|intent| intent.made_at = number);
@@ -187,7 +211,7 @@ impl Tracker {
     /// Drops what others have meanwhile brought about.
     pub(super) fn review_questions(&mut self, cx: &mut Context<impl CryptoRng>, group: Option<&Group>) {
         if let Some(group) = group.filter(|_| !cx.decisions.questions.is_empty()) {
-            let (review, asked) = (Review::new(group, &[]), std::mem::take(&mut cx.decisions.questions));
+            let (review, asked) = (Review::new(group, []), std::mem::take(&mut cx.decisions.questions));
             cx.decisions.questions.extend(asked.into_iter().filter_map(|one| review.what_is_left(one)));
         }
         self.count_intents(cx);

@@ -5,11 +5,14 @@
 mod ask;
 mod follow;
 mod intents;
+mod merging;
 mod parting;
+mod phase;
+mod released;
 mod vouch;
 mod wary;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::CryptoRng;
@@ -17,15 +20,21 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Receipt;
 use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
 pub use intents::Decisions;
-pub use parting::Parting;
-pub use vouch::{Vouching, Word};
+use parting::Parting;
+use phase::Phase;
+pub use phase::Standing;
+pub use released::{ReleasedArchive, ReleasedParting, ReleasedTail, ReleasedTracker};
+use vouch::Vouching;
+pub use vouch::Word;
 
 use crate::{
-    Charter, Entry, Group, Intent, IntentId, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
+    Charter, Entry, Group, Intent, IntentId, Lost, Outcome, Question, Rejection, Seat, Secret, State, Step,
+    Wish,
 };
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
@@ -36,23 +45,6 @@ const OFFERS_MAX: usize = 4;
 /// Whether `REPEAT_AFTER` has passed since `then`. A clock that was set back counts too.
 pub fn is_time_to_repeat(then: WallTime, now: WallTime) -> bool {
     then.0.abs_diff(now.0) >= REPEAT_AFTER.as_millis() as u64
-}
-
-/// Where a worker stands with a group. New variants go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// Invited, and not read until they accept.
-    Invited,
-    /// A member, as far as the device knows.
-    Member,
-    /// They have asked to leave, and what they had queued is still to go.
-    Leaving,
-    /// They have left, and an admin has yet to free their seat.
-    Left,
-    /// They have left, and their seat is free.
-    Gone,
-    /// An admin removed them.
-    Removed,
 }
 
 /// Why a group cannot go on until somebody else has connected.
@@ -83,15 +75,30 @@ pub struct View {
     pub state: State,
     /// Whether they may change it.
     pub is_admin: bool,
+    chore: Option<Chore>,
     seat: Seat,
     read: Secret,
     post: Option<Secret>,
+}
+
+/// A record that an admin's device makes unasked. New variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Chore {
+    /// The record needs a new admin secret, a roll, a mark, or a leaver's leaf emptied.
+    Renew,
+    /// It lacks steps that were lost. Nothing is posted meanwhile.
+    Merge,
 }
 
 impl View {
     /// The key that fetches.
     pub fn read_key(&self) -> SigningKey {
         SigningKey::from_seed(self.read.0)
+    }
+
+    /// Whether they may post.
+    pub fn may_post(&self) -> bool {
+        self.post.is_some()
     }
 
     /// The key that signs sends, if they may post.
@@ -105,8 +112,7 @@ impl View {
 pub struct Tracker {
     /// What the worker's list must hold.
     pub entry: Entry,
-    /// Where they stand.
-    pub standing: Standing,
+    phase: Phase,
     /// Absent until a record has been opened.
     pub view: Option<View>,
     /// The keys of posts, each with the number of the record that made it. The one in force is last.
@@ -115,34 +121,41 @@ pub struct Tracker {
     pub trouble: Option<Trouble>,
     /// People whose removal a swarm lost, and no admin has made again. Nothing is posted meanwhile.
     pub readmitted: Vec<Address>,
-    /// How many intents wait.
-    intents: u32,
-    /// Whether one of them, or a question, shuts somebody out, so that later posts must wait for it.
-    is_removing: bool,
-    forked_after: u32,
+    queue: Queue,
     /// Seats from invitations and other devices, not yet tried.
     offers: BTreeSet<Seat>,
     /// Present until a group that this worker made has a record: whether it is for announcements.
     founding: Option<bool>,
-    /// The record is asked for until an answer comes to a request that was made after the last doubt.
-    doubts: u32,
-    doubts_answered: u32,
-    /// Shelves to fetch from the start.
-    wanted_whole: Option<Shelves>,
+    fetch: Fetch,
     upload: Option<Upload>,
     oldest: u32,
+    /// Every post that is yet to be stored gets this number or a higher one.
+    next_post: Option<u64>,
     renewed_at: WallTime,
-    /// The admins who have lately been asked to free the worker's seat.
-    told: Vec<Address>,
-    /// Whether the worker has asked to leave on this device, and no admin has been told yet.
-    is_leave_new: bool,
     shown_through: Option<u32>,
-    /// Stored apart, since trackers of release 0.3.0 and before have none.
-    #[serde(skip)]
-    pub vouching: Vouching,
-    /// Whether this device has yet to hear at which posts the keys changed. It is stored apart too.
-    #[serde(skip)]
-    pub awaits_turn: bool,
+    vouching: Vouching,
+}
+
+/// What the archive's intents mean for posts and tasks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Queue {
+    intents: u32,
+    /// Whether one of them, or a question, shuts somebody out, so that later posts must wait for it.
+    is_removing: bool,
+}
+
+/// What is wanted from the swarm.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Fetch {
+    /// The record is asked for until an answer comes to a request that was made after the last doubt.
+    doubts: u32,
+    answered: u32,
+    /// Shelves to fetch from the start.
+    whole: Option<Shelves>,
+    /// Whether this device has yet to hear at which posts the keys changed.
+    awaits_turn: bool,
+    /// Whether a record of this device has shut somebody out, and may have no mirror yet.
+    awaits_mirror: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,8 +165,26 @@ struct Upload {
     lacking: Shelves,
     piece: u16,
     reader: Secret,
-    /// Present for a change, and absent for a record that is only sent again.
-    carried: Option<Vec<Outcome>>,
+    of: Uploaded,
+}
+
+/// New variants go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Uploaded {
+    /// The record that is held, to renew it or to put it back.
+    Held,
+    /// The archive's attempt, which ends these intents.
+    Attempt(Vec<Outcome>),
+}
+
+impl Upload {
+    fn is_attempt(&self) -> bool {
+        matches!(self.of, Uploaded::Attempt(_))
+    }
+
+    fn carried(&self) -> Option<Vec<Outcome>> {
+        if let Uploaded::Attempt(carried) = &self.of { Some(carried.clone()) } else { None }
+    }
 }
 
 /// The large part of what a device keeps for a group, which reading and posting do not need.
@@ -164,9 +195,13 @@ pub struct Archive {
     intents: Vec<Intent>,
     /// The intent that carries a released group's members over.
     moving: Option<IntentId>,
-    /// Present if this device made the record by which the worker left. It is stored apart.
-    #[serde(skip)]
-    pub parting: Option<Parting>,
+    /// Present if this device made the record by which the worker left.
+    parting: Option<Parting>,
+    lost: Lost,
+    /// The swarm's earliest word that the record which is held was in force.
+    receipt: Option<Receipt>,
+    /// When each intent was made, by the device's clock.
+    queued_at: BTreeMap<IntentId, WallTime>,
 }
 
 impl Archive {
@@ -189,7 +224,7 @@ pub struct Context<'a, R> {
     pub archive: &'a mut Archive,
     /// What it has asked the worker, and been told.
     pub decisions: &'a mut Decisions,
-    /// The device's clock, which only says when to repeat something.
+    /// The device's clock, which only says when to repeat something, or to ask again.
     pub now: WallTime,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
@@ -241,27 +276,21 @@ impl Tracker {
         let name = name[..name.floor_char_boundary(crate::NAME_BYTES_MAX)].to_owned();
         Self {
             entry: Entry { charter, name, seats: BTreeSet::new(), left: BTreeSet::new() },
-            standing,
+            phase: Phase::new(standing),
             view: None,
             keys: Vec::new(),
             trouble: None,
             readmitted: Vec::new(),
-            intents: 0,
-            is_removing: false,
-            forked_after: 0,
+            queue: Queue::default(),
             offers: BTreeSet::new(),
             founding: None,
-            doubts: 0,
-            doubts_answered: 0,
-            wanted_whole: None,
+            fetch: Fetch::default(),
             upload: None,
             oldest: 0,
+            next_post: None,
             renewed_at,
-            told: Vec::new(),
-            is_leave_new: false,
             shown_through: None,
             vouching: Vouching::default(),
-            awaits_turn: false,
         }
     }
 
@@ -309,64 +338,29 @@ impl Tracker {
         self.offers.retain(|seat| !other.left.contains(seat));
         let has_seat = self.view.as_ref().is_some_and(|view| !self.entry.left.contains(&view.seat));
         if left != self.entry.left && !has_seat && self.offers.is_empty() && self.is_in() {
-            self.standing = Standing::Leaving;
+            self.phase = Phase::Leaving { is_new: self.phase.is_leave_new() };
         }
-        if self.standing == Standing::Removed && self.has_left() {
-            self.standing = Standing::Gone;
+        if let Phase::Out { through, .. } = self.phase
+            && self.has_left()
+        {
+            self.phase = Phase::Out { has_left: true, through };
         }
-    }
-
-    /// Whether the worker gave up the last seat that they had.
-    fn has_left(&self) -> bool {
-        self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat))
-    }
-
-    /// Accepts an invitation that was not taken up at once.
-    pub fn join(&mut self) {
-        if self.standing == Standing::Invited {
-            self.standing = Standing::Member;
-        }
-    }
-
-    /// Gives up every seat that is known now, so that a backup which brings this back ends no later one.
-    pub fn begin_leaving(&mut self) {
-        let mut seats = self.entry.seats.clone();
-        if self.view.is_none() {
-            seats.extend(self.offers.iter().copied().chain(self.offers.is_empty().then_some(Seat::FIRST)));
-        }
-        self.entry.merge(&Entry { seats: seats.clone(), left: seats, ..self.entry.clone() });
-        (self.standing, self.is_leave_new) = (Standing::Leaving, true);
-    }
-
-    /// Hears that a leaver has nothing left to post.
-    pub fn leave(&mut self) {
-        (self.standing, self.told) = (Standing::Left, Vec::new());
-        self.doubt();
     }
 
     /// Has the record fetched again.
     pub fn doubt(&mut self) {
-        self.doubts = self.doubts.wrapping_add(1);
+        self.fetch.doubts = self.fetch.doubts.wrapping_add(1);
     }
 
-    /// Whether the worker has, or may have, a seat that they have not given up.
-    pub fn is_in(&self) -> bool {
-        matches!(self.standing, Standing::Invited | Standing::Member | Standing::Leaving)
-    }
-
-    /// Whether the worker's seat is known to be free.
-    pub fn is_out(&self) -> bool {
-        matches!(self.standing, Standing::Gone | Standing::Removed)
-    }
-
-    /// Whether the device follows the record, and may find new keys there.
-    pub fn can_get_keys(&self) -> bool {
-        self.is_in() && self.standing != Standing::Invited
+    /// Reads no further until the swarm has said at which posts its records came into force.
+    pub fn await_turns(&mut self) {
+        self.fetch.awaits_turn = true;
+        self.doubt();
     }
 
     /// Whether the device cannot tell yet if the worker is in: it has heard of a seat, and has not tried it.
     pub fn is_unsure(&self) -> bool {
-        self.standing != Standing::Invited
+        self.standing() != Standing::Invited
             && !self.offers.is_empty()
             && self.is_in_doubt()
             && self.trouble.is_none()
@@ -375,18 +369,18 @@ impl Tracker {
 
     /// Whether the record is to be fetched.
     pub fn is_in_doubt(&self) -> bool {
-        self.doubts != self.doubts_answered || self.wanted_whole.is_some()
+        self.fetch.doubts != self.fetch.answered || self.fetch.whole.is_some()
     }
 
     /// Whether it has asked all that it can, and waits for somebody else.
     pub fn is_stuck(&self) -> bool {
-        self.trouble.is_some() && self.doubts == self.doubts_answered
+        self.trouble.is_some() && self.fetch.doubts == self.fetch.answered
     }
 
     /// Whether there may be posts that cannot be fetched until its swarm has answered: it has yet to open the record, or
     /// to put it back.
     pub fn holds_up_reading(&self) -> bool {
-        (matches!(self.standing, Standing::Member | Standing::Leaving) || self.is_unsure())
+        (matches!(self.standing(), Standing::Member | Standing::Leaving) || self.is_unsure())
             && self.reading().is_none()
             && self.founding.is_none()
             && self.trouble.is_none()
@@ -394,33 +388,47 @@ impl Tracker {
 
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
-        self.intents + u32::from(self.is_leave_waiting())
+        self.queue.intents + u32::from(self.is_leave_waiting()) + u32::from(self.awaits_mirror())
+    }
+
+    /// Whether a removal is in force, and not yet done, since the loss of one swarm would undo it.
+    pub fn awaits_mirror(&self) -> bool {
+        self.fetch.awaits_mirror
     }
 
     /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet, or its rider is still to go.
     pub fn is_leave_waiting(&self) -> bool {
-        self.standing == Standing::Leaving
-            || self.standing == Standing::Left
-                && (self.is_in_doubt() && self.told.is_empty() || self.may_ride())
+        match &self.phase {
+            Phase::Leaving { .. } => true,
+            Phase::Left { told, .. } => self.is_in_doubt() && told.is_empty() || self.may_ride(),
+            _ => false,
+        }
     }
 
     /// The view by which to fetch posts, unless a fetch would be answered with the record again.
     pub fn reading(&self) -> Option<&View> {
         let is_putting_back = self.upload.as_ref().is_some_and(|upload| {
-            upload.carried.is_none()
+            !upload.is_attempt()
                 && (upload.base < upload.record.number || upload.lacking != Shelves::default())
         });
         let is_stuck =
-            self.trouble.is_some() || self.wanted_whole.is_some() || is_putting_back || self.awaits_turn;
+            self.trouble.is_some() || self.fetch.whole.is_some() || is_putting_back || self.fetch.awaits_turn;
         self.view
             .as_ref()
-            .filter(|_| matches!(self.standing, Standing::Member | Standing::Leaving) && !is_stuck)
+            .filter(|_| matches!(self.standing(), Standing::Member | Standing::Leaving) && !is_stuck)
     }
 
     /// The view by which to post, unless the swarm would refuse, or somebody who should not could read.
     pub fn posting(&self) -> Option<&View> {
-        let may_leak = self.is_removing || !self.readmitted.is_empty() || self.awaits_admins();
-        self.reading().filter(|_| !self.is_in_doubt() && !may_leak)
+        let may_leak = self.queue.is_removing || !self.readmitted.is_empty() || self.awaits_admins();
+        self.reading().filter(|view| !self.is_in_doubt() && !may_leak && view.chore != Some(Chore::Merge))
+    }
+
+    /// How many posts are known to have been stored before the worker joined.
+    pub fn posts_before_joining(&self, archive: &Archive) -> u64 {
+        let start =
+            self.view.as_ref().and_then(|view| crate::tree::start_of(archive.held.slots(), view.seat.leaf));
+        start.filter(|(_, era)| *era == self.era()).map_or(0, |(first, _)| first.saturating_sub(1))
     }
 
     /// The group at the last record that was opened.

@@ -5,18 +5,18 @@ use serde::{Deserialize, Serialize};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, Shelves};
 
-use super::{Context, Standing, Tracker, Upload, View};
-use crate::{Group, Secret};
+use super::{Context, Phase, Standing, Tracker, Upload, Uploaded, View};
+use crate::{EventKind, Group, Secret};
 
 /// The record by which the worker left, with the key that signs its upload, if the device still had that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parting(pub(super) Option<(Held, Secret)>);
+pub(super) struct Parting(pub(super) Option<(Held, Secret)>);
 
 impl Tracker {
     /// Hears that the swarm has had a loss, which may have taken the worker's leave or the word of it. A `stranger`'s
     /// group is told of a leave only once otherwise.
     pub fn doubt_going(&mut self, stranger: bool) {
-        match self.standing {
+        match self.standing() {
             Standing::Left => self.leave(),
             Standing::Gone if stranger => self.leave(),
             _ => self.doubt(),
@@ -26,11 +26,11 @@ impl Tracker {
     /// Whether a worker who is out leaves alone a record that has their old seat, so that its swarm has lost their going.
     /// As an admin they would shut out, or speak for, those who know what else is lost.
     pub(super) fn stays_out<R>(&self, cx: &Context<R>, group: &Group, is_usurped: bool) -> bool {
-        let has_old_seat = self.entry.seats.contains(&group.seat);
-        match self.standing {
-            // The device that made the leave knows all that they did before it.
+        let has_old_seat = self.has_ended(group.seat);
+        match self.standing() {
+            // The device that made the leave knows all that they did before it, and so does any that saw the close.
             Standing::Gone if group.is_admin() && self.entry.left.contains(&group.seat) => {
-                cx.archive.parting.is_none()
+                cx.archive.parting.is_none() && !self.is_closed()
             }
             Standing::Removed if has_old_seat && group.is_admin() && group.state.admins.len() == 1 => true,
             _ => self.is_out() && has_old_seat && is_usurped,
@@ -40,28 +40,45 @@ impl Tracker {
     /// Has a leaver change the key themselves, if the record lets them. After a loss that would stand in the way of
     /// records which others have yet to put back.
     pub(super) fn plan_rider(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
-        if self.standing == Standing::Left
+        if self.standing() == Standing::Left
             && self.upload.is_none()
             && self.is_sound()
             && let Some(next) = group.left_by(cx.me, cx.random)
         {
-            let (record, base, reader) =
-                (next.id(), group.held.id().number, Secret(*group.read_key().seed()));
-            let (lacking, carried) = (Shelves::default(), Some(Vec::new()));
-            self.upload = Some(Upload { record, base, lacking, piece: 0, reader, carried });
-            cx.archive.attempt = Some(next);
+            self.attempt(cx.archive, group, next, &group.read_key(), Vec::new());
         }
     }
 
     /// Whether a leaver has told the admins, and has nothing more to do.
     pub fn has_said_goodbye(&self) -> bool {
-        self.standing == Standing::Left && !self.told.is_empty() && !self.is_leave_waiting()
+        matches!(&self.phase, Phase::Left { told, .. } if !told.is_empty()) && !self.is_leave_waiting()
     }
 
     /// Whether a leaver's rider is on its way, or may be once the record has come.
     pub(super) fn may_ride(&self) -> bool {
         let is_listed = |view: &View| !view.is_admin && !view.state.listed.is_empty();
         self.view.as_ref().is_some_and(is_listed) && (self.upload.is_some() || self.is_in_doubt())
+    }
+
+    /// Whether the record that is held may go back over its ancestor `base`. Somebody who is out must not give themselves
+    /// back a seat that the swarm has lost too.
+    pub(super) fn may_put_back<R>(&self, cx: &Context<R>, base: u32) -> bool {
+        let was_in = || {
+            let since = self.entry.seats.iter().map(|seat| seat.joined).rfind(|joined| *joined <= base)?;
+            let steps = self.group(cx.archive, cx.me)?.steps().into_iter();
+            let mut events =
+                steps.filter(|step| (since..=base).contains(&step.number)).flat_map(|step| step.events);
+            let last = events.rfind(|event| event.people.contains(&cx.me.address()));
+            Some(last.is_none_or(|event| !matches!(event.kind, EventKind::Left | EventKind::Removed)))
+        };
+        self.view.as_ref().is_some_and(|view| {
+            !self.is_out() || view.state.closed || view.seat.joined <= base || was_in() == Some(true)
+        })
+    }
+
+    /// Whether the last record that was opened closed the group.
+    pub(super) fn is_closed(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.state.closed)
     }
 
     /// Sends the worker's own leave again, if the swarm has gone back to its ancestor `base`. Returns whether it has.
@@ -74,8 +91,8 @@ impl Tracker {
         let Some(Parting(Some((leave, reader)))) = &cx.archive.parting else { return false };
         let is_lost = leave.id() != base && leave.descends_from(base);
         if is_lost {
-            let (record, reader, carried) = (leave.id(), reader.clone(), Some(Vec::new()));
-            self.upload = Some(Upload { record, base: base.number, lacking, piece: 0, reader, carried });
+            let (record, reader, of) = (leave.id(), reader.clone(), Uploaded::Attempt(Vec::new()));
+            self.upload = Some(Upload { record, base: base.number, lacking, piece: 0, reader, of });
             cx.archive.attempt = Some(leave.clone());
         }
         is_lost

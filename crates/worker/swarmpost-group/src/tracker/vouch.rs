@@ -1,5 +1,5 @@
-//! After a swarm's loss, its record may lack a removal that only one admin knows of. So nothing is posted until every
-//! admin has put back what they know and given the others their word, and one has then marked the record.
+//! If a loss has taken a record's mirrors too, it may lack a removal that only one admin knows of. So nothing is posted
+//! until every admin has put back what they know and given the others their word, and one has then marked the record.
 //! No device gives that word unasked: the loss may have left no trace of another, which made a removal.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Era;
 
-use super::{Context, Effect, Standing, Tracker};
+use super::{Chore, Context, Effect, Phase, Standing, Tracker};
 use crate::review::carry_forward;
 use crate::{ADMINS_MAX, Cause, Group, Intent, Mark, Question, Wish};
 
@@ -18,7 +18,7 @@ const WORDS_MAX: usize = 4 * ADMINS_MAX;
 
 /// What a device knows of the losses in one group's swarm. The default is that there has been none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Vouching {
+pub(super) struct Vouching {
     /// The swarm's era, as last heard.
     era: Era,
     /// The last era in which the record is known to lack nothing.
@@ -71,8 +71,15 @@ impl Tracker {
         if era != self.vouching.era {
             (self.vouching.era, self.vouching.told) = (era, Vec::new());
             // A record that was planned before must be judged afresh.
-            self.upload.take_if(|upload| upload.carried.is_some());
+            self.upload.take_if(|upload| upload.is_attempt());
             self.doubt();
+        }
+    }
+
+    /// Hears in which era the record's mirrors have shown that it lacks no removal.
+    pub(super) fn hear_whole_in(&mut self, era: Option<Era>) {
+        if era == Some(self.vouching.era) {
+            self.vouching.sound_in = self.vouching.era;
         }
     }
 
@@ -91,7 +98,7 @@ impl Tracker {
 
     /// Whether posts wait for the admins to vouch for the record.
     pub fn awaits_admins(&self) -> bool {
-        !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
+        !self.is_closed() && !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
     }
 
     /// Whether the record is known to lack nothing that its swarm has lost.
@@ -159,7 +166,7 @@ impl Tracker {
         if self.vouching.is_sound() {
             self.vouching.sound_in = era;
         }
-        let is_settled = !self.is_in_doubt() && cx.archive.intents.is_empty() && self.readmitted.is_empty();
+        let is_settled = !self.is_in_doubt() && cx.archive.intents.is_empty() && cx.archive.lost.is_in(group);
         if !group.is_admin() || !is_settled || !self.can_get_keys() || self.is_disputed() {
             return;
         }
@@ -175,8 +182,8 @@ impl Tracker {
             }
         }
         let is_due = self.next_mark(cx, group) != group.mark();
-        if let Some(view) = &mut self.view {
-            view.state.needs_renewal |= is_due;
+        if let Some(view) = self.view.as_mut().filter(|_| is_due) {
+            view.chore = Some(Chore::Renew);
         }
     }
 
@@ -232,8 +239,8 @@ impl Tracker {
         let me = cx.me.address();
         let leaves =
             cx.archive.intents.extract_if(.., |one| one.wish.shuts_out() && one.wish.unseats(&me)).count();
-        if leaves > 0 && self.standing == Standing::Left {
-            self.standing = Standing::Leaving;
+        if leaves > 0 && self.standing() == Standing::Left {
+            self.phase = Phase::new(Standing::Leaving);
         }
         let cause = if cx.decisions.questions.is_empty() { Cause::OwnWord } else { Cause::Behind };
         self.hold_stepping_down(cx, cause) || leaves > 0

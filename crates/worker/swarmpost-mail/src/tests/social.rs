@@ -84,7 +84,7 @@ fn a_post_that_was_held_counts_as_untried_once_its_group_is_in_order() {
             let none =
                 RecordPage { record: None, lacking: Default::default(), oldest: 0, slots: vec![], end: true };
             match task.request.op.is_read() {
-                true => tx.groups().take_record(&task, vec![none]),
+                true => tx.groups().take_record(&task, vec![none]).map(drop),
                 false => tx.groups().take_reply(&task, &Reply::Declined(Refusal::RecordFull)).map(drop),
             }
         })

@@ -44,6 +44,11 @@ impl Groups<'_> {
         Ok(former.is_some_and(|former| former.has_ended(author, record)))
     }
 
+    pub(crate) fn posts_before_joining(self, key: &PublicKey) -> Result<u64> {
+        let Some(kept) = self.get(key)? else { return Ok(0) };
+        Ok(kept.tracker.posts_before_joining(&self.archive(key)?))
+    }
+
     pub(super) fn turns(self, key: &PublicKey) -> Result<BTreeMap<u32, u64>> {
         Ok(self.0.setting(&setting(TURNS, key))?.unwrap_or_default())
     }

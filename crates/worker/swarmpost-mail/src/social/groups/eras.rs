@@ -1,4 +1,4 @@
-//! How groups hear of a loss in their swarms. What they then do is [`swarmpost_group::tracker::Vouching`].
+//! How groups hear of a loss in their swarms. What they then do is up to their trackers.
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::HEXLOWER;
 use swarmpost_base::PublicKey;
-use swarmpost_group::tracker::{Archive, Standing, Tracker};
+use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{Charter, Entry, List};
 use swarmpost_store::{Keys, To};
 
@@ -58,7 +58,7 @@ impl Groups<'_> {
             {
                 continue;
             }
-            let has_archive = tx.db.groups().archive::<Archive>(&key)?.is_some();
+            let has_archive = self.find_archive(&key)?.is_some();
             let may_lack_removal = !whole.settings || !whole.changes && !has_archive;
             *lost.entry(key).or_default() |= may_lack_removal;
             if let (Some(group), Some(&announce)) = (about.group, self.founding()?.get(&key))

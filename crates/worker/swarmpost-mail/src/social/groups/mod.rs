@@ -20,14 +20,15 @@ mod renames;
 mod room;
 mod route;
 mod spare;
+mod stored;
 mod strangers;
 mod tasks;
 
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
-use swarmpost_group::tracker::{Archive, Context, Effect, Standing, Tracker, Vouching};
+use swarmpost_group::tracker::{Context, Effect, Standing, Tracker, View};
 use swarmpost_store::{Keys, Mailbox};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
@@ -41,28 +42,11 @@ pub use tasks::{Answered, Task, TaskName, Urgency};
 
 use super::Membership;
 use super::contacts::{About, Group};
-use crate::{Result, Tx};
-
-const PARTING: &str = "parting from";
+use crate::{Result, Row, Tx};
 
 /// The name of a setting that each group has.
 fn setting(what: &str, key: &PublicKey) -> String {
     format!("{what} {}", HEXLOWER.encode(&key.0))
-}
-
-/// The sealed column of `groups`. Before version 5 of the store it ended with the first of these.
-#[derive(Deserialize)]
-struct Stored(Kept, #[serde(deserialize_with = "unless_absent")] (Vouching, bool));
-
-fn unless_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<(Vouching, bool), D::Error> {
-    Ok(Deserialize::deserialize(rest).unwrap_or_default())
-}
-
-impl Stored {
-    fn into_kept(mut self) -> Kept {
-        (self.0.tracker.vouching, self.0.tracker.awaits_turn) = self.1;
-        self.0
-    }
 }
 
 /// One group on this device.
@@ -79,12 +63,22 @@ pub(crate) struct Kept {
     must_move: bool,
     /// Whether it is closed, and has been read to its end.
     is_read_out: bool,
+    /// Posts that were refused while the worker could not post. They may be long out of date, so the worker is asked.
+    refused_posts: Vec<Row>,
 }
 
 impl Kept {
     fn new(tracker: Tracker, inviter: Address) -> Self {
         let named_after = tracker.entry.name.clone();
-        Self { tracker, inviter, answers: Vec::new(), named_after, must_move: false, is_read_out: false }
+        Self {
+            tracker,
+            inviter,
+            answers: Vec::new(),
+            named_after,
+            must_move: false,
+            is_read_out: false,
+            refused_posts: Vec::new(),
+        }
     }
 
     fn key(&self) -> PublicKey {
@@ -96,8 +90,13 @@ impl Kept {
         self.tracker.trouble.is_some() || !self.tracker.readmitted.is_empty() || self.tracker.awaits_admins()
     }
 
+    /// `None` until a record has been opened.
+    fn may_post(&self) -> Option<bool> {
+        self.tracker.view.as_ref().map(View::may_post)
+    }
+
     fn membership(&self) -> Membership {
-        match self.tracker.standing {
+        match self.tracker.standing() {
             Standing::Invited => Membership::Invited,
             Standing::Removed => Membership::Removed,
             _ if self.tracker.view.as_ref().is_some_and(|view| view.state.closed) => Membership::Closed,
@@ -119,18 +118,6 @@ impl Tx<'_> {
 }
 
 impl Groups<'_> {
-    pub(crate) fn get(self, key: &PublicKey) -> Result<Option<Kept>> {
-        Ok(self.0.db.groups().get(key)?.map(Stored::into_kept))
-    }
-
-    fn all(self) -> Result<Vec<Kept>> {
-        Ok(self.0.db.groups().all()?.into_iter().map(Stored::into_kept).collect())
-    }
-
-    fn archive(self, key: &PublicKey) -> Result<Archive> {
-        Ok(self.0.db.groups().archive(key)?.unwrap_or_default())
-    }
-
     /// Lets a tracker take one step, stores all that changed, and carries out its effects.
     fn step<T>(
         self,
@@ -139,10 +126,9 @@ impl Groups<'_> {
     ) -> Result<T> {
         let (tx, key) = (self.0, kept.key());
         self.notice_copy()?;
-        let mut before = (self.archive(&key)?, self.decisions(&key)?);
-        before.0.parting = tx.setting(&setting(PARTING, &key))?.flatten();
+        let before = (self.archive(&key)?, self.decisions(&key)?);
         let (mut archive, mut decisions) = before.clone();
-        let was_gone = kept.tracker.standing == Standing::Gone;
+        let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
             (self.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
         let (value, mut effects) = tx.random(|random| {
@@ -170,10 +156,7 @@ impl Groups<'_> {
             self.put_decisions(&key, decisions)?;
         }
         if archive != before.0 {
-            tx.db.groups().put_archive(&key, &archive)?;
-        }
-        if archive.parting != before.0.parting {
-            tx.set_setting(&setting(PARTING, &key), &archive.parting)?;
+            self.store_archive(&key, &archive)?;
         }
         if super::is_request(tx, &key)? {
             kept.tracker.put_off_chores(&archive);
@@ -218,6 +201,9 @@ impl Groups<'_> {
     fn put(self, kept: &mut Kept) -> Result<()> {
         let (tx, key) = (self.0, kept.key());
         let (old, about) = (self.get(&key)?, tx.about(&key)?.unwrap_or_default());
+        if old.as_ref().and_then(Kept::may_post) == Some(false) && kept.may_post() == Some(true) {
+            kept.refused_posts = tx.db.outbox().rows_for(&MailboxId(key))?;
+        }
         let Tracker { entry, view, .. } = &kept.tracker;
         // A close that a swarm lost may have been overtaken.
         kept.is_read_out &= view.as_ref().is_some_and(|view| view.state.closed);
@@ -237,15 +223,17 @@ impl Groups<'_> {
                 ..about
             },
         )?;
-        tx.db.groups().put(&key, &(&*kept, &kept.tracker.vouching, kept.tracker.awaits_turn))?;
+        self.store(kept)?;
 
-        match (old.as_ref().map(|old| &old.tracker), kept.tracker.standing) {
+        match (old.as_ref().map(|old| &old.tracker), kept.tracker.standing()) {
             (Some(old), Standing::Removed) if old.is_in() => {
                 self.log(&key, GroupEventKind::YouWereRemoved, None)?;
                 // It says whether the worker left, from another device.
                 self.check_list()?;
             }
-            (Some(old), Standing::Gone) if old.standing == Standing::Removed => self.retract_removal(&key)?,
+            (Some(old), Standing::Gone) if old.standing() == Standing::Removed => {
+                self.retract_removal(&key)?
+            }
             _ => {}
         }
         if !kept.tracker.is_founding() && old.as_ref().is_some_and(|old| old.tracker.is_founding()) {

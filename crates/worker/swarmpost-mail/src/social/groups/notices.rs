@@ -106,10 +106,9 @@ impl Groups<'_> {
     /// Answers a group's invitations, once the device has tried them and the worker's list has what came of that.
     /// An answer shows that the worker is online, so a stranger gets none.
     pub(super) fn answer(self, kept: &mut Kept) -> Result<()> {
-        let Tracker { standing, trouble, .. } = kept.tracker;
         if kept.answers.is_empty()
-            || standing == Standing::Invited
-            || trouble.is_some()
+            || kept.tracker.standing() == Standing::Invited
+            || kept.tracker.trouble.is_some()
             || kept.tracker.is_in_doubt()
             || is_request(self.0, &kept.key())?
         {

@@ -79,6 +79,9 @@ impl Tx<'_> {
                 for question in groups.decisions(&key)?.questions {
                     add(OwedKind::Change, true, 1, question.wish.people(), self.question_text(&question)?)?;
                 }
+                if let Some(question) = groups.question_of_posts(&kept)? {
+                    add(OwedKind::Change, true, 1, &[], question)?;
+                }
                 if kept.tracker.changes_waiting() > 0 {
                     for wish in groups.archive(&key)?.wishes() {
                         match wish.people() == [self.identity().address()] && kept.tracker.is_founding() {
@@ -86,6 +89,15 @@ impl Tx<'_> {
                             false => add(OwedKind::Change, false, 1, wish.people(), self.wish_text(wish)?)?,
                         }
                     }
+                }
+                if kept.tracker.awaits_mirror() {
+                    add(
+                        OwedKind::Change,
+                        false,
+                        1,
+                        &[],
+                        "having another swarm keep its new keys".to_owned(),
+                    )?;
                 }
                 if kept.owes_keys() {
                     add(OwedKind::Keys, false, 1, &[], "bringing its keys up to date".to_owned())?;
@@ -142,6 +154,7 @@ impl Tx<'_> {
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
             held += decisions.remove(&kept.key()).unwrap_or_default().questions.len() as u64;
+            held += u64::from(groups.question_of_posts(&kept)?.is_some());
         }
         Ok([queued, held])
     }
@@ -151,7 +164,7 @@ impl Kept {
     /// A change that waits sees to the keys as well.
     fn owes_keys(&self) -> bool {
         let tracker = &self.tracker;
-        let is_able = (tracker.standing == Standing::Member || tracker.is_unsure()) && !self.must_move;
+        let is_able = (tracker.standing() == Standing::Member || tracker.is_unsure()) && !self.must_move;
         is_able && tracker.changes_waiting() == 0 && (tracker.holds_up_reading() || tracker.is_changing())
     }
 }

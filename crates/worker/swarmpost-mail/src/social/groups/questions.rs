@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_group::tracker::{Decisions, Standing};
 use swarmpost_group::{Cause, Question, Wish};
 
-use super::{Groups, Leaving};
+use super::{Groups, Kept, Leaving};
 use crate::social::InputError;
-use crate::{Result, Tx};
+use crate::{Result, Row, Tx};
 
 /// The setting that holds them. Few groups have any.
 const DECISIONS: &str = "decisions about groups";
@@ -16,10 +16,13 @@ const DECISIONS: &str = "decisions about groups";
 impl Tx<'_> {
     /// Each of a group's held changes, with the reason. They hold names: escape them before showing them.
     pub fn questions(&self, key: &PublicKey) -> Result<Vec<String>> {
-        self.groups().decisions(key)?.questions.iter().map(|question| self.question_text(question)).collect()
+        let (questions, kept) = (self.groups().decisions(key)?.questions, self.groups().get(key)?);
+        let of_posts = kept.and_then(|kept| self.groups().question_of_posts(&kept).transpose());
+        questions.iter().map(|question| self.question_text(question)).chain(of_posts).collect()
     }
 
-    /// Queues a group's held changes again, knowing what has happened since. A held leave then closes the group.
+    /// Queues a group's held changes again, knowing what has happened since. A held leave then closes the group,
+    /// and held posts go.
     ///
     /// To make only some of them, ask for those anew, and cancel the rest.
     pub fn confirm_changes(&self, key: &PublicKey) -> Result<()> {
@@ -27,7 +30,7 @@ impl Tx<'_> {
         if questions.iter().any(|question| question.cause == Cause::Forgotten) {
             return Err(InputError::RemovalForgotten.into());
         }
-        self.cancel_changes(key)?;
+        self.take_held(key)?;
         if questions.iter().any(|question| question.cause == Cause::Unvouched) {
             self.groups().update(key, |kept| kept.tracker.go_on())?;
         }
@@ -44,19 +47,29 @@ impl Tx<'_> {
                 self.groups().want_name(key, name)?;
             }
             // A leave waits for this answer.
-            let leaver = self.groups().get(key)?.filter(|kept| kept.tracker.standing == Standing::Leaving);
+            let leaver = self.groups().get(key)?.filter(|kept| kept.tracker.standing() == Standing::Leaving);
             self.queue_change(leaver.map_or_else(|| self.administered(key), Ok)?, wish)?;
         }
         if leaves.is_empty() { Ok(()) } else { self.close_group(key) }
     }
 
     /// Gives up a group's held changes. Posts that were held behind a removal then go, to that person too.
+    /// Those that were held since the worker had been out are cancelled.
     pub fn cancel_changes(&self, key: &PublicKey) -> Result<()> {
+        self.take_held(key)?.into_iter().try_for_each(|row| self.cancel(row).map(drop))
+    }
+
+    /// Ends a group's questions, and returns the posts that were in question.
+    fn take_held(&self, key: &PublicKey) -> Result<Vec<Row>> {
         self.group(key)?.ok_or(InputError::NotAGroup)?;
         let mut kept = self.groups().get(key)?.ok_or(InputError::NothingHeld)?;
-        match self.groups().step(&mut kept, |tracker, cx| tracker.take_questions(cx))?.is_empty() {
+        let posts = self.groups().refused_posts(&kept)?;
+        kept.refused_posts.clear();
+        match self.groups().step(&mut kept, |tracker, cx| tracker.take_questions(cx))?.is_empty()
+            && posts.is_empty()
+        {
             true => Err(InputError::NothingHeld.into()),
-            false => self.retry_refused(),
+            false => self.retry_refused().map(|()| posts),
         }
     }
 
@@ -77,6 +90,7 @@ impl Tx<'_> {
                 "the group's swarm has had a loss. Sync any of your other devices that has changed it, and check its members, before you confirm or vouch".to_owned()
             }
             (Cause::Inherited, _) => "it was waiting when this home was copied, and may be out of date".to_owned(),
+            (Cause::Aged, _) => "it has waited for over 14 days, and may be out of date".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))
@@ -110,12 +124,32 @@ impl Groups<'_> {
         let mut all = BTreeMap::new();
         for kept in self.all()? {
             let (key, is_leaving) =
-                (kept.key(), matches!(kept.tracker.standing, Standing::Leaving | Standing::Left));
+                (kept.key(), matches!(kept.tracker.standing(), Standing::Leaving | Standing::Left));
             if is_leaving && self.0.group(&key)?.is_some() && self.0.leaving(&key)? == Leaving::Closes {
                 all.insert(key, Decisions { may_close: true, ..Decisions::default() });
             }
         }
         Ok(self.0.db.set_setting(DECISIONS, &all)?)
+    }
+
+    /// What the worker is asked about the posts that were refused before they could post again, if any still wait.
+    pub(super) fn question_of_posts(self, kept: &Kept) -> Result<Option<String>> {
+        let (posts, them) = match self.refused_posts(kept)?.len() {
+            0 => return Ok(None),
+            1 => ("1 post".to_owned(), "it"),
+            count => (format!("{count} posts"), "them"),
+        };
+        Ok(Some(format!(
+            "sending {posts} is held: you lost the right to post after writing {them}, and have it again. Later posts wait behind {them}"
+        )))
+    }
+
+    fn refused_posts(self, kept: &Kept) -> Result<Vec<Row>> {
+        if kept.refused_posts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let waiting = self.0.db.outbox().rows_for(&MailboxId(kept.key()))?;
+        Ok(waiting.into_iter().filter(|row| kept.refused_posts.contains(row)).collect())
     }
 
     pub(super) fn decisions(self, key: &PublicKey) -> Result<Decisions> {

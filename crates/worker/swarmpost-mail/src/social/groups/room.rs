@@ -46,7 +46,7 @@ impl Groups<'_> {
     pub(super) fn give_out_room(self, all: &mut [Kept]) -> Result<()> {
         let mut may_come_free = all.iter().any(|kept| kept.tracker.is_unsure() && kept.tracker.is_in());
         let mut census = None;
-        for kept in all.iter_mut().filter(|kept| kept.tracker.standing == Standing::Invited) {
+        for kept in all.iter_mut().filter(|kept| kept.tracker.standing() == Standing::Invited) {
             let key = kept.key();
             if self.has_events(&key)? {
                 continue;

@@ -3,7 +3,7 @@
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
-use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_group::tracker::{Tracker, View};
 use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
@@ -40,6 +40,11 @@ impl Groups<'_> {
             };
         };
         let tracker = &kept.tracker;
+        if let Some(question) = self.question_of_posts(&kept)?
+            && tracker.posting().is_some_and(View::may_post)
+        {
+            return held(&format!("posts wait for your answer, since {question}"));
+        }
         if let Some((view, (number, key))) = tracker.posting().zip(tracker.keys.last()) {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
@@ -49,11 +54,11 @@ impl Groups<'_> {
             };
         }
         match tracker {
-            Tracker { standing: Standing::Member | Standing::Leaving, view: None, .. } if kept.must_move => {
+            Tracker { view: None, .. } if tracker.can_get_keys() && kept.must_move => {
                 held("the group is from an earlier release, and this device has yet to carry it over")
             }
             Tracker { trouble: Some(trouble), .. } => held(&trouble.to_string()),
-            Tracker { standing: Standing::Member | Standing::Leaving, readmitted, .. } => {
+            Tracker { readmitted, .. } if tracker.can_get_keys() => {
                 match (readmitted.first(), self.decisions(&queue.0)?.failed_removal()) {
                     (Some(person), _) => held(&self.undone_removal(person)?),
                     (_, Some(removal)) => {

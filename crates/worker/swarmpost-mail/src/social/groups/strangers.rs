@@ -90,7 +90,7 @@ impl Groups<'_> {
         // The worker's own changes are asked for.
         let is_asked = |standing, changes| standing == Standing::Member && changes > 0;
         let Some(mut kept) =
-            kept.filter(|kept| !is_asked(kept.tracker.standing, kept.tracker.changes_waiting()))
+            kept.filter(|kept| !is_asked(kept.tracker.standing(), kept.tracker.changes_waiting()))
         else {
             return Ok(true);
         };
@@ -100,7 +100,7 @@ impl Groups<'_> {
         if spent.bytes[key] <= OWN_BYTES || !self.is_budget_spent()? {
             return Ok(true);
         }
-        match (kept.tracker.standing, kept.tracker.entry.left.last()) {
+        match (kept.tracker.standing(), kept.tracker.entry.left.last()) {
             (Standing::Member, _) => {
                 let reason = "its inviter is no contact, and it costs too much data to read unasked; join it, or leave it";
                 self.log(key, GroupEventKind::Invited, Some(reason.to_owned()))?;

@@ -94,7 +94,7 @@ impl Groups<'_> {
         self.give_out_room(&mut all)?;
         let (mut tasks, list) = (Vec::new(), self.list_task()?);
         for mut kept in all {
-            if kept.tracker.standing == Standing::Leaving && self.is_drained(&kept)? {
+            if kept.tracker.standing() == Standing::Leaving && self.is_drained(&kept)? {
                 kept.tracker.leave();
                 self.put(&mut kept)?;
             }
@@ -111,6 +111,12 @@ impl Groups<'_> {
                     _ => Urgency::Plain,
                 };
                 tasks.push((TaskName::Group(kept.key()), urgency));
+            } else if kept.tracker.awaits_admins()
+                && kept.tracker.can_get_keys()
+                && self.0.outgoing().has_mail(&MailboxId(kept.key()))?
+            {
+                // A mirror that was silent may yet answer, and that changes no record.
+                tasks.push((TaskName::Group(kept.key()), Urgency::Stuck));
             }
         }
         // The list may name groups that this device has never heard of.
@@ -123,12 +129,18 @@ impl Groups<'_> {
         Ok(tasks)
     }
 
-    /// Has the device look at what no fetch shows: whether its list of groups is still in its swarm, and whether its
-    /// leaves have been heard. The admins whom it told may since have been replaced.
+    /// Has the device look at what no fetch shows: whether its list of groups is still in its swarm, whether its
+    /// leaves have been heard, and whether mirrors have made vouching needless.
     pub fn look_again(self) -> Result<()> {
         self.check_list()?;
-        let mut left = self.all()?.into_iter().filter(|kept| kept.tracker.standing == Standing::Left);
-        left.try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
+        let is_open = |kept: &Kept| {
+            kept.tracker.standing() == Standing::Left
+                || kept.tracker.can_get_keys() && kept.tracker.awaits_admins()
+        };
+        self.all()?
+            .into_iter()
+            .filter(is_open)
+            .try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
     }
 
     /// The next request of a piece of work, unless it is done.
@@ -143,26 +155,29 @@ impl Groups<'_> {
     }
 
     /// Takes the whole answer to a request for a record.
-    pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<()> {
+    pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<Answered> {
         match (task.name, self.join_pages(task, pages)?) {
             (TaskName::Group(key), Some((known, pages))) => {
-                self.take_pages(&key, known, Some(task.doubts), pages)
+                self.take_pages(&key, known, Some(task.doubts), pages)?;
+                if self.get(&key)?.is_some_and(|kept| kept.tracker.awaits_mirror() && !kept.tracker.is_busy())
+                {
+                    return Ok(Answered::Again);
+                }
             }
-            (TaskName::List, Some((_, pages))) if self.is_for_spare(task) => self.take_spare(pages),
-            (TaskName::List, Some((known, pages))) => self.take_list(known, task.doubts, pages),
-            _ => Ok(()),
+            (TaskName::List, Some((_, pages))) if self.is_for_spare(task) => self.take_spare(pages)?,
+            (TaskName::List, Some((known, pages))) => self.take_list(known, task.doubts, pages)?,
+            _ => {}
         }
+        Ok(Answered::Done)
     }
 
     /// Takes the record with which a swarm answered a fetch that named `known`.
     pub fn take_record_for(self, mailbox: &MailboxId, known: Known, pages: Vec<RecordPage>) -> Result<()> {
         match self.0.db.mailboxes().get(mailbox)?.keys {
             // Only a request for the record itself can go on to the earlier turns.
-            Keys::Group(key) if pages.last().is_some_and(|page| page.turns_cut_at().is_some()) => self
-                .update(&key, |kept| {
-                    kept.tracker.awaits_turn = true;
-                    kept.tracker.doubt();
-                }),
+            Keys::Group(key) if pages.last().is_some_and(|page| page.turns_cut_at().is_some()) => {
+                self.update(&key, |kept| kept.tracker.await_turns())
+            }
             Keys::Group(key) => self.take_pages(&key, known, None, pages),
             _ => Ok(()),
         }
@@ -267,7 +282,9 @@ impl Groups<'_> {
             && kept.tracker.awaits_admins()
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
-            if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait) {
+            if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
+                || tracker.awaits_admins() && !tracker.is_due(cx.now)
+            {
                 tracker.doubt();
             }
             tracker.ask(cx)
@@ -306,7 +323,8 @@ impl Groups<'_> {
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
             || kept.tracker.trouble.is_some()
             || kept.tracker.awaits_admins();
-        let is_asked = !self.decisions(&queue.0)?.questions.is_empty();
+        let is_asked =
+            !self.decisions(&queue.0)?.questions.is_empty() || self.question_of_posts(kept)?.is_some();
         let owes_word = self.awaits_own_word(kept);
         Ok(!(has_posts && can_post || is_asked || owes_word || kept.must_move || kept.tracker.is_changing()))
     }

@@ -1,0 +1,74 @@
+//! How a group's rows are encoded. Releases up to 0.4.0 gave them no version, which counts as the first.
+
+use swarmpost_base::PublicKey;
+use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_group::tracker::{Archive, ReleasedArchive, ReleasedTail, ReleasedTracker};
+
+use super::{Groups, Kept, setting};
+use crate::Result;
+
+/// An archive of the first version starts with 0 or 1.
+const VERSION: u8 = 2;
+/// A group of the first version starts with its founder's key, which is never this.
+const NO_KEY: [u8; 32] = [0; 32];
+/// The setting in which 0.4.0 kept the record by which the worker left.
+const PARTING: &str = "parting from";
+
+impl Groups<'_> {
+    pub(crate) fn get(self, key: &PublicKey) -> Result<Option<Kept>> {
+        Ok(self.0.db.groups().get(key, decode)?)
+    }
+
+    pub(super) fn all(self) -> Result<Vec<Kept>> {
+        Ok(self.0.db.groups().all(decode)?)
+    }
+
+    pub(super) fn store(self, kept: &Kept) -> Result<()> {
+        Ok(self.0.db.groups().put(&kept.key(), &(NO_KEY, VERSION, kept))?)
+    }
+
+    pub(super) fn archive(self, key: &PublicKey) -> Result<Archive> {
+        self.find_archive(key).map(Option::unwrap_or_default)
+    }
+
+    pub(super) fn find_archive(self, key: &PublicKey) -> Result<Option<Archive>> {
+        let parting = self.0.setting(&setting(PARTING, key))?.unwrap_or_default();
+        Ok(self.0.db.groups().archive(key, |bytes| match bytes {
+            [0 | 1, ..] => codec::decode(bytes).map(|old: ReleasedArchive| old.upgrade(parting)),
+            _ => codec::decode_versioned(VERSION, bytes),
+        })?)
+    }
+
+    pub(super) fn store_archive(self, key: &PublicKey, archive: &Archive) -> Result<()> {
+        Ok(self.0.db.groups().put_archive(key, &(VERSION, archive))?)
+    }
+}
+
+fn decode(bytes: &[u8]) -> Result<Kept, DecodeError> {
+    if let Some(versioned) = bytes.strip_prefix(&NO_KEY) {
+        return codec::decode_versioned(VERSION, versioned);
+    }
+    let (tracker, rest) = codec::decode_prefix::<ReleasedTracker>(bytes)?;
+    let ((inviter, answers, named_after, must_move, is_read_out), tail) = codec::decode_prefix(rest)?;
+    let tail = if tail.is_empty() { ReleasedTail::default() } else { codec::decode(tail)? };
+    Ok(Kept { answers, named_after, must_move, is_read_out, ..Kept::new(tracker.upgrade(tail), inviter) })
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_envelope::Identity;
+    use swarmpost_group::Charter;
+
+    use super::*;
+
+    #[test]
+    fn a_vouching_state_that_cannot_be_read_is_an_error_and_not_a_sound_group() {
+        let founder = Identity::from_seed([1; 32]);
+        // Each empty field of a new tracker, and of the rest, is one zero.
+        let older = codec::encode(&(Charter::new(&founder, [0; 16]), [0u8; 22], founder.address(), [0u8; 4]));
+        assert!(!decode(&older).unwrap().tracker.awaits_admins());
+        let in_era_7 = [&older[..], &[7], &[0; 10]].concat();
+        assert!(decode(&in_era_7).unwrap().tracker.awaits_admins());
+        assert!((older.len() + 1..in_era_7.len()).all(|cut| decode(&in_era_7[..cut]).is_err()));
+    }
+}
