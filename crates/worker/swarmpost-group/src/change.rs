@@ -16,7 +16,7 @@ use crate::review::{Review, carry_forward};
 use crate::tree::{Holder, Shape, Start, Tree, write_start};
 use crate::{
     ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, MEMBERS_MAX, Mark,
-    Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
+    MembershipId, Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Secret, State, Step, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
@@ -30,7 +30,7 @@ pub struct Changed {
     /// What has been overtaken, and is not so already.
     pub questions: Vec<Question>,
     /// People who were to be added, and whom another admin has added meanwhile. That one's invitation may never leave.
-    pub seated: Vec<(Address, Seat)>,
+    pub admitted: Vec<(Address, MembershipId)>,
     /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
     pub settled: Vec<Outcome>,
     /// The next record, if one is needed, and the key that reads under it.
@@ -61,19 +61,19 @@ impl<'a> Plan<'a> {
 }
 
 impl Group {
-    /// A group before its first record, in which its founder has yet to be seated.
+    /// A group before its first record, in which its founder has yet to be admitted.
     pub fn founding(founder: &DeviceKeys, nonce: [u8; 16], name: &str, announce: bool) -> Self {
         let admins = vec![Admin { address: founder.address(), since: 1 }];
         let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned();
         Self {
             mailbox: Charter::new(founder, nonce).mailbox,
             held: Held::default(),
-            seat: Seat::FIRST,
+            membership: MembershipId::FIRST,
             state: State { name, announce, admins, ..State::default() },
             shape: Shape::default(),
             key: (0, Secret([0; 32])),
             signed_key: Secret([0; 32]),
-            riders: Vec::new(),
+            notes: Vec::new(),
             admin_secret: Some(first_admin_secret(founder, &nonce)),
         }
     }
@@ -105,13 +105,13 @@ impl Group {
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
         for intent in &mut intents {
             carry_forward(self, &mut changed.questions, &intent.wish);
-            let names_a_seat = matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
+            let names_a_membership = matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
             let outcome = match (review.listing(&intent.id), &work) {
                 (Some((_, outcome)), _) => outcome,
                 (None, None) => Err(Rejection::NotAdmin),
                 // It is from an earlier term as admin, at whose end it was rejected.
-                _ if admin_since > intent.made_at.max(1) && !names_a_seat => Err(Rejection::NotAdmin),
-                // A removal needs no history: a seat says since when it has been held.
+                _ if admin_since > intent.made_at.max(1) && !names_a_membership => Err(Rejection::NotAdmin),
+                // A removal needs no history: a membership says since when it has been held.
                 _ if !review.reaches_back_to(intent.made_at) && !intent.wish.shuts_out() => {
                     Err(Rejection::Outdated)
                 }
@@ -120,9 +120,9 @@ impl Group {
                     changed.questions.extend(review.narrow(intent));
                     struck.strike(intent.wish.people());
                     if let Wish::Add(people) = struck {
-                        changed
-                            .seated
-                            .extend(people.into_iter().filter_map(|one| Some((one, *review.seat(&one)?))));
+                        changed.admitted.extend(
+                            people.into_iter().filter_map(|one| Some((one, *review.membership(&one)?))),
+                        );
                     }
                     intent.made_at = self.held.id().number;
                     open.push((Turn::of(&intent.wish, &open, work), &*intent));
@@ -190,7 +190,7 @@ enum Turn {
     /// A removal that no earlier intent concerns. It does not share a record with what may be megabytes.
     First,
     InOrder,
-    /// Stepping down, after which its author could do nothing more, nor read the seats of those whom they added.
+    /// Stepping down, after which its author could do nothing more, nor read the memberships of those whom they added.
     Last,
 }
 
@@ -199,7 +199,7 @@ impl Turn {
         let concerns =
             |(turn, other): &(Self, &Intent)| *turn != Self::First && other.wish.shares_people(wish);
         match wish.shuts_out() {
-            _ if wish.unseats(&work.me) => Self::Last,
+            _ if wish.ousts(&work.me) => Self::Last,
             true if work.number > 1 && !earlier.iter().any(concerns) => Self::First,
             _ => Self::InOrder,
         }
@@ -240,10 +240,10 @@ impl Work {
             new_key: false,
             new_admin_secret: group.state.needs_renewal,
         };
-        group.leavers().for_each(|leaver| work.unseat(leaver));
+        group.leavers().for_each(|leaver| work.put_out(leaver));
         if work.number == 1 {
             work.new_key = true;
-            work.seat(me);
+            work.admit(me);
             work.tell(EventKind::Created, &[]);
         }
         Some(work)
@@ -286,7 +286,7 @@ impl Work {
             EventKind::Joined if people.iter().any(|person| person.sealing_key().is_none()) => {
                 return Err(Rejection::BadInput);
             }
-            EventKind::Joined => people.iter().for_each(|person| self.seat(*person)),
+            EventKind::Joined => people.iter().for_each(|person| self.admit(*person)),
             EventKind::Promoted if admins + people.len() > ADMINS_MAX => {
                 return Err(Rejection::TooManyAdmins);
             }
@@ -297,8 +297,8 @@ impl Work {
             EventKind::Promoted => people.iter().for_each(|person| self.promote(*person)),
             EventKind::Left if admins_named == admins => {
                 if self.leaves.len() > 1 && !matches!(wish, Wish::Close(..)) {
-                    // All of the leaver's devices know the old seat as given up.
-                    self.seat(self.me);
+                    // All of the leaver's devices know the old membership as given up.
+                    self.admit(self.me);
                     return Err(Rejection::LastAdmin);
                 }
                 self.state.admins.clear();
@@ -308,7 +308,7 @@ impl Work {
             }
             _ if admins_named == admins => return Err(Rejection::LastAdmin),
             EventKind::Demoted => people.iter().for_each(|person| self.demote(person)),
-            _ => people.iter().for_each(|person| self.unseat(person)),
+            _ => people.iter().for_each(|person| self.put_out(person)),
         }
         self.tell(kind, &people);
         Ok(())
@@ -319,7 +319,7 @@ impl Work {
         let (me, mut going) = (self.me, Vec::new());
         for (&kind, people) in changes.iter().filter(|(kind, _)| !kind.gives()) {
             let others = Vec::from_iter(people.iter().copied().filter(|person| *person != me));
-            let end = if kind == EventKind::Demoted { Self::demote } else { Self::unseat };
+            let end = if kind == EventKind::Demoted { Self::demote } else { Self::put_out };
             others.iter().for_each(|person| end(self, person));
             if !others.is_empty() {
                 self.tell(kind, &others);
@@ -352,7 +352,7 @@ impl Work {
         Ok(())
     }
 
-    fn seat(&mut self, address: Address) {
+    fn admit(&mut self, address: Address) {
         let leaf =
             self.leaves.get(&address).copied().or_else(|| self.empty.pop_first()).unwrap_or_else(|| {
                 self.holders.push(None);
@@ -365,7 +365,7 @@ impl Work {
         self.to_write.insert(leaf);
     }
 
-    fn unseat(&mut self, person: &Address) {
+    fn put_out(&mut self, person: &Address) {
         self.demote(person);
         if let Some(leaf) = self.leaves.remove(person) {
             self.holders[usize::from(leaf)] = None;
@@ -436,8 +436,8 @@ impl Work {
             .then(|| std::mem::replace(&mut key, (self.number, Secret::generate(random))))
             .filter(|_| self.number > 1);
         let step = Step { number: self.number, by: self.me, events: self.events, intents, old_key };
-        for rider in &group.riders {
-            draft.put_ancestor(rider.parent, &rider.step.seal(&rider.key));
+        for note in &group.notes {
+            draft.put_ancestor(note.parent, &note.step.seal(&note.key));
         }
         draft.put_history(&step.seal(&key.1), plan.oldest);
         group.sign_step(&mut draft, &step, &key.1, plan.me);

@@ -41,14 +41,14 @@ impl Charter {
 
 /// One membership of one person. Adding them again makes another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MembershipId {
     /// The number of the record that added them.
     pub joined: u32,
     /// Their leaf of the key tree.
     pub leaf: u16,
 }
 
-impl Seat {
+impl MembershipId {
     /// The founder's.
     pub const FIRST: Self = Self { joined: 1, leaf: 0 };
 }

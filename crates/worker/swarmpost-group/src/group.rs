@@ -7,9 +7,9 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Shelves, SignedRecord};
 
 use crate::charter::admin_key;
-use crate::rider::Ridden;
+use crate::leave_note::Noted;
 use crate::tree::{self, Holder, Shape, Tree};
-use crate::{Seat, Secret, Step, history};
+use crate::{MembershipId, Secret, Step, history};
 
 const VERSION: u8 = 1;
 
@@ -63,15 +63,15 @@ pub struct Group {
     /// The record, with the shelves that this member has.
     pub held: Held,
     /// This member's place.
-    pub seat: Seat,
+    pub membership: MembershipId,
     /// What all members know.
     pub state: State,
     pub(crate) shape: Shape,
     /// The key of posts, with the number of the record that made it.
     pub(crate) key: (u32, Secret),
-    /// That key before any rider. The keys that fetch and send come from it.
+    /// That key before any leave note. The keys that fetch and send come from it.
     pub(crate) signed_key: Secret,
-    pub(crate) riders: Vec<Ridden>,
+    pub(crate) notes: Vec<Noted>,
     pub(crate) admin_secret: Option<Secret>,
 }
 
@@ -84,7 +84,8 @@ impl Group {
         if held.lacking().meets(tree::shelves_above(leaf)) {
             return Err(Shut::Incomplete);
         }
-        let (seat, secret) = tree::open_leaf(held.slots(), &mailbox, me, leaf).ok_or(Shut::NotMember)?;
+        let (membership, secret) =
+            tree::open_leaf(held.slots(), &mailbox, me, leaf).ok_or(Shut::NotMember)?;
         let admin_secret =
             Some(secret.clone()).filter(|secret| admin_key(secret).public() == held.admin(&mailbox));
         let leaf_key = match &admin_secret {
@@ -94,14 +95,23 @@ impl Group {
             None => Some(secret),
         };
         let root = leaf_key.and_then(|key| tree::climb(held.slots(), shape, leaf, key));
-        let riders = held.leave_notes();
-        let number = riders.first().map_or(held.id(), |(parent, _)| *parent).number;
+        let notes = held.leave_notes();
+        let number = notes.first().map_or(held.id(), |(parent, _)| *parent).number;
         let body = root.and_then(|root| root.open::<((u32, Secret), State)>(&("body", number), sealed));
         let (key, state) = body.ok_or(Shut::Unreadable)?;
         let signed_key = key.1.clone();
-        let mut group =
-            Self { mailbox, held, seat, state, shape, key, signed_key, riders: Vec::new(), admin_secret };
-        riders.iter().try_for_each(|(parent, rider)| group.ride(me, *parent, rider))?;
+        let mut group = Self {
+            mailbox,
+            held,
+            membership,
+            state,
+            shape,
+            key,
+            signed_key,
+            notes: Vec::new(),
+            admin_secret,
+        };
+        notes.iter().try_for_each(|(parent, note)| group.take_note(me, *parent, note))?;
         Ok(group)
     }
 
@@ -112,7 +122,7 @@ impl Group {
 
     /// The shelves that this member asks for.
     pub fn shelves(&self) -> Shelves {
-        if self.is_admin() { self.shape.shelves() } else { self.shape.shelves_for(self.seat.leaf) }
+        if self.is_admin() { self.shape.shelves() } else { self.shape.shelves_for(self.membership.leaf) }
     }
 
     /// The key that fetches from the mailbox.
@@ -137,17 +147,17 @@ impl Group {
     /// The changes that the record still lists, oldest first.
     pub fn steps(&self) -> Vec<Step> {
         let mut steps = history::steps(&self.held, &self.signed_key);
-        steps.extend(self.riders.iter().map(|rider| rider.step.clone()));
+        steps.extend(self.notes.iter().map(|note| note.step.clone()));
         steps
     }
 
-    /// Every member with their seat, if this is an admin who has the whole tree.
-    pub fn roster(&self) -> Option<Vec<(Address, Seat)>> {
+    /// Every member with their membership, if this is an admin who has the whole tree.
+    pub fn roster(&self) -> Option<Vec<(Address, MembershipId)>> {
         let holders = self.holders()?.into_iter().zip(0..=u16::MAX);
-        let seated = |(holder, leaf): (Option<Holder>, u16)| {
-            holder.map(|Holder { address, joined }| (address, Seat { joined, leaf }))
+        let admitted = |(holder, leaf): (Option<Holder>, u16)| {
+            holder.map(|Holder { address, joined }| (address, MembershipId { joined, leaf }))
         };
-        Some(holders.filter_map(seated).collect())
+        Some(holders.filter_map(admitted).collect())
     }
 
     pub(crate) fn has_admin(&self, person: &Address) -> bool {
@@ -159,7 +169,7 @@ impl Group {
         Some(self.holders_in_tree()?.into_iter().map(|holder| holder.filter(stays)).collect())
     }
 
-    /// Those who have left by a rider are still there.
+    /// Those who have left by a leave note are still there.
     pub(crate) fn holders_in_tree(&self) -> Option<Vec<Option<Holder>>> {
         let admin_secret =
             self.admin_secret.as_ref().filter(|_| self.held.lacking() == Shelves::default())?;

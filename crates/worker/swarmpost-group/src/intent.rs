@@ -17,12 +17,12 @@ pub type Outcome = (IntentId, Result<(), Rejection>);
 /// What an admin wants. New variants go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wish {
-    /// Adds people. One who is a member already gets a new seat, which no earlier leave of theirs ends.
+    /// Adds people. One who is a member already gets a new membership, which no earlier leave of theirs ends.
     Add(Vec<Address>),
     /// Removes others.
     Remove(Vec<Address>),
-    /// Lets a member go who asked to, if they still have the seat that this record gave them. The only admin of
-    /// other members gets a new seat instead, so that the group goes on.
+    /// Lets a member go who asked to, if they still have the membership that this record gave them. The only admin of
+    /// other members gets a new membership instead, so that the group goes on.
     Release(Address, u32),
     /// Makes members admins.
     Promote(Vec<Address>),
@@ -62,7 +62,7 @@ impl Wish {
     }
 
     /// Whether it ends the term of `admin`.
-    pub fn unseats(&self, admin: &Address) -> bool {
+    pub fn ousts(&self, admin: &Address) -> bool {
         (self.shuts_out() || matches!(self, Self::Demote(_))) && self.people().contains(admin)
     }
 }

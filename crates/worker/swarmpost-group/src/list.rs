@@ -11,15 +11,15 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::Slot;
 
 use crate::draft::Draft;
-use crate::{Charter, Seat, Secret};
+use crate::{Charter, MembershipId, Secret};
 
 const ENTRIES: u8 = 3;
 const CHOICES: u8 = 4;
 const RESERVED: u8 = 5;
 /// So many fit one slot.
 const RESERVED_AT_ONCE: usize = 100;
-/// An entry keeps the newest of a worker's seats in one group.
-const SEATS_MAX: usize = 8;
+/// An entry keeps the newest of a worker's memberships in one group.
+const MEMBERSHIPS_MAX: usize = 8;
 /// So many fit one piece of an upload.
 const WRITTEN_AT_ONCE: usize = 64;
 
@@ -30,17 +30,24 @@ pub struct Entry {
     pub charter: Charter,
     /// What it was called when the entry was first written.
     pub name: String,
-    /// Seats that the worker has held.
-    pub seats: BTreeSet<Seat>,
+    /// Memberships that the worker has held.
+    pub memberships: BTreeSet<MembershipId>,
     /// Those that they have given up.
-    pub left: BTreeSet<Seat>,
+    pub left: BTreeSet<MembershipId>,
 }
 
 impl Entry {
     /// Adds what another device knows of the same group.
     pub fn merge(&mut self, other: &Self) {
-        for (own, others) in [(&mut self.seats, &other.seats), (&mut self.left, &other.left)] {
-            *own = own.union(others).copied().collect::<Vec<_>>().into_iter().rev().take(SEATS_MAX).collect();
+        for (own, others) in [(&mut self.memberships, &other.memberships), (&mut self.left, &other.left)] {
+            *own = own
+                .union(others)
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .rev()
+                .take(MEMBERSHIPS_MAX)
+                .collect();
         }
     }
 }

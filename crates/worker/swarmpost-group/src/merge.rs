@@ -395,8 +395,11 @@ fn subjects(events: &[Event]) -> impl Iterator<Item = ((Address, Right), EventKi
 
 /// The rights that this member can see in a record, each with the record that gave it.
 fn rights(group: &Group) -> BTreeMap<(Address, Right), u32> {
-    let members =
-        group.roster().into_iter().flatten().map(|(one, seat)| ((one, Right::Membership), seat.joined));
+    let members = group
+        .roster()
+        .into_iter()
+        .flatten()
+        .map(|(one, membership)| ((one, Right::Membership), membership.joined));
     members.chain(group.state.admins.iter().map(|one| ((one.address, Right::Office), one.since))).collect()
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 
-use crate::{EventKind, Group, Intent, IntentId, Rejection, Seat, Step, Wish};
+use crate::{EventKind, Group, Intent, IntentId, MembershipId, Rejection, Step, Wish};
 
 /// A wish that is held until its author says whether they still want it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ pub(crate) fn carry_forward(group: &Group, held: &mut Vec<Question>, next: &Wish
 pub(crate) struct Review<'a> {
     group: &'a Group,
     steps: Vec<Step>,
-    roster: Option<BTreeMap<Address, Seat>>,
-    /// Steps that carried only this device's intents, or merged what it knew. Riders count too: like a leave
+    roster: Option<BTreeMap<Address, MembershipId>>,
+    /// Steps that carried only this device's intents, or merged what it knew. Leave notes count too: like a leave
     /// that waits in an admin's mailbox, they are no other admin's decision.
     own: BTreeSet<u32>,
 }
@@ -93,7 +93,7 @@ impl<'a> Review<'a> {
         let (steps, ids) = (group.steps(), BTreeSet::from_iter(ids));
         let is_own = |step: &&Step| step.intents.iter().all(|(id, _)| ids.contains(id));
         let own = steps.iter().filter(|step| !step.intents.is_empty()).filter(is_own);
-        let own = own.chain(group.riders.iter().map(|rider| &rider.step)).map(|step| step.number).collect();
+        let own = own.chain(group.notes.iter().map(|note| &note.step)).map(|step| step.number).collect();
         Self { group, steps, roster: group.roster().map(BTreeMap::from_iter), own }
     }
 
@@ -119,21 +119,24 @@ impl<'a> Review<'a> {
         };
         let unseen = || self.steps.iter().filter(|step| is_unseen(step.number)).flat_map(|step| &step.events);
         let named = BTreeSet::from_iter(unseen().flat_map(|event| &event.people));
-        // A large change names only some. Seats and admins say when they began, so only an end can go unnoticed.
+        // A large change names only some. Memberships and admins say when they began, so only an end can go unnoticed.
         let has_unnamed =
             |kinds: &[EventKind]| unseen().any(|event| event.others > 0 && kinds.contains(&event.kind));
         let (may_be_ousted, may_be_demoted) =
             (has_unnamed(&[EventKind::Removed, EventKind::Left]), has_unnamed(&[EventKind::Demoted]));
-        let has_new_seat = |person: &Address| self.seat(person).is_some_and(|seat| is_unseen(seat.joined));
+        let has_new_membership =
+            |person: &Address| self.membership(person).is_some_and(|membership| is_unseen(membership.joined));
         let is_touched = |person: &Address| {
-            named.contains(person) || has_new_seat(person) || self.admin_since(person).is_some_and(is_unseen)
+            named.contains(person)
+                || has_new_membership(person)
+                || self.admin_since(person).is_some_and(is_unseen)
         };
 
         let mut held = intent.wish.clone();
         match &mut intent.wish {
-            // Adding a member again ends their pending leave, which only a newer seat makes a stale thing to do.
-            Wish::Add(people) => people.retain(|person| match self.seat(person) {
-                Some(_) => !has_new_seat(person),
+            // Adding a member again ends their pending leave, which only a newer membership makes a stale thing to do.
+            Wish::Add(people) => people.retain(|person| match self.membership(person) {
+                Some(_) => !has_new_membership(person),
                 None => !may_be_ousted && !is_touched(person),
             }),
             Wish::Promote(people) => people.retain(|person| !may_be_demoted && !is_touched(person)),
@@ -163,7 +166,7 @@ impl<'a> Review<'a> {
         (!question.wish.people().is_empty()).then_some(question)
     }
 
-    pub fn seat(&self, person: &Address) -> Option<&Seat> {
+    pub fn membership(&self, person: &Address) -> Option<&MembershipId> {
         self.roster.as_ref()?.get(person)
     }
 

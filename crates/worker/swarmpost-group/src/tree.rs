@@ -14,7 +14,7 @@ use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::Shelves;
 
 use crate::draft::Draft;
-use crate::{Seat, Secret};
+use crate::{MembershipId, Secret};
 
 /// The shelf of the nodes that stand above more than one block.
 pub(crate) const TOP: u8 = 3;
@@ -148,17 +148,17 @@ pub(crate) fn shelves_above(leaf: u16) -> Shelves {
     Shelves::OWN.with(TOP).with(Place::leaf(leaf.into()).slot().0)
 }
 
-/// What a leaf holds for `me`: their seat, and either the leaf's key or the admin secret.
+/// What a leaf holds for `me`: their membership, and either the leaf's key or the admin secret.
 pub(crate) fn open_leaf(
     slots: &Slots,
     mailbox: &MailboxId,
     me: &DeviceKeys,
     leaf: u16,
-) -> Option<(Seat, Secret)> {
+) -> Option<(MembershipId, Secret)> {
     let (_, sealed) = Place::leaf(leaf.into()).read::<Leaf>(slots)?.taken?;
     let (joined, secret) =
         codec::decode(&me.opening_key().open(&leaf_info(mailbox, leaf), &sealed).ok()?).ok()?;
-    Some((Seat { joined, leaf }, secret))
+    Some((MembershipId { joined, leaf }, secret))
 }
 
 /// Where the holder of `leaf` began, or an earlier holder if release 0.4.0 added them.

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Random, codec};
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Entry, Group, Intent, List, Lost, MEMBERS_MAX, Rejection, Seat, Shut, Wish};
+use swarmpost_group::{Entry, Group, Intent, List, Lost, MEMBERS_MAX, MembershipId, Rejection, Shut, Wish};
 use swarmpost_wire::held::{Held, RecordError};
 use swarmpost_wire::record::{Known, RecordId, Shelves, Slot};
 
@@ -86,9 +86,9 @@ impl World {
         let base = group.held.id().number;
         let bytes =
             changed.next.map_or(0, |(next, _)| put(&mut self.swarm, &self.mailbox, &next, base).unwrap());
-        let after = Group::open(self.mailbox, self.swarm.clone(), &person(who), group.seat.leaf);
+        let after = Group::open(self.mailbox, self.swarm.clone(), &person(who), group.membership.leaf);
         let roster = after.ok().and_then(|group| group.roster()).unwrap_or_default();
-        self.leaves.extend(roster.into_iter().map(|(address, seat)| (address, seat.leaf)));
+        self.leaves.extend(roster.into_iter().map(|(address, membership)| (address, membership.leaf)));
         changed
             .settled
             .first()
@@ -200,8 +200,8 @@ fn at_least_1024_members_ask_for_the_same_shelves() {
     world.change(0, Wish::Remove(addresses(1100..1900))).unwrap();
     let record = world.swarm.record().unwrap();
     let mut crowds = BTreeMap::new();
-    for (_, seat) in world.open(0).unwrap().roster().unwrap() {
-        *crowds.entry(swarmpost_group::shelves_for(record, seat.leaf).unwrap().0).or_insert(0) += 1;
+    for (_, membership) in world.open(0).unwrap().roster().unwrap() {
+        *crowds.entry(swarmpost_group::shelves_for(record, membership.leaf).unwrap().0).or_insert(0) += 1;
     }
     assert_eq!(crowds.into_values().collect::<Vec<_>>(), [1024, 1248, 1128]);
 }
@@ -242,7 +242,7 @@ fn an_admin_who_steps_down_is_locked_out_by_the_next_one() {
     world.change(1, Wish::Add(Vec::new())).unwrap();
     assert_ne!(world.swarm.admin(&world.mailbox), world.mailbox.0);
     assert_eq!(world.change(1, Wish::Release(person(1).address(), 1)), Err(Rejection::LastAdmin));
-    world.change(1, Wish::Close(person(1).address(), world.open(1).unwrap().seat.joined)).unwrap();
+    world.change(1, Wish::Close(person(1).address(), world.open(1).unwrap().membership.joined)).unwrap();
     let group = world.open(2).unwrap();
     assert!(group.state.closed && group.post_key().is_none());
 }
@@ -343,19 +343,24 @@ fn an_admin_makes_again_what_a_fork_lost() {
 #[test]
 fn two_devices_merge_their_lists_of_groups() {
     let (list, mut swarm) = (List::of(&person(1)), Held::default());
-    let entry = |nonce, seats: &[Seat], left: &[Seat]| Entry {
+    let entry = |nonce, memberships: &[MembershipId], left: &[MembershipId]| Entry {
         charter: swarmpost_group::Charter::new(&person(0), [nonce; 16]),
         name: "wells".into(),
-        seats: seats.iter().copied().collect(),
+        memberships: memberships.iter().copied().collect(),
         left: left.iter().copied().collect(),
     };
-    let seat = [Seat::FIRST];
-    for entries in [vec![entry(1, &seat, &[]), entry(2, &seat, &[])], vec![entry(1, &[], &seat)]] {
+    let membership = [MembershipId::FIRST];
+    for entries in
+        [vec![entry(1, &membership, &[]), entry(2, &membership, &[])], vec![entry(1, &[], &membership)]]
+    {
         let (base, next) = (swarm.id().number, list.with(&swarm, &entries).unwrap());
         put(&mut swarm, &list.mailbox(), &next, base).unwrap();
     }
-    assert_eq!(list.entries(&swarm), [(0, entry(1, &seat, &seat)), (1, entry(2, &seat, &[]))]);
-    assert!(list.with(&swarm, &[entry(2, &seat, &[])]).is_none());
+    assert_eq!(
+        list.entries(&swarm),
+        [(0, entry(1, &membership, &membership)), (1, entry(2, &membership, &[]))]
+    );
+    assert!(list.with(&swarm, &[entry(2, &membership, &[])]).is_none());
     assert!(List::of(&person(2)).entries(&swarm).is_empty() && swarm.descends_from(RecordId::default()));
 }
 

@@ -72,8 +72,8 @@ impl Line {
 
     fn act(&mut self, (who, kind, whom): Act) {
         let address = person(whom).address();
-        let seat = self.group.roster().unwrap().into_iter().find(|(one, _)| *one == address);
-        let leave = Wish::Release(address, seat.map_or(0, |(_, seat)| seat.joined));
+        let membership = self.group.roster().unwrap().into_iter().find(|(one, _)| *one == address);
+        let leave = Wish::Release(address, membership.map_or(0, |(_, membership)| membership.joined));
         if who != whom {
             self.change(who, WISHES.get(kind).map_or(leave, |wish| wish(vec![address])));
         }

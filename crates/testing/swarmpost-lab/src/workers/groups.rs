@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey, system_random};
 use swarmpost_client::Client;
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, Reserved, Seat, Wish};
+use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, MembershipId, Reserved, Wish};
 use swarmpost_wire::{
     held::Held,
     mail::{Op, Reply, Request},
@@ -26,7 +26,7 @@ pub struct Groups(BTreeMap<usize, Founded>);
 struct Founded {
     charter: Charter,
     group: Group,
-    seats: HashMap<Address, Seat>,
+    memberships: HashMap<Address, MembershipId>,
 }
 
 /// Puts the first record of each of `groups`, with all its members in it.
@@ -61,10 +61,10 @@ impl Groups {
                     slots.extend(page.slots);
                 }
                 let held = Held::default().followed_by(record.context("a swarm has lost a record")?, slots);
-                let group = Group::open(charter.mailbox, held, &founder, Seat::FIRST.leaf)?;
-                let seats =
+                let group = Group::open(charter.mailbox, held, &founder, MembershipId::FIRST.leaf)?;
+                let memberships =
                     group.roster().context("a swarm has lost part of a record")?.into_iter().collect();
-                Ok((number, Founded { charter, group, seats }))
+                Ok((number, Founded { charter, group, memberships }))
             })
         };
         stream::iter(groups).map(fetch).buffer_unordered(AT_ONCE).try_collect().await.map(Self)
@@ -139,9 +139,9 @@ impl Groups {
     /// A member's list and its spare copy, each with its records in turn. They come out the same every time.
     fn lists(&self, member: &Identity, groups: &[usize]) -> [(List, Vec<Held>); 2] {
         let entry = |group: &usize| {
-            let Founded { charter, group, seats } = &self.0[group];
-            let (name, seats) = (group.state.name.clone(), [seats[&member.address()]].into());
-            Entry { charter: *charter, name, seats, left: BTreeSet::new() }
+            let Founded { charter, group, memberships } = &self.0[group];
+            let (name, memberships) = (group.state.name.clone(), [memberships[&member.address()]].into());
+            Entry { charter: *charter, name, memberships, left: BTreeSet::new() }
         };
         let (list, entries) = (List::of(member), Vec::from_iter(groups.iter().map(entry)));
         let choice = |Entry { charter, name, .. }: &Entry| {

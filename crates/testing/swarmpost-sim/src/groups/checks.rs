@@ -97,7 +97,7 @@ impl Story {
         Ok(agreed.clone())
     }
 
-    /// A leaver's seat is freed only when an admin connects.
+    /// A leaver's membership is freed only when an admin connects.
     fn is_leave_unheard(&self, roll: &Roll, device: Worker) -> bool {
         let has_left =
             self.changes.get(&self.world.address(device)).is_some_and(|change| change.kind == Kind::Leave);

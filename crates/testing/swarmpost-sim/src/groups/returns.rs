@@ -32,7 +32,7 @@ impl Story {
                 own.iter().for_each(|&device| self.world.set_online(device, false));
                 self.away.extend(&own);
             }
-            // Another's coming or going moves the next seat to another leaf.
+            // Another's coming or going moves the next membership to another leaf.
             let other = self.world.pick(&outsiders).expect("there is one");
             let subject = if self.world.random.random_bool(0.75) { person } else { other };
             let kind = if self.roll.members.contains(&subject) { Kind::Remove } else { Kind::Add };

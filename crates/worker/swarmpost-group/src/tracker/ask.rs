@@ -185,7 +185,9 @@ impl Tracker {
         };
         cx.archive.intents = changed.intents;
         changed.questions.into_iter().for_each(|question| cx.hold(question));
-        cx.effects.extend(changed.seated.into_iter().map(|(person, seat)| Effect::Invite(person, seat)));
+        cx.effects.extend(
+            changed.admitted.into_iter().map(|(person, membership)| Effect::Invite(person, membership)),
+        );
         self.settle(cx, Some(&group), &changed.settled);
         if self.hold_going(cx, &group)
             || !cx.decisions.questions.is_empty() && self.hold_stepping_down(cx, Cause::Behind)
@@ -217,10 +219,13 @@ impl Tracker {
             && moved_as.is_some_and(|theirs| *theirs < version)
         {
             let mut missing = BTreeSet::from_iter(people);
-            let first_seated =
-                roster.iter().filter(|(person, seat)| seat.joined == 1 && *person != cx.me.address());
-            let extra: Vec<Address> =
-                first_seated.map(|(person, _)| *person).filter(|person| !missing.contains(person)).collect();
+            let first_admitted = roster
+                .iter()
+                .filter(|(person, membership)| membership.joined == 1 && *person != cx.me.address());
+            let extra: Vec<Address> = first_admitted
+                .map(|(person, _)| *person)
+                .filter(|person| !missing.contains(person))
+                .collect();
             let named_since = steps.iter().flat_map(|step| &step.events).flat_map(|event| &event.people);
             named_since
                 .chain(roster.iter().map(|(person, _)| person))

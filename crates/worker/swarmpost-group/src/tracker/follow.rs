@@ -66,8 +66,8 @@ impl Tracker {
         let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match self.open(cx.me, &next) {
             Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx, 0),
-            // Somebody who is out takes a new seat as any newcomer does.
-            Ok(group) if is_usurped && (!self.is_out() || self.has_ended(group.seat)) => {
+            // Somebody who is out takes a new membership as any newcomer does.
+            Ok(group) if is_usurped && (!self.is_out() || self.has_ended(group.membership)) => {
                 self.resist(cx, Some(group), lacking)
             }
             Err(Shut::NotMember) if is_usurped && !self.is_out() => self.resist(cx, None, lacking),
@@ -79,7 +79,7 @@ impl Tracker {
             Err(Shut::Incomplete | Shut::Unreadable) => self.trouble = Some(Trouble::Unreadable),
             Err(Shut::NotMember) => {
                 // The swarm may have lost the record that an invitation speaks of.
-                self.offers.retain(|seat| seat.joined > id.number);
+                self.offers.retain(|membership| membership.joined > id.number);
                 if self.view.is_some() || self.offers.is_empty() {
                     self.shut_out(cx, id.number);
                 }
@@ -110,11 +110,11 @@ impl Tracker {
 
     /// Every leaf that may be this worker's, the likeliest first.
     fn leaves(&self) -> impl Iterator<Item = u16> {
-        let own = self.view.as_ref().map(|view| &view.seat).or(self.entry.seats.last());
+        let own = self.view.as_ref().map(|view| &view.membership).or(self.entry.memberships.last());
         let mut tried = BTreeSet::new();
         own.into_iter()
             .chain(self.offers.iter().rev())
-            .map(|seat| seat.leaf)
+            .map(|membership| membership.leaf)
             .filter(move |&leaf| tried.insert(leaf))
     }
 
@@ -154,7 +154,7 @@ impl Tracker {
             state: group.state.clone(),
             chore,
             is_admin: group.is_admin(),
-            seat: group.seat,
+            membership: group.membership,
             read: Secret(*group.read_key().seed()),
             post: group.post_key().map(|key| Secret(*key.seed())),
         });
@@ -165,31 +165,32 @@ impl Tracker {
         take_over_invitations(cx, &group);
         cx.archive.held = group.held.clone();
         self.founding = None;
-        self.offers.retain(|seat| seat.joined > id.number);
+        self.offers.retain(|membership| membership.joined > id.number);
         self.entry.name.clone_from(&group.state.name);
-        self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
-        self.take_seat(cx, &group);
+        self.entry.merge(&crate::Entry { memberships: [group.membership].into(), ..self.entry.clone() });
+        self.take_membership(cx, &group);
         // A leaver is shown nothing, unless they prove to stay.
         if self.is_in() {
-            let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
+            let shown =
+                self.shown_through.replace(id.number).unwrap_or(group.membership.joined.saturating_sub(1));
             let unseen = group.steps().into_iter().filter(|step| step.number > shown);
             cx.effects.splice(effects_before..effects_before, unseen.map(Effect::Show));
         }
         self.review_questions(cx, Some(&group));
         self.vouch(cx, &group);
-        self.plan_rider(cx, &group);
+        self.plan_leave_note(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.fetch.whole) = (Some(Trouble::Lost), Some(group.shelves()));
         }
     }
 
-    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
-        let (me, joined, may_close) = (cx.me.address(), group.seat.joined, cx.decisions.may_close);
+    fn take_membership(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        let (me, joined, may_close) = (cx.me.address(), group.membership.joined, cx.decisions.may_close);
         let release = if may_close { Wish::Close(me, joined) } else { Wish::Release(me, joined) };
-        // Only a leave that would have closed the group makes an admin give themselves a seat.
+        // Only a leave that would have closed the group makes an admin give themselves a membership.
         let is_kept = matches!(self.standing(), Standing::Leaving | Standing::Left)
-            && !self.entry.left.contains(&group.seat)
+            && !self.entry.left.contains(&group.membership)
             && joined > 1
             && group.steps().iter().any(|step| step.number == joined && step.by == me);
         let is_new = self.phase.is_leave_new() && (!is_kept || may_close);
@@ -198,9 +199,9 @@ impl Tracker {
         }
         if (is_new || is_kept && may_close) && !self.has_been_out(cx.me, group) {
             // They were added again while still a member, and asked to leave before they heard of it.
-            self.entry.merge(&crate::Entry { left: [group.seat].into(), ..self.entry.clone() });
+            self.entry.merge(&crate::Entry { left: [group.membership].into(), ..self.entry.clone() });
         }
-        let is_given_up = self.entry.left.contains(&group.seat);
+        let is_given_up = self.entry.left.contains(&group.membership);
         if is_new && !is_given_up {
             // The leave may be an old one that a backup has brought back, so they are asked to repeat it.
             cx.effects.push(Effect::Rejected(Rejection::Outdated));
@@ -213,7 +214,7 @@ impl Tracker {
             self.phase = Phase::new(Standing::Left);
         }
         match &self.phase {
-            // A swarm that has gone back may have a seat from before the worker was added again.
+            // A swarm that has gone back may have a membership from before the worker was added again.
             Phase::Member | Phase::Invited if is_given_up && self.has_left() => {
                 self.phase = Phase::new(Standing::Leaving);
             }
@@ -224,7 +225,7 @@ impl Tracker {
             phase if !group.is_admin() => {
                 let admins: Vec<_> = group.state.admins.iter().map(|admin| admin.address).collect();
                 if !matches!(phase, Phase::Left { told, .. } if *told == admins) {
-                    cx.effects.push(Effect::Leave(admins.clone(), group.seat));
+                    cx.effects.push(Effect::Leave(admins.clone(), group.membership));
                     (self.phase, self.renewed_at) = (Phase::Left { is_new: false, told: admins }, cx.now);
                 }
             }
@@ -236,9 +237,9 @@ impl Tracker {
         }
     }
 
-    /// Whether the record shows that the last seat which the worker gave up has been freed.
+    /// Whether the record shows that the last membership which the worker gave up has been freed.
     fn has_been_out(&self, me: &DeviceKeys, group: &Group) -> bool {
-        let since = self.entry.left.last().map_or(0, |seat| seat.joined);
+        let since = self.entry.left.last().map_or(0, |membership| membership.joined);
         let mut events =
             group.steps().into_iter().filter(|step| step.number > since).flat_map(|step| step.events);
         events.any(|event| {
@@ -246,7 +247,7 @@ impl Tracker {
         })
     }
 
-    /// Record `number` has no seat for the worker. The one that they last held is kept: it may show an admin whom nobody
+    /// Record `number` has no membership for the worker. The one that they last held is kept: it may show an admin whom nobody
     /// else knows of.
     pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>, number: u32) {
         self.go_out(number);
@@ -280,8 +281,8 @@ fn take_over_invitations(cx: &mut Context<impl CryptoRng>, group: &Group) {
         Effect::Invite(person, _) | Effect::InviteAgain(person, _) => Some(*person),
         _ => None,
     }));
-    roster.retain(|(person, seat)| {
-        seat.joined > known && *person != me && is_owed(seat.joined) && !invited.contains(person)
+    roster.retain(|(person, membership)| {
+        membership.joined > known && *person != me && is_owed(membership.joined) && !invited.contains(person)
     });
-    cx.effects.extend(roster.into_iter().map(|(person, seat)| Effect::AwaitAnswer(person, seat)));
+    cx.effects.extend(roster.into_iter().map(|(person, membership)| Effect::AwaitAnswer(person, membership)));
 }

@@ -52,7 +52,7 @@ impl Tracker {
         if let Wish::Promote(people) = &wish {
             // Stepping down goes last, and would undo this.
             let me = cx.me.address();
-            let is_last = |wish: &&mut Wish| matches!(wish, Wish::Demote(_)) && wish.unseats(&me);
+            let is_last = |wish: &&mut Wish| matches!(wish, Wish::Demote(_)) && wish.ousts(&me);
             let wishes = cx.archive.intents.iter_mut().map(|intent| &mut intent.wish);
             wishes.filter(is_last).for_each(|earlier| earlier.strike(people));
         }
@@ -93,8 +93,7 @@ impl Tracker {
     /// Holds the worker's stepping down, since they have something to do first. Returns whether there was one.
     pub fn hold_stepping_down(&mut self, cx: &mut Context<impl CryptoRng>, cause: Cause) -> bool {
         let me = cx.me.address();
-        let is_held =
-            |intent: &mut Intent| matches!(intent.wish, Wish::Demote(_)) && intent.wish.unseats(&me);
+        let is_held = |intent: &mut Intent| matches!(intent.wish, Wish::Demote(_)) && intent.wish.ousts(&me);
         let held = Vec::from_iter(cx.archive.intents.extract_if(.., is_held));
         for Intent { wish, made_at, .. } in held.iter().cloned() {
             cx.hold(Question { wish, made_at, cause });
@@ -158,8 +157,8 @@ impl Tracker {
         if cx.archive.intent_ids().all(|id| outcomes.iter().all(|(carried, _)| *carried != id)) {
             // A merge adds people by no intent.
             let roster = group.and_then(Group::roster).into_iter().flatten();
-            let added = roster.filter(|(_, seat)| seat.joined == number);
-            cx.effects.extend(added.map(|(person, seat)| Effect::Invite(person, seat)));
+            let added = roster.filter(|(_, membership)| membership.joined == number);
+            cx.effects.extend(added.map(|(person, membership)| Effect::Invite(person, membership)));
         }
         self.settle(cx, group, outcomes);
         let behind = cx.archive.intents.iter_mut().filter(|intent| intent.made_at + 1 == number);
@@ -180,18 +179,19 @@ impl Tracker {
                 (Ok(()), Wish::Add(people)) => match group.and_then(Group::roster) {
                     Some(roster) => {
                         let people = BTreeSet::from_iter(people);
-                        let seated = roster.into_iter().filter(|(person, _)| people.contains(person));
-                        cx.effects.extend(seated.map(|(person, seat)| Effect::Invite(person, seat)));
+                        let admitted = roster.into_iter().filter(|(person, _)| people.contains(person));
+                        cx.effects
+                            .extend(admitted.map(|(person, membership)| Effect::Invite(person, membership)));
                     }
                     None => cx.effects.push(Effect::Rejected(Rejection::NotAdmin)),
                 },
                 (Ok(()), Wish::Remove(mut people)) => {
                     // A copy of this device may have removed them long ago, and they may be back.
-                    let seated = BTreeMap::from_iter(group.and_then(Group::roster).into_iter().flatten());
-                    people.retain(|person| !seated.contains_key(person));
+                    let admitted = BTreeMap::from_iter(group.and_then(Group::roster).into_iter().flatten());
+                    people.retain(|person| !admitted.contains_key(person));
                     cx.effects.push(Effect::Uninvite(people));
                 }
-                // Another admin will see to a release, and a leaver's seat shows what became of their own.
+                // Another admin will see to a release, and a leaver's membership shows what became of their own.
                 (Ok(()), _) | (_, Wish::Release(..) | Wish::Close(..)) => {}
                 (Err(rejection), wish) => {
                     cx.effects.push(Effect::Rejected(*rejection));

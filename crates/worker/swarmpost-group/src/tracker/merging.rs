@@ -17,7 +17,7 @@ impl Tracker {
             lost.add_ending(held.id().number, EventKind::Removed, self.readmitted.clone());
         }
         let forked_after = old.and_then(|old| lost.gather(&old, group));
-        if parting.is_some() && group.is_admin() && self.entry.left.contains(&group.seat) {
+        if parting.is_some() && group.is_admin() && self.entry.left.contains(&group.membership) {
             lost.add_ending(forked_after.unwrap_or(held.id().number), EventKind::Left, vec![me]);
         }
         if let Some(after) = forked_after {

@@ -33,13 +33,13 @@ use vouch::Vouching;
 pub use vouch::Word;
 
 use crate::{
-    Charter, Entry, Group, Intent, IntentId, Lost, Outcome, Question, Rejection, Seat, Secret, State, Step,
-    Wish,
+    Charter, Entry, Group, Intent, IntentId, Lost, MembershipId, Outcome, Question, Rejection, Secret, State,
+    Step, Wish,
 };
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
 pub const REPEAT_AFTER: Duration = Duration::from_hours(7 * 24);
-/// Whoever was once a member can send invitations that lead nowhere. Seats that the worker has held do not count.
+/// Whoever was once a member can send invitations that lead nowhere. Memberships that the worker has held do not count.
 const OFFERS_MAX: usize = 4;
 
 /// Whether `REPEAT_AFTER` has passed since `then`. A clock that was set back counts too.
@@ -76,7 +76,7 @@ pub struct View {
     /// Whether they may change it.
     pub is_admin: bool,
     chore: Option<Chore>,
-    seat: Seat,
+    membership: MembershipId,
     read: Secret,
     post: Option<Secret>,
 }
@@ -122,8 +122,8 @@ pub struct Tracker {
     /// People whose removal a swarm lost, and no admin has made again. Nothing is posted meanwhile.
     pub readmitted: Vec<Address>,
     queue: Queue,
-    /// Seats from invitations and other devices, not yet tried.
-    offers: BTreeSet<Seat>,
+    /// Memberships from invitations and other devices, not yet tried.
+    offers: BTreeSet<MembershipId>,
     /// Present until a group that this worker made has a record: whether it is for announcements.
     founding: Option<bool>,
     fetch: Fetch,
@@ -239,16 +239,16 @@ pub struct Context<'a, R> {
 /// Something for the device to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// Tell someone of their seat, until they answer.
-    Invite(Address, Seat),
+    /// Tell someone of their membership, until they answer.
+    Invite(Address, MembershipId),
     /// The same, unasked, after a loss.
-    InviteAgain(Address, Seat),
+    InviteAgain(Address, MembershipId),
     /// Repeat, if it goes unanswered, an invitation that another of the worker's devices had to send.
-    AwaitAnswer(Address, Seat),
+    AwaitAnswer(Address, MembershipId),
     /// Stop telling these people, whom the worker has removed.
     Uninvite(Vec<Address>),
-    /// Ask these admins to free a seat.
-    Leave(Vec<Address>, Seat),
+    /// Ask these admins to end a membership.
+    Leave(Vec<Address>, MembershipId),
     /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
     Vouch(Address, Era),
     /// Show a change that is in force.
@@ -271,11 +271,11 @@ pub enum Ask {
 }
 
 impl Tracker {
-    /// A group that the worker has heard of, and has no seat in yet.
+    /// A group that the worker has heard of, and has no membership in yet.
     pub fn new(charter: Charter, name: &str, standing: Standing, renewed_at: WallTime) -> Self {
         let name = name[..name.floor_char_boundary(crate::NAME_BYTES_MAX)].to_owned();
         Self {
-            entry: Entry { charter, name, seats: BTreeSet::new(), left: BTreeSet::new() },
+            entry: Entry { charter, name, memberships: BTreeSet::new(), left: BTreeSet::new() },
             phase: Phase::new(standing),
             view: None,
             keys: Vec::new(),
@@ -297,7 +297,7 @@ impl Tracker {
     /// Has the founder's device make the first record, unless the swarm has one.
     pub fn found(&mut self, announce: bool) {
         self.founding = self.view.is_none().then_some(announce);
-        self.offer(Seat::FIRST);
+        self.offer(MembershipId::FIRST);
         self.doubt();
     }
 
@@ -314,30 +314,33 @@ impl Tracker {
         self.founding.is_some()
     }
 
-    /// Hears that the worker may have this seat. Returns whether that has pushed out another, which is left untried.
-    pub fn offer(&mut self, seat: Seat) -> bool {
-        // After a swarm's loss, even a seat that the worker has had before may be given anew.
-        if !self.entry.left.contains(&seat) && self.offers.insert(seat) {
+    /// Hears that the worker may have this membership. Returns whether that has pushed out another, which is left untried.
+    pub fn offer(&mut self, membership: MembershipId) -> bool {
+        // After a swarm's loss, even a membership that the worker has had before may be given anew.
+        if !self.entry.left.contains(&membership) && self.offers.insert(membership) {
             self.doubt();
         }
-        let unproven = Vec::from_iter(self.offers.difference(&self.entry.seats).copied());
+        let unproven = Vec::from_iter(self.offers.difference(&self.entry.memberships).copied());
         // The highest are the ones that no record disproves.
-        let dropped = unproven.iter().rfind(|&&other| other != seat).filter(|_| unproven.len() > OFFERS_MAX);
+        let dropped =
+            unproven.iter().rfind(|&&other| other != membership).filter(|_| unproven.len() > OFFERS_MAX);
         dropped.is_some_and(|dropped| self.offers.remove(dropped))
     }
 
     /// Hears what another of the worker's devices knows.
     pub fn merge(&mut self, other: &Entry) {
-        let Entry { seats, left, .. } = self.entry.clone();
+        let Entry { memberships, left, .. } = self.entry.clone();
         self.entry.merge(other);
-        for seat in other.seats.intersection(&self.entry.seats.clone()) {
-            if !other.left.contains(seat) && (self.view.is_none() || !seats.contains(seat)) {
-                self.offer(*seat);
+        for membership in other.memberships.intersection(&self.entry.memberships.clone()) {
+            if !other.left.contains(membership) && (self.view.is_none() || !memberships.contains(membership))
+            {
+                self.offer(*membership);
             }
         }
-        self.offers.retain(|seat| !other.left.contains(seat));
-        let has_seat = self.view.as_ref().is_some_and(|view| !self.entry.left.contains(&view.seat));
-        if left != self.entry.left && !has_seat && self.offers.is_empty() && self.is_in() {
+        self.offers.retain(|membership| !other.left.contains(membership));
+        let has_membership =
+            self.view.as_ref().is_some_and(|view| !self.entry.left.contains(&view.membership));
+        if left != self.entry.left && !has_membership && self.offers.is_empty() && self.is_in() {
             self.phase = Phase::Leaving { is_new: self.phase.is_leave_new() };
         }
         if let Phase::Out { through, .. } = self.phase
@@ -358,7 +361,7 @@ impl Tracker {
         self.doubt();
     }
 
-    /// Whether the device cannot tell yet if the worker is in: it has heard of a seat, and has not tried it.
+    /// Whether the device cannot tell yet if the worker is in: it has heard of a membership, and has not tried it.
     pub fn is_unsure(&self) -> bool {
         self.standing() != Standing::Invited
             && !self.offers.is_empty()
@@ -396,11 +399,11 @@ impl Tracker {
         self.fetch.awaits_mirror
     }
 
-    /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet, or its rider is still to go.
+    /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet, or its leave note is still to go.
     pub fn is_leave_waiting(&self) -> bool {
         match &self.phase {
             Phase::Leaving { .. } => true,
-            Phase::Left { told, .. } => self.is_in_doubt() && told.is_empty() || self.may_ride(),
+            Phase::Left { told, .. } => self.is_in_doubt() && told.is_empty() || self.may_write_note(),
             _ => false,
         }
     }
@@ -426,13 +429,16 @@ impl Tracker {
 
     /// How many posts are known to have been stored before the worker joined.
     pub fn posts_before_joining(&self, archive: &Archive) -> u64 {
-        let start =
-            self.view.as_ref().and_then(|view| crate::tree::start_of(archive.held.slots(), view.seat.leaf));
+        let start = self
+            .view
+            .as_ref()
+            .and_then(|view| crate::tree::start_of(archive.held.slots(), view.membership.leaf));
         start.filter(|(_, era)| *era == self.era()).map_or(0, |(first, _)| first.saturating_sub(1))
     }
 
     /// The group at the last record that was opened.
     pub fn group(&self, archive: &Archive, me: &DeviceKeys) -> Option<Group> {
-        Group::open(self.entry.charter.mailbox, archive.held.clone(), me, self.view.as_ref()?.seat.leaf).ok()
+        Group::open(self.entry.charter.mailbox, archive.held.clone(), me, self.view.as_ref()?.membership.leaf)
+            .ok()
     }
 }

@@ -23,23 +23,25 @@ impl Tracker {
         }
     }
 
-    /// Whether a worker who is out leaves alone a record that has their old seat, so that its swarm has lost their going.
+    /// Whether a worker who is out leaves alone a record that has their old membership, so that its swarm has lost their going.
     /// As an admin they would shut out, or speak for, those who know what else is lost.
     pub(super) fn stays_out<R>(&self, cx: &Context<R>, group: &Group, is_usurped: bool) -> bool {
-        let has_old_seat = self.has_ended(group.seat);
+        let has_old_membership = self.has_ended(group.membership);
         match self.standing() {
             // The device that made the leave knows all that they did before it, and so does any that saw the close.
-            Standing::Gone if group.is_admin() && self.entry.left.contains(&group.seat) => {
+            Standing::Gone if group.is_admin() && self.entry.left.contains(&group.membership) => {
                 cx.archive.parting.is_none() && !self.is_closed()
             }
-            Standing::Removed if has_old_seat && group.is_admin() && group.state.admins.len() == 1 => true,
-            _ => self.is_out() && has_old_seat && is_usurped,
+            Standing::Removed if has_old_membership && group.is_admin() && group.state.admins.len() == 1 => {
+                true
+            }
+            _ => self.is_out() && has_old_membership && is_usurped,
         }
     }
 
     /// Has a leaver change the key themselves, if the record lets them. After a loss that would stand in the way of
     /// records which others have yet to put back.
-    pub(super) fn plan_rider(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+    pub(super) fn plan_leave_note(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
         if self.standing() == Standing::Left
             && self.upload.is_none()
             && self.is_sound()
@@ -54,17 +56,22 @@ impl Tracker {
         matches!(&self.phase, Phase::Left { told, .. } if !told.is_empty()) && !self.is_leave_waiting()
     }
 
-    /// Whether a leaver's rider is on its way, or may be once the record has come.
-    pub(super) fn may_ride(&self) -> bool {
+    /// Whether a leaver's leave note is on its way, or may be once the record has come.
+    pub(super) fn may_write_note(&self) -> bool {
         let is_listed = |view: &View| !view.is_admin && !view.state.listed.is_empty();
         self.view.as_ref().is_some_and(is_listed) && (self.upload.is_some() || self.is_in_doubt())
     }
 
     /// Whether the record that is held may go back over its ancestor `base`. Somebody who is out must not give themselves
-    /// back a seat that the swarm has lost too.
+    /// back a membership that the swarm has lost too.
     pub(super) fn may_put_back<R>(&self, cx: &Context<R>, base: u32) -> bool {
         let was_in = || {
-            let since = self.entry.seats.iter().map(|seat| seat.joined).rfind(|joined| *joined <= base)?;
+            let since = self
+                .entry
+                .memberships
+                .iter()
+                .map(|membership| membership.joined)
+                .rfind(|joined| *joined <= base)?;
             let steps = self.group(cx.archive, cx.me)?.steps().into_iter();
             let mut events =
                 steps.filter(|step| (since..=base).contains(&step.number)).flat_map(|step| step.events);
@@ -72,7 +79,7 @@ impl Tracker {
             Some(last.is_none_or(|event| !matches!(event.kind, EventKind::Left | EventKind::Removed)))
         };
         self.view.as_ref().is_some_and(|view| {
-            !self.is_out() || view.state.closed || view.seat.joined <= base || was_in() == Some(true)
+            !self.is_out() || view.state.closed || view.membership.joined <= base || was_in() == Some(true)
         })
     }
 

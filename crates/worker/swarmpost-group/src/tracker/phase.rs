@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 
 use super::Tracker;
-use crate::{Entry, Seat};
+use crate::{Entry, MembershipId};
 
 /// Where a worker stands with a group. New variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,13 +84,19 @@ impl Tracker {
         }
     }
 
-    /// Gives up every seat that is known now, so that a backup which brings this back ends no later one.
+    /// Gives up every membership that is known now, so that a backup which brings this back ends no later one.
     pub fn begin_leaving(&mut self) {
-        let mut seats = self.entry.seats.clone();
+        let mut memberships = self.entry.memberships.clone();
         if self.view.is_none() {
-            seats.extend(self.offers.iter().copied().chain(self.offers.is_empty().then_some(Seat::FIRST)));
+            memberships.extend(
+                self.offers.iter().copied().chain(self.offers.is_empty().then_some(MembershipId::FIRST)),
+            );
         }
-        self.entry.merge(&Entry { seats: seats.clone(), left: seats, ..self.entry.clone() });
+        self.entry.merge(&Entry {
+            memberships: memberships.clone(),
+            left: memberships,
+            ..self.entry.clone()
+        });
         self.phase = Phase::Leaving { is_new: true };
     }
 
@@ -100,12 +106,12 @@ impl Tracker {
         self.doubt();
     }
 
-    /// Whether the worker has, or may have, a seat that they have not given up.
+    /// Whether the worker has, or may have, a membership that they have not given up.
     pub fn is_in(&self) -> bool {
         matches!(self.phase, Phase::Invited) || self.can_get_keys()
     }
 
-    /// Whether the worker's seat is known to have ended.
+    /// Whether the worker's membership is known to have ended.
     pub fn is_out(&self) -> bool {
         matches!(self.phase, Phase::Out { .. })
     }
@@ -115,24 +121,30 @@ impl Tracker {
         matches!(self.phase, Phase::Member | Phase::Leaving { .. })
     }
 
-    /// Whether the worker gave up the last seat that they had.
+    /// Whether the worker gave up the last membership that they had.
     pub(super) fn has_left(&self) -> bool {
-        self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat))
+        self.entry.memberships.last().is_some_and(|membership| self.entry.left.contains(membership))
     }
 
-    /// Hears that record `number` has no seat for the worker. Another of their devices may know of a later one.
+    /// Hears that record `number` has no membership for the worker. Another of their devices may know of a later one.
     pub(super) fn go_out(&mut self, number: u32) {
-        let given = self.entry.seats.iter().map(|seat| seat.joined).rfind(|joined| *joined <= number);
+        let given = self
+            .entry
+            .memberships
+            .iter()
+            .map(|membership| membership.joined)
+            .rfind(|joined| *joined <= number);
         let before = match self.phase {
             Phase::Out { through, .. } => Some(through),
-            _ => self.view.as_ref().map(|view| view.seat.joined),
+            _ => self.view.as_ref().map(|view| view.membership.joined),
         };
         self.phase = Phase::Out { has_left: self.has_left(), through: given.max(before).unwrap_or(0) };
     }
 
-    /// Whether this device saw `seat` end, so that only a swarm's loss can have brought it back.
-    pub(super) fn has_ended(&self, seat: Seat) -> bool {
+    /// Whether this device saw `membership` end, so that only a swarm's loss can have brought it back.
+    pub(super) fn has_ended(&self, membership: MembershipId) -> bool {
         let Phase::Out { through, .. } = self.phase else { return false };
-        self.entry.left.contains(&seat) || self.entry.seats.contains(&seat) && seat.joined <= through
+        self.entry.left.contains(&membership)
+            || self.entry.memberships.contains(&membership) && membership.joined <= through
     }
 }

@@ -11,20 +11,20 @@ use swarmpost_wire::record::{Known, Shelves};
 use super::{
     Archive, Chore, Fetch, Parting, Phase, Queue, Standing, Tracker, Trouble, Upload, View, Vouching,
 };
-use crate::{Entry, Intent, IntentId, Seat, Secret, State};
+use crate::{Entry, Intent, IntentId, MembershipId, Secret, State};
 
 /// Becomes a [`Tracker`].
 #[derive(Deserialize)]
 pub struct ReleasedTracker {
     entry: Entry,
     standing: Standing,
-    view: Option<(Known, State, bool, Seat, Secret, Option<Secret>)>,
+    view: Option<(Known, State, bool, MembershipId, Secret, Option<Secret>)>,
     keys: Vec<(u32, Secret)>,
     trouble: Option<Trouble>,
     readmitted: Vec<Address>,
     queue: Queue,
     _forked_after: u32,
-    offers: BTreeSet<Seat>,
+    offers: BTreeSet<MembershipId>,
     founding: Option<bool>,
     fetch: (u32, u32, Option<Shelves>),
     upload: Option<Upload>,
@@ -50,12 +50,12 @@ pub struct ReleasedParting(Option<Parting>);
 impl ReleasedTracker {
     /// The same state, in today's form.
     pub fn upgrade(self, ReleasedTail(vouching, awaits_turn): ReleasedTail) -> Tracker {
-        let view = self.view.map(|(known, state, is_admin, seat, read, post)| {
+        let view = self.view.map(|(known, state, is_admin, membership, read, post)| {
             let chore = (is_admin && state.needs_renewal).then_some(Chore::Renew);
-            View { known, state, is_admin, chore, seat, read, post }
+            View { known, state, is_admin, chore, membership, read, post }
         });
-        let through = view.as_ref().map_or(0, |view| view.seat.joined);
-        // Release 0.4.0 could take a new seat for an old one, and stay out. So it is tried again.
+        let through = view.as_ref().map_or(0, |view| view.membership.joined);
+        // Release 0.4.0 could take a new membership for an old one, and stay out. So it is tried again.
         let is_untried = self.standing == Standing::Removed && !self.offers.is_empty();
         let (doubts, answered, whole) = self.fetch;
         Tracker {

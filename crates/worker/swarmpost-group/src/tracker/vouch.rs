@@ -177,7 +177,9 @@ impl Tracker {
             self.vouching.told = others;
             // Members' lists of their groups may have been lost too.
             if let Some(roster) = group.roster().filter(|_| self.vouching.invited_in != era) {
-                cx.effects.extend(roster.into_iter().map(|(person, seat)| Effect::InviteAgain(person, seat)));
+                cx.effects.extend(
+                    roster.into_iter().map(|(person, membership)| Effect::InviteAgain(person, membership)),
+                );
                 self.vouching.invited_in = era;
             }
         }
@@ -200,7 +202,7 @@ impl Tracker {
         let mut questions = Vec::new();
         for intent in &mut cx.archive.intents {
             carry_forward(group, &mut questions, &intent.wish);
-            let ousted = Vec::from_iter(awaited.iter().copied().filter(|admin| intent.wish.unseats(admin)));
+            let ousted = Vec::from_iter(awaited.iter().copied().filter(|admin| intent.wish.ousts(admin)));
             let wish = match intent.wish {
                 _ if ousted.is_empty() => continue,
                 Wish::Remove(_) | Wish::Demote(_) if !self.awaits_admins() => {
@@ -238,7 +240,7 @@ impl Tracker {
         }
         let me = cx.me.address();
         let leaves =
-            cx.archive.intents.extract_if(.., |one| one.wish.shuts_out() && one.wish.unseats(&me)).count();
+            cx.archive.intents.extract_if(.., |one| one.wish.shuts_out() && one.wish.ousts(&me)).count();
         if leaves > 0 && self.standing() == Standing::Left {
             self.phase = Phase::new(Standing::Leaving);
         }
@@ -246,12 +248,12 @@ impl Tracker {
         self.hold_stepping_down(cx, cause) || leaves > 0
     }
 
-    /// Invites those whom records that were put back have seated since this device invited everybody.
+    /// Invites those whom records that were put back have admitted since this device invited everybody.
     pub(super) fn invite_latecomers(&self, cx: &mut Context<impl CryptoRng>, group: &Group) {
         if !self.vouching.is_sound() && self.vouching.invited_in == self.vouching.era {
             let (known, roster) = (cx.archive.held.id().number, group.roster().into_iter().flatten());
-            let late = roster.filter(|(_, seat)| seat.joined > known);
-            cx.effects.extend(late.map(|(person, seat)| Effect::InviteAgain(person, seat)));
+            let late = roster.filter(|(_, membership)| membership.joined > known);
+            cx.effects.extend(late.map(|(person, membership)| Effect::InviteAgain(person, membership)));
         }
     }
 

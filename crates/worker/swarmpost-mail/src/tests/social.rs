@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use swarmpost_base::codec;
 use swarmpost_envelope::Content;
-use swarmpost_group::{Charter, Seat};
+use swarmpost_group::{Charter, MembershipId};
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::record::RecordPage;
 
@@ -38,7 +38,7 @@ fn an_invitation_never_takes_over_a_name_or_a_group_that_its_founder_did_not_sig
     let mut forged = Charter::new(&peer(), [2; 16]);
     forged.founder = boss;
     let invite = |number, charter| {
-        device.notice(number, codec::encode(&(2u8, 0u8, charter, "boss", Seat::FIRST, None::<()>)))
+        device.notice(number, codec::encode(&(2u8, 0u8, charter, "boss", MembershipId::FIRST, None::<()>)))
     };
     device.receive(0, &[invite(1, charter), invite(2, forged)]);
     assert_eq!(device.with(|tx| tx.resolve("boss")), boss.0);
@@ -119,7 +119,7 @@ fn a_groups_rows_stay_set_aside_while_it_waits_for_its_record() {
     device.with(|tx| tx.add_contact("Ann", &peer().address()));
     device.receive(
         0,
-        &[device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)))],
+        &[device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", MembershipId::FIRST, None::<()>)))],
     );
     let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
     device.with(|tx| {
@@ -136,7 +136,7 @@ fn posts_that_expired_before_one_joined_are_not_counted() {
     for (own_expired, seconds_later, counted) in [(0, 0, 0), (0, 61, 5), (1, 0, 6)] {
         let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
         let invitation =
-            device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)));
+            device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", MembershipId::FIRST, None::<()>)));
         device.with(|tx| device.page(tx, 0, own_expired, &[invitation]));
         device.wall.set(WallTime(1000 * seconds_later));
         let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
@@ -161,7 +161,8 @@ fn posts_that_were_missed_are_counted_though_a_sync_came_before_the_second_invit
 fn missed_after(gone: Page) -> u64 {
     let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
     device.fill(Page { end: true, ..gone });
-    let invitation = device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)));
+    let invitation =
+        device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", MembershipId::FIRST, None::<()>)));
     device.receive(1, &[invitation]);
     let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
     device.with(|tx| {

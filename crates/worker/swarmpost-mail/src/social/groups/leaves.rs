@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_group::{Entry, Seat, Wish};
+use swarmpost_group::{Entry, MembershipId, Wish};
 
 use super::{Groups, Kept};
 use crate::Result;
@@ -16,21 +16,25 @@ const EARLY_MAX: usize = 1024;
 /// Leaves that wait in one group until its record shows whether they are members'. Any more count as early.
 const UNPROVEN_MAX: usize = 64;
 
-/// A group, its leaver, and the record that gave them their seat.
+/// A group, its leaver, and the record that gave them their membership.
 type Leave = (PublicKey, Address, u32);
 
 impl Groups<'_> {
-    pub(super) fn hear_leave(self, from: Address, key: &PublicKey, seat: Seat) -> Result<()> {
+    pub(super) fn hear_leave(self, from: Address, key: &PublicKey, membership: MembershipId) -> Result<()> {
         let (kept, is_own) = (self.get(key)?, from == self.0.identity().address());
         match kept {
             Some(mut kept) if is_own => {
-                let entry = Entry { seats: [seat].into(), left: [seat].into(), ..kept.tracker.entry.clone() };
+                let entry = Entry {
+                    memberships: [membership].into(),
+                    left: [membership].into(),
+                    ..kept.tracker.entry.clone()
+                };
                 kept.tracker.merge(&entry);
                 self.put(&mut kept)
             }
             None if is_own => Ok(()),
-            Some(kept) if kept.can_judge_leaves() => self.judge_leave(kept, from, seat.joined),
-            _ => self.keep_early((*key, from, seat.joined)),
+            Some(kept) if kept.can_judge_leaves() => self.judge_leave(kept, from, membership.joined),
+            _ => self.keep_early((*key, from, membership.joined)),
         }
     }
 
@@ -50,7 +54,7 @@ impl Groups<'_> {
         })
     }
 
-    /// Each seat that is known can be left once. This device may not know yet of a seat, or that it is an admin's, so a
+    /// Each membership that is known can be left once. This device may not know yet of a membership, or that it is an admin's, so a
     /// few leaves are taken on trust.
     fn judge_leave(self, kept: Kept, person: Address, joined: u32) -> Result<()> {
         let archive = self.archive(&kept.key())?;
@@ -59,18 +63,19 @@ impl Groups<'_> {
             _ => None,
         }));
         let group = kept.tracker.group(&archive, self.0.identity());
-        let (seats, known_through): (BTreeSet<_>, _) = match group
+        let (memberships, known_through): (BTreeSet<_>, _) = match group
             .and_then(|group| Some((group.roster()?, group.held.id())))
         {
-            Some((roster, record)) => {
-                (roster.into_iter().map(|(person, seat)| (person, seat.joined)).collect(), record.number)
-            }
+            Some((roster, record)) => (
+                roster.into_iter().map(|(person, membership)| (person, membership.joined)).collect(),
+                record.number,
+            ),
             None => (self.released_members(&kept.key())?.into_iter().map(|person| (person, 1)).collect(), 0),
         };
-        let is_seated = seats.contains(&(person, joined));
-        if waiting.contains(&(person, joined)) || !is_seated && joined <= known_through {
+        let is_admitted = memberships.contains(&(person, joined));
+        if waiting.contains(&(person, joined)) || !is_admitted && joined <= known_through {
             Ok(())
-        } else if is_seated || waiting.difference(&seats).count() < UNPROVEN_MAX {
+        } else if is_admitted || waiting.difference(&memberships).count() < UNPROVEN_MAX {
             self.0.queue_change(kept, Wish::Release(person, joined))
         } else {
             self.keep_early((kept.key(), person, joined))

@@ -149,7 +149,7 @@ impl Groups<'_> {
             }
             self.0.set_setting(MUST_ASK, &false)?;
         }
-        all.retain(|kept| !kept.tracker.entry.seats.is_empty());
+        all.retain(|kept| !kept.tracker.entry.memberships.is_empty());
         let choices = self.choices_to_write(&all, list.choices(&held))?;
         let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
         let is_whole = held.lacking() == Shelves::default();

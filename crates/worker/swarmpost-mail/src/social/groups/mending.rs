@@ -70,9 +70,9 @@ impl Groups<'_> {
                 self.step(&mut Kept::new(tracker, charter.founder), |_, _| {})?;
             }
             let is_known = match (membership, listed.get(&key)) {
-                (Some(Membership::Left), Some(entry)) => {
-                    self.take_entry(&Entry { left: entry.seats.clone(), ..entry.clone() }).map(|()| true)?
-                }
+                (Some(Membership::Left), Some(entry)) => self
+                    .take_entry(&Entry { left: entry.memberships.clone(), ..entry.clone() })
+                    .map(|()| true)?,
                 (Some(Membership::Left) | None, _) => false,
                 _ => !nameless.contains(&key),
             };
@@ -124,7 +124,7 @@ impl Groups<'_> {
     /// Namesakes that it lacks get names that no group can have had, since the worker goes on typing the old ones.
     fn name_again(self, listed: &BTreeMap<PublicKey, Entry>) -> Result<BTreeSet<PublicKey>> {
         let (tx, mut known) = (self.0, listed.clone());
-        known.retain(|_, entry| entry.left != entry.seats);
+        known.retain(|_, entry| entry.left != entry.memberships);
         known.extend(self.all()?.into_iter().map(|kept| (kept.key(), kept.tracker.entry)));
         let choices = List::of(tx.identity()).choices(&self.list_record()?);
         let (mut nameless, mut names) = (BTreeSet::new(), Vec::new());

@@ -173,15 +173,15 @@ impl Groups<'_> {
         self.put(kept)?;
         for effect in effects {
             match effect {
-                Effect::Invite(person, seat) => self.invite(kept, person, seat)?,
-                Effect::InviteAgain(person, seat) => self.invite_again(kept, person, seat)?,
-                Effect::AwaitAnswer(person, seat) => self.await_answer(kept, person, seat)?,
+                Effect::Invite(person, membership) => self.invite(kept, person, membership)?,
+                Effect::InviteAgain(person, membership) => self.invite_again(kept, person, membership)?,
+                Effect::AwaitAnswer(person, membership) => self.await_answer(kept, person, membership)?,
                 Effect::Vouch(admin, era) => self.notify(&key, admin, Notice::Vouch { group: key, era })?,
-                Effect::Leave(admins, seat) => {
+                Effect::Leave(admins, membership) => {
                     // The worker's other devices hear of it too.
                     let mut told = admins.into_iter().chain([tx.identity().address()]);
                     told.try_for_each(|person| {
-                        self.notify(&key, person, Notice::Leave { group: key, seat })
+                        self.notify(&key, person, Notice::Leave { group: key, membership })
                     })?;
                 }
                 Effect::Uninvite(people) => {

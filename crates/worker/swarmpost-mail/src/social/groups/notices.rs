@@ -8,7 +8,7 @@ use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, codec};
 use swarmpost_envelope::{Address, Content, Destination, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
-use swarmpost_group::{Charter, Entry, Seat};
+use swarmpost_group::{Charter, Entry, MembershipId};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
@@ -25,12 +25,12 @@ pub(super) enum Notice {
     Invite {
         charter: Charter,
         name: String,
-        seat: Seat,
+        membership: MembershipId,
         answer: Option<Answer>,
     },
     Leave {
         group: PublicKey,
-        seat: Seat,
+        membership: MembershipId,
     },
     /// To someone who is removed from a released group, and may know nothing of its record.
     Removed {
@@ -55,43 +55,43 @@ enum Outgoing {
 }
 
 impl Outgoing {
-    fn invitation(&self) -> Option<(Address, Seat, Answer)> {
+    fn invitation(&self) -> Option<(Address, MembershipId, Answer)> {
         let Self::Notice(to, _, notice) = self else { return None };
-        let Notice::Invite { seat, answer, .. } = **notice else { return None };
-        Some((*to, seat, answer?))
+        let Notice::Invite { membership, answer, .. } = **notice else { return None };
+        Some((*to, membership, answer?))
     }
 }
 
 impl Groups<'_> {
-    pub(super) fn invite(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
-        let answer = self.answer_id(kept, person, seat);
-        self.notify(&kept.key(), person, self.invitation(kept, person, seat, answer))
+    pub(super) fn invite(self, kept: &Kept, person: Address, membership: MembershipId) -> Result<()> {
+        let answer = self.answer_id(kept, person, membership);
+        self.notify(&kept.key(), person, self.invitation(kept, person, membership, answer))
     }
 
     /// An answer to an earlier invitation says nothing of this one.
-    pub(super) fn invite_again(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
-        self.notify(&kept.key(), person, self.invitation(kept, person, seat, self.0.random_id()))
+    pub(super) fn invite_again(self, kept: &Kept, person: Address, membership: MembershipId) -> Result<()> {
+        self.notify(&kept.key(), person, self.invitation(kept, person, membership, self.0.random_id()))
     }
 
     /// Keeps an invitation as if this device had just sent it.
-    pub(super) fn await_answer(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
-        let notice = self.invitation(kept, person, seat, self.answer_id(kept, person, seat));
+    pub(super) fn await_answer(self, kept: &Kept, person: Address, membership: MembershipId) -> Result<()> {
+        let notice = self.invitation(kept, person, membership, self.answer_id(kept, person, membership));
         let outgoing = Outgoing::Notice(person, self.0.random_id(), notice.into());
         Ok(self.0.db.groups().add_sent_notice(&kept.key(), &outgoing, self.0.wall())?)
     }
 
-    fn invitation(self, kept: &Kept, person: Address, seat: Seat, answer: MessageId) -> Notice {
+    fn invitation(self, kept: &Kept, person: Address, membership: MembershipId, answer: MessageId) -> Notice {
         let answer = (person != self.0.identity().address()).then(|| Answer(self.answers_mailbox(), answer));
         let Entry { charter, name, .. } = kept.tracker.entry.clone();
-        Notice::Invite { charter, name, seat, answer }
+        Notice::Invite { charter, name, membership, answer }
     }
 
     /// The same on all of the worker's devices.
-    fn answer_id(self, kept: &Kept, person: Address, seat: Seat) -> MessageId {
+    fn answer_id(self, kept: &Kept, person: Address, membership: MembershipId) -> MessageId {
         let secret = self
             .0
             .identity()
-            .derive_secret("swarmpost 4 answer", &codec::encode(&(kept.key(), person, seat)));
+            .derive_secret("swarmpost 4 answer", &codec::encode(&(kept.key(), person, membership)));
         MessageId(*secret.first_chunk().expect("a secret has 32 bytes"))
     }
 
@@ -181,21 +181,23 @@ impl Groups<'_> {
         Ok((!places.is_empty()).then_some(Task { places, ..task }))
     }
 
-    /// Sends again each unanswered invitation, unless its seat is known to be gone.
+    /// Sends again each unanswered invitation, unless its membership is known to be gone.
     pub(super) fn take_answers(self, places: &[i64], answered: &[bool]) -> Result<()> {
-        let (groups, mut seats) = (self.0.db.groups(), None);
+        let (groups, mut memberships) = (self.0.db.groups(), None);
         for (&place, &is_answered) in places.iter().zip(answered) {
             let Some((key, outgoing)) = groups.notice::<Outgoing>(place)? else { continue };
             groups.remove_notice(place)?;
-            let Some((person, seat, _)) = outgoing.invitation().filter(|_| !is_answered) else { continue };
-            if seats.as_ref().is_none_or(|(of, _)| *of != key) {
-                seats = Some((key, self.seats(&key)?));
+            let Some((person, membership, _)) = outgoing.invitation().filter(|_| !is_answered) else {
+                continue;
+            };
+            if memberships.as_ref().is_none_or(|(of, _)| *of != key) {
+                memberships = Some((key, self.memberships(&key)?));
             }
-            let is_seated = seats
-                .as_ref()
-                .is_some_and(|(_, seats)| seats.as_ref().is_none_or(|seats| seats.contains(&(person, seat))));
+            let is_admitted = memberships.as_ref().is_some_and(|(_, memberships)| {
+                memberships.as_ref().is_none_or(|memberships| memberships.contains(&(person, membership)))
+            });
             if let Outgoing::Notice(to, _, notice) = outgoing
-                && is_seated
+                && is_admitted
             {
                 self.notify(&key, to, *notice)?;
             }
@@ -204,7 +206,7 @@ impl Groups<'_> {
     }
 
     /// Who is known to be in a group. A former admin does not know, and so goes on inviting.
-    fn seats(self, key: &PublicKey) -> Result<Option<BTreeSet<(Address, Seat)>>> {
+    fn memberships(self, key: &PublicKey) -> Result<Option<BTreeSet<(Address, MembershipId)>>> {
         let tracker = self.get(key)?.map(|kept| kept.tracker);
         let group = tracker
             .zip(Some(self.archive(key)?))
@@ -219,10 +221,10 @@ impl Groups<'_> {
     pub(crate) fn hear(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
         match codec::decode_versioned(VERSION, notice) {
             Ok(_) if *mailbox != self.0.identity().mailbox() => Ok(()),
-            Ok(Notice::Invite { charter, name, seat, answer }) => {
-                self.hear_invite(from, charter, &name, seat, answer)
+            Ok(Notice::Invite { charter, name, membership, answer }) => {
+                self.hear_invite(from, charter, &name, membership, answer)
             }
-            Ok(Notice::Leave { group, seat }) => self.hear_leave(from, &group, seat),
+            Ok(Notice::Leave { group, membership }) => self.hear_leave(from, &group, membership),
             Ok(Notice::Removed { group }) => self.hear_out(from, &group, Membership::Removed),
             Ok(Notice::Vouch { group, era }) => self.hear_word(from, &group, era),
             Err(_) => self.hear_released(mailbox, from, notice),
@@ -234,7 +236,7 @@ impl Groups<'_> {
         from: Address,
         charter: Charter,
         name: &str,
-        seat: Seat,
+        membership: MembershipId,
         answer: Option<Answer>,
     ) -> Result<()> {
         let (tx, key) = (self.0, charter.conversation());
@@ -248,10 +250,10 @@ impl Groups<'_> {
         let mut kept = match self.get(&key)? {
             _ if is_blocked || !charter.is_authentic() => return Ok(()),
             Some(kept) if kept.tracker.entry.charter.mailbox == charter.mailbox => kept,
-            None if !is_taken => match self.first_standing(&key, from, seat)? {
+            None if !is_taken => match self.first_standing(&key, from, membership)? {
                 Some(standing) => {
                     let mut tracker = Tracker::new(charter, name, standing, tx.wall());
-                    tracker.offer(seat);
+                    tracker.offer(membership);
                     if standing == Standing::Leaving {
                         tracker.begin_leaving();
                     }
@@ -261,7 +263,7 @@ impl Groups<'_> {
             },
             _ => return Ok(()),
         };
-        if kept.tracker.offer(seat) {
+        if kept.tracker.offer(membership) {
             // An invitation that goes unanswered comes again.
             kept.answers.clear();
         }

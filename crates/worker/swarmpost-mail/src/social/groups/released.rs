@@ -8,7 +8,7 @@ use serde::Deserialize;
 use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
 use swarmpost_group::tracker::{Decisions, Standing, Tracker};
-use swarmpost_group::{Charter, Seat};
+use swarmpost_group::{Charter, MembershipId};
 use swarmpost_store::{Body, Phase, To};
 
 use super::{Groups, Kept, Notice};
@@ -86,7 +86,7 @@ impl Groups<'_> {
                 self.hear_welcome(from, nonce, &name, &keys, joining)
             }
             (Ok(Released::Leave { group }), _) if is_personal && from != me => {
-                self.hear_leave(from, &group, Seat::FIRST)
+                self.hear_leave(from, &group, MembershipId::FIRST)
             }
             (Ok(Released::Out { group, closed }), _) if is_personal => {
                 self.hear_out(from, &group, if closed { Membership::Closed } else { Membership::Removed })
@@ -169,7 +169,9 @@ impl Groups<'_> {
         self.end_released(key, Membership::Left)?;
         // With posts to send, the worker leaves once the group has moved and those have gone.
         match self.0.db.outbox().rows_for(&MailboxId(*key))?.is_empty() {
-            true => self.notify(key, group.admin, Notice::Leave { group: *key, seat: Seat::FIRST }),
+            true => {
+                self.notify(key, group.admin, Notice::Leave { group: *key, membership: MembershipId::FIRST })
+            }
             false => Ok(()),
         }
     }

@@ -2,7 +2,7 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_group::Seat;
+use swarmpost_group::MembershipId;
 use swarmpost_group::tracker::Standing;
 
 use super::{GROUPS_MAX, GroupEventKind, Groups, Kept};
@@ -28,12 +28,12 @@ impl Groups<'_> {
         self,
         key: &PublicKey,
         inviter: Address,
-        seat: Seat,
+        membership: MembershipId,
     ) -> Result<Option<Standing>> {
         Ok(match self.0.group(key)?.map(|group| group.membership) {
             Some(Membership::Active) => Some(Standing::Member),
             // They left a released group while its admin was moving it.
-            Some(Membership::Left) if seat.joined == 1 => Some(Standing::Leaving),
+            Some(Membership::Left) if membership.joined == 1 => Some(Standing::Leaving),
             _ => match self.census()? {
                 census if self.has_room(&census, self.0.is_contact(&inviter)?)? => Some(Standing::Member),
                 census => (census.waiting < INVITATIONS_WAITING_MAX).then_some(Standing::Invited),
@@ -52,8 +52,9 @@ impl Groups<'_> {
                 continue;
             }
             let now = census.take().map_or_else(|| self.census(), Ok)?;
-            // A group with a seat is on the worker's list, so another of their devices has read it.
-            let is_trusted = !kept.tracker.entry.seats.is_empty() || self.0.is_contact(&kept.inviter)?;
+            // A group with a membership is on the worker's list, so another of their devices has read it.
+            let is_trusted =
+                !kept.tracker.entry.memberships.is_empty() || self.0.is_contact(&kept.inviter)?;
             if self.has_room(&now, is_trusted)? {
                 kept.tracker.join();
                 self.put(kept)?;

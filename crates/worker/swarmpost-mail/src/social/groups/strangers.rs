@@ -106,9 +106,11 @@ impl Groups<'_> {
                 self.log(key, GroupEventKind::Invited, Some(reason.to_owned()))?;
             }
             // Its admins cannot be learnt within the budget.
-            (Standing::Leaving | Standing::Left, Some(&seat)) => {
+            (Standing::Leaving | Standing::Left, Some(&membership)) => {
                 let mut told = [kept.inviter, self.0.identity().address()].into_iter();
-                told.try_for_each(|person| self.notify(key, person, Notice::Leave { group: *key, seat }))?;
+                told.try_for_each(|person| {
+                    self.notify(key, person, Notice::Leave { group: *key, membership })
+                })?;
             }
             _ => {}
         }

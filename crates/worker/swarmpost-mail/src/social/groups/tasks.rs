@@ -36,7 +36,7 @@ pub enum Urgency {
     /// A fetch, which is not complete without it.
     Reading,
     /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
-    /// whose leave lies there; or it leaves one, and an invitation to a new seat may lie there.
+    /// whose leave lies there; or it leaves one, and an invitation to a new membership may lie there.
     AfterMail,
 }
 
@@ -304,7 +304,7 @@ impl Groups<'_> {
             return Ok(false);
         }
         let (archive, me) = (self.archive(&kept.key())?, self.0.identity().address());
-        Ok(archive.wishes().any(|wish| wish.unseats(&me))
+        Ok(archive.wishes().any(|wish| wish.ousts(&me))
             && !archive.wishes().any(|wish| matches!(wish, Wish::Remove(_))))
     }
 

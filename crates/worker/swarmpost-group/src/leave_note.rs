@@ -1,7 +1,7 @@
-//! How a member leaves while no admin is connected: by a **rider** on the record, with a new key for everybody else.
+//! How a member leaves while no admin is connected: by a **leave note** on the record, with a new key for everybody else.
 //!
-//! Any member can write anything there. So a rider counts only as a leave that its leaver has signed, and its key only
-//! if every admin can get it too. The next admin's record makes each rider an ordinary step.
+//! Any member can write anything there. So a leave note counts only as a leave that its leaver has signed, and its key only
+//! if every admin can get it too. The next admin's record makes each leave note an ordinary step.
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -23,9 +23,9 @@ struct Leave {
     signature: Signature,
 }
 
-/// What one rider has done.
+/// What one leave note has done.
 #[derive(Clone, Debug)]
-pub(crate) struct Ridden {
+pub(crate) struct Noted {
     pub parent: RecordId,
     pub step: Step,
     /// The key of posts after it.
@@ -33,7 +33,7 @@ pub(crate) struct Ridden {
 }
 
 impl Group {
-    /// The record by which `me` leaves, unless they are an admin, or this one takes no rider of that size.
+    /// The record by which `me` leaves, unless they are an admin, or this one takes no leave note of that size.
     pub fn left_by(&self, me: &DeviceKeys, random: &mut impl CryptoRng) -> Option<Held> {
         let (leaver, parent, key) = (me.address(), self.held.id(), Secret::generate(random));
         let keys = self
@@ -50,15 +50,15 @@ impl Group {
     }
 
     pub(crate) fn leavers(&self) -> impl Iterator<Item = &Address> {
-        self.riders.iter().flat_map(|rider| &rider.step.events).flat_map(|event| &event.people)
+        self.notes.iter().flat_map(|note| &note.step.events).flat_map(|event| &event.people)
     }
 
-    /// Moves on from record `parent` by the rider after it.
-    pub(crate) fn ride(&mut self, me: &DeviceKeys, parent: RecordId, rider: &[u8]) -> Result<(), Shut> {
+    /// Moves on from record `parent` by the leave note after it.
+    pub(crate) fn take_note(&mut self, me: &DeviceKeys, parent: RecordId, note: &[u8]) -> Result<(), Shut> {
         let by = self.state.admins.first().ok_or(Shut::Unreadable)?.address;
         let mut step =
             Step { number: parent.number + 1, by, events: Vec::new(), intents: Vec::new(), old_key: None };
-        if let Some((Leave { leaver, keys, .. }, staying)) = self.open_leave(parent, rider) {
+        if let Some((Leave { leaver, keys, .. }, staying)) = self.open_leave(parent, note) {
             let place = staying.iter().position(|one| *one == me.address()).ok_or(Shut::NotMember)?;
             let opened = me.opening_key().open(&self.key_info(parent), &keys[place]);
             let own = opened.ok().and_then(|key| key.try_into().ok()).map(Secret);
@@ -75,19 +75,19 @@ impl Group {
             step.events.push(Event { kind: EventKind::Left, people: vec![leaver], others: 0 });
             (step.by, self.state.count, self.state.listed) = (leaver, staying.len() as u32, staying);
         }
-        self.riders.push(Ridden { parent, step, key: self.key.1.clone() });
+        self.notes.push(Noted { parent, step, key: self.key.1.clone() });
         Ok(())
     }
 
     fn with_leave(&self, me: &DeviceKeys, keys: Vec<Vec<u8>>) -> Option<Held> {
         let parent = self.held.id();
         let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, &keys)));
-        let rider = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
-        Some(self.held.clone().followed_by(self.held.record()?.with_leave_note(rider.into())?, []))
+        let note = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
+        Some(self.held.clone().followed_by(self.held.record()?.with_leave_note(note.into())?, []))
     }
 
-    fn open_leave(&self, parent: RecordId, rider: &[u8]) -> Option<(Leave, Vec<Address>)> {
-        let leave: Leave = self.key.1.open(&("rider", parent), rider)?;
+    fn open_leave(&self, parent: RecordId, note: &[u8]) -> Option<(Leave, Vec<Address>)> {
+        let leave: Leave = self.key.1.open(&("rider", parent), note)?;
         let signed = codec::encode(&(self.mailbox, parent, &leave.keys));
         leave.leaver.0.verify(PURPOSE, &signed, &leave.signature).ok()?;
         let staying = self.staying(&leave.leaver).filter(|staying| staying.len() == leave.keys.len())?;
@@ -102,7 +102,7 @@ impl Group {
 
     /// Whoever has `key` can do the same, and so check what another member was given.
     fn seal_key(&self, parent: RecordId, key: &Secret, member: &Address) -> Option<Vec<u8>> {
-        let seed = key.derive("swarmpost 4 group rider seed", &());
+        let seed = key.derive("swarmpost 4 group note seed", &());
         member.sealing_key()?.seal_repeatably(&seed.0, &self.key_info(parent), &key.0).ok()
     }
 
@@ -182,7 +182,7 @@ mod tests {
     }
 
     #[test]
-    fn a_rider_that_is_no_leave_changes_nothing_and_only_a_member_can_add_one() {
+    fn a_note_that_is_no_leave_changes_nothing_and_only_a_member_can_add_one() {
         let mut group = team(3);
         let (keys, state) = (group.seal_keys(), group.state.clone());
         while let Some(record) = group.held.record().unwrap().with_leave_note("junk".into()) {
@@ -192,7 +192,7 @@ mod tests {
             group = after(&group, next);
         }
         let member = seen_by(&group, 1).unwrap();
-        assert_eq!((member.riders.len(), member.seal_keys(), member.state), (LEAVE_NOTES_MAX, keys, state));
+        assert_eq!((member.notes.len(), member.seal_keys(), member.state), (LEAVE_NOTES_MAX, keys, state));
         assert!(renewed(&group).is_none());
     }
 
