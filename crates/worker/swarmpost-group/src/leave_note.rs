@@ -102,7 +102,7 @@ impl Group {
 
     /// Whoever has `key` can do the same, and so check what another member was given.
     fn seal_key(&self, parent: RecordId, key: &Secret, member: &Address) -> Option<Vec<u8>> {
-        let seed = key.derive("swarmpost 4 group note seed", &());
+        let seed = key.derive("swarmpost 4 group rider seed", &());
         member.sealing_key()?.seal_repeatably(&seed.0, &self.key_info(parent), &key.0).ok()
     }
 
