@@ -39,7 +39,10 @@ for number in range(1, ROUNDS + 1):
         "no follower works",
     )
     posts = [noise(150) for _ in range(POSTS)]
-    need(all(each(lambda post: admin.send(name, post), posts, 2)), "a post was not saved")
+    # Sent one by one, they come no faster than the followers read.
+    for post in posts:
+        admin("send", name, post, "--timeout", 0).must()
+    admin("sync").must()
     admin("group", *(["rename", name, f"{name}x"] if CONTROL else ["leave", name, "--close"]), "--wait").must()
     behind = [len(set(posts) - set(one.texts())) for one in followers]
     lagged += min(behind) > 5

@@ -8,7 +8,9 @@ import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 
-export const PROGRAM = resolve(process.env.SWARMPOST ?? join(import.meta.dirname, "../../../../target/debug/swarmpost"));
+export const PROGRAM = resolve(
+  process.env.SWARMPOST ?? join(import.meta.dirname, "../../../../target/debug/swarmpost"),
+);
 
 export class World {
   folder = mkdtempSync(join(tmpdir(), "swarmpost-page-"));
