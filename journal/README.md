@@ -25,6 +25,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Reshaping the client](client-reshape.md)
 - [The store's encryption, with search in mind](store-encryption.md)
 - [Rows, IDs and the order of display](rows-and-ids.md)
+- [A message apart from its deliveries](deliveries.md)
 - [What a home keeps, and what it says of it](a-home-at-rest.md)
 - [Repairing a worker's store](repair.md)
 - [Disk budgets](disk-budgets.md)
@@ -118,14 +119,11 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
-- [N1101: a saved message can turn `failed` when it is sent again](bug-N1101-saved-turns-failed.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
 - [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
 - [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
-- [N1261: a file that is resent under its printed ID stays lost on a device that had not noticed the drop](bug-N1261-resent-before-the-loss-is-seen.md)
-- [N1262: a file that was read is called refused, if it is resent in another form to a full mailbox](bug-N1262-repacked-read-file-called-refused.md)
 
 ### Partly fixed
 
@@ -152,9 +150,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
-- [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
 - [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
 - [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
@@ -523,3 +519,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1250: after the repair of a linked store, `delete` named only the link](bug-N1250-linked-store-stays-unnamed.md)
 - [N1251: a resent file that no longer fitted kept its sender's text out](bug-N1251-resent-file-blocks-text.md)
 - [N1260: a file that had been read was called refused](bug-N1260-read-file-called-refused.md)
+- [N934: a file that another device dropped does not come again under the same ID](bug-N934-resend-after-drop.md)
+- [N1261: a file that is resent under its printed ID stays lost on a device that had not noticed the drop](bug-N1261-resent-before-the-loss-is-seen.md)
+- [N1262: a file that was read is called refused, if it is resent in another form to a full mailbox](bug-N1262-repacked-read-file-called-refused.md)
+- [N1101: a saved message can turn `failed` when it is sent again](bug-N1101-saved-turns-failed.md)
+- [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)

@@ -1,6 +1,6 @@
 # N1101: a saved message can turn `failed` when it is sent again
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A message has one state, that of its last send. `send --wait` reads its answer from there too.
 
-**Why it is open.** It was found too late for a fix, and none was tried. Keeping the state `saved` would call the resend saved, though the first copy may have expired unread. A fix needs a state for the resend apart from the message's.
+**Fix.** [A resend has its own state](deliveries.md).
 
-**Test.** `regressions/device/saved_turns_failed` is expected to fail.
+**Tests.** `a_saved_message_stays_so_…`, `regressions/device/saved_turns_failed` and `repeat_unsaves_message`.

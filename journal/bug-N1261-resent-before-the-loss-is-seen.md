@@ -1,6 +1,6 @@
 # N1261: a file that is resent under its printed ID stays lost on a device that had not noticed the drop
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the last fixes (a model).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Only a row that is lost already takes a new ID and parts.
 
-**Why it is open.** It was found too late for a fix, and none was tried. A new ID works.
+**Fix.** Any message that lacks its parts takes those of a [further delivery](deliveries.md).
 
-**Test.** `regressions/device/resent_before_loss_is_seen` is expected to fail.
+**Tests.** `a_dropped_file_comes_once_…` and `regressions/device/resent_before_loss_is_seen`.

@@ -1,6 +1,6 @@
 # N1262: a file that was read is called refused, if it is resent in another form to a full mailbox
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the last fixes (a model), trying other triggers for [N1260](bug-N1260-read-file-called-refused.md).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Likely cause.** Its parts have another ID than the first ones, and are refused for room before a head shows the swarm that it has had that label.
 
-**Why it is open.** It was found too late for a fix to be tested, and none was tried.
+**Fix.** A labelled file [asks after its label](deliveries.md), and after the ID that its label spells, before any part goes.
 
-**Test**, expected to fail: `regressions/device/repacked_read_file_called_refused`.
+**Test.** `regressions/device/repacked_read_file_called_refused`.

@@ -1,6 +1,6 @@
 # N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the operator's tools (a model).
 
@@ -13,6 +13,7 @@ from a restored device, and from 0.1.0 any file on such a device. What 0.3.0 sen
 
 **Cost.** 50 lines that keep the old scaling, and a second packing when an ID is taken.
 
-**What is left.** 0.1.0 gave a label the same ID whatever it said. A device with no record of such a message cannot tell a repeat from another file, and calling another file saved would lose it. No fix is possible. It ends when the swarm forgets the ID.
+**The rest.** 0.1.0 gave a label the same ID whatever it said, so a device with no record of the message cannot tell a repeat from another file. That was thought to allow no fix. But the reader can tell:
+the message now goes as a [further delivery](deliveries.md), which is hidden if it is the same and shown if it is not. So does a text under an ID of 0.3.0, which used to be called saved unseen.
 
-**Tests.** `a_file_that_the_second_release_packed_is_known_…` and `a_photo_that_the_second_release_scaled_is_known_under_its_id`. `regressions/operator/resend_after_upgrade_called_different` checks against 0.2.0 itself. `open_n651_…` is expected to fail.
+**Tests.** `a_file_that_the_second_release_packed_is_known_…`, `a_photo_that_the_second_release_scaled_is_known_under_its_id` and `under_an_id_of_the_first_release_…`. `regressions/operator/resend_after_upgrade_called_different` checks against 0.2.0 itself.

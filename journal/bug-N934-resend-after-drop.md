@@ -1,6 +1,6 @@
 # N934: a file that another device dropped does not come again under the same ID
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the clients (a model).
 
@@ -21,8 +21,10 @@ Comparing the bytes alone would not have done, as each retry was sealed afresh.
 
 **Its cost.** Whoever has the sender's key can test a guess at such a head, as its ID already allowed. A retry undoes a drop if its head has changed meanwhile, as when a post is sealed for a group's new record. Readers hide that repeat.
 
-**What is left.** The resend is called saved, and the file stays lost, if it is packed another way or the mailbox has no room. A new ID works. See also N1261.
+**What that left.** The resend was called saved, and the file stayed lost, if it was packed another way or the mailbox or the disks had no room. See also N1261.
 
 Both were tried. A swarm stored a head whose ID differed only in the packing, and the file came. But a dropped long text then reached a newly restored device, which `a_second_device_is_told_whether_…` forbids, so that was undone. Refusing for want of room caused N1251, and then N1260.
 
-**Tests.** `a_dropped_file_…`, `a_late_retry_does_not_undo_a_drop`, `only_a_file_that_is_sent_again_…`, `only_a_labelled_files_head_…`, and `regressions/device/resend_*`. Of those, `resend_packed_anew_after_drop` and `resend_without_room_stays_lost` are expected to fail.
+**The last fix** replaced all of the above: a dropped file goes as [a new item that names its message](deliveries.md).
+
+**Tests.** `a_dropped_file_comes_once_…`, `a_retry_undoes_no_drop_…` and `regressions/device/resend_*`.
