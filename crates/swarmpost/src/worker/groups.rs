@@ -1,6 +1,6 @@
 //! The `group` commands.
 
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
 use swarmpost_client::requests::{self as ask, Goal, GroupChange, GroupWork, QueuedChange, Who};
@@ -8,6 +8,7 @@ use swarmpost_client::social::{GroupEvent, GroupEventKind, InputError, Word};
 use swarmpost_client::{Error, Handle};
 
 use super::people::{list, marks, title};
+use super::people_file::{Lines, People};
 use super::words::{self, count};
 use super::{
     owed,
@@ -22,8 +23,8 @@ pub enum GroupCommand {
     /// Make a group, with you as its admin
     Create {
         name: String,
-        /// Its first members: names or addresses
-        people: Vec<String>,
+        #[command(flatten)]
+        people: People,
         /// Let only admins post
         #[arg(long)]
         announce: bool,
@@ -89,11 +90,11 @@ pub enum AdminCommand {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("whom").args(["people", "from"]).multiple(true).required(true))]
 pub struct Change {
     group: String,
-    /// Names or addresses
-    #[arg(required = true)]
-    people: Vec<String>,
+    #[command(flatten)]
+    people: People,
     #[command(flatten)]
     delivery: Delivery,
 }
@@ -107,6 +108,13 @@ pub struct Own {
 
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
+    let mut lines = Lines::default();
+    let mut about = |Change { group, people, delivery }, change: fn(_) -> _, done| {
+        people.read().map(|(found, people)| {
+            lines = found;
+            (group, change(people), done, delivery)
+        })
+    };
     let (name, change, done, delivery) = match command {
         GroupCommand::List => return list_groups(&client, output),
         GroupCommand::Members { group } => return list_members(&client, output, group),
@@ -118,16 +126,16 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             return vouch(&client, output, &group, delivery).await;
         }
         GroupCommand::Create { name, people, announce, delivery } => {
-            let queued = client.call(ask::CreateGroup { name: name.clone(), people, announce })?;
+            let (lines, people) = people.read()?;
+            let request = ask::CreateGroup { name: name.clone(), people, announce };
+            let queued = client.call(request).map_err(|error| lines.explain(error))?;
             return carry_out(&client, output, queued, &name, "Created", delivery).await;
         }
-        GroupCommand::Add(it) => (it.group, GroupChange::Add(it.people), "Added to", it.delivery),
-        GroupCommand::Remove(it) => (it.group, GroupChange::Remove(it.people), "Removed from", it.delivery),
-        GroupCommand::Admin(AdminCommand::Add(it)) => {
-            (it.group, GroupChange::Promote(it.people), "Made admin of", it.delivery)
-        }
+        GroupCommand::Add(it) => about(it, GroupChange::Add, "Added to")?,
+        GroupCommand::Remove(it) => about(it, GroupChange::Remove, "Removed from")?,
+        GroupCommand::Admin(AdminCommand::Add(it)) => about(it, GroupChange::Promote, "Made admin of")?,
         GroupCommand::Admin(AdminCommand::Remove(it)) => {
-            (it.group, GroupChange::Demote(it.people), "No longer admin of", it.delivery)
+            about(it, GroupChange::Demote, "No longer admin of")?
         }
         GroupCommand::Rename { group, name, delivery } => {
             (group, GroupChange::Rename(name), "Renamed", delivery)
@@ -150,7 +158,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
     }
     let queued = queued.map_err(|error| match error {
         Error::Input(InputError::WouldClose) => Exit::BadInput.because(format!("{error} with --close")),
-        error => error.into(),
+        error => lines.explain(error),
     })?;
     carry_out(&client, output, queued, &name, done, delivery).await
 }
@@ -159,7 +167,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
 async fn catch_up(client: &Handle, key: PublicKey, error: &InputError, delivery: &Delivery) -> bool {
     use InputError::*;
     let hear = async || {
-        // Only an invitation tells of a new seat.
+        // Only an invitation tells of a new membership.
         if *error == NotInGroup {
             return client.fetch().await;
         }

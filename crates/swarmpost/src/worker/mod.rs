@@ -9,6 +9,7 @@ mod groups;
 mod link;
 mod owed;
 mod people;
+mod people_file;
 mod printer;
 mod repair;
 mod rousing;

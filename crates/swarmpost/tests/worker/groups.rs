@@ -322,3 +322,22 @@ fn joining_is_not_called_done_for_somebody_who_has_been_removed() {
     removed.fails(&["group", "join", "team", "--wait"], 3, "undone");
     member.ok(&["group", "join", "team", "--wait"]);
 }
+
+#[test]
+fn a_group_is_made_and_changed_from_a_file_and_a_bad_line_changes_nothing() {
+    let world = World::running();
+    let [ann, bob, cat] = ["ann", "bob", "cat"].map(|name| world.worker(name));
+    let (file, table) = (world.path("staff.csv"), format!("name;address\r\nBob;{}\r\n", bob.address));
+    let count = || ann.json(&["group", "list"])[0]["group"]["member_count"].clone();
+    std::fs::write(&file, format!("{table}Cat;{}\r\n", &cat.address[..40])).unwrap();
+    let refused = ann.run(&["group", "create", "team", "--from", &file]);
+    assert!(
+        refused.code == 2 && refused.stderr.contains("line 3") && ann.json(&["group", "list"]).is_empty()
+    );
+
+    std::fs::write(&file, table).unwrap();
+    ann.ok(&["group", "create", "team", &cat.address, "--from", &file, "--wait"]);
+    assert_eq!(count(), 3);
+    ann.ok(&["group", "remove", "team", "--from", &file, "--wait"]);
+    assert_eq!((count(), ann.run(&["group", "remove", "team"]).code), (2.into(), 2));
+}

@@ -78,6 +78,11 @@ impl Group {
         }
     }
 
+    /// Whether this record replaced the key of posts.
+    pub(crate) fn has_new_key(&self) -> bool {
+        self.held.id().number > 1 && self.key.0 == self.held.id().number
+    }
+
     /// Carries out `intents` as `me`, in order where the order matters. `oldest` is the swarm's word on the oldest record whose posts it holds.
     ///
     /// `None` if this admin lacks part of the tree.

@@ -39,6 +39,7 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {boolean} may_post
  * @property {"active" | "left" | "removed" | "closed" | "invited"} state
  * @property {number} changes_waiting
+ * @property {boolean} leave_waits
  * @property {string[]} questions The changes that are held for the worker's answer.
  * @property {"leaves" | "closes"} leaving
  * @property {boolean} asks_your_word Whether everybody's posts wait for this admin to vouch.

@@ -1,6 +1,6 @@
 // The open conversation and its messages.
 
-import { act, groupEvents, owed, unread } from "./api.js";
+import { act, groupEvents, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
 import { attempt, find, make, showAll } from "./dom.js";
 import { count, nameOr } from "./format.js";
@@ -73,8 +73,8 @@ export async function showThread(conversation, ownAddress) {
     : "This sender is not in your contacts.";
   find("button", "stay").hidden = !group;
   find("button", "reject").textContent = group ? "Leave" : "Block";
-  // Whether a leave has taken effect is known only once it has loaded.
-  if (!isLeaving(group)) showNotice(ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : ""));
+  if (group?.leave_waits) showNotice(LEAVE_WAITS);
+  else showNotice(ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : ""));
   find("button", "join").hidden = group?.state !== "invited";
   showComposer(open, !ending && !readOnly);
   await load();
@@ -87,11 +87,6 @@ function describe({ member_count, announce, changes_waiting, state }) {
   return [isFollowed && count(member_count, "member"), announce && "announcements", waiting]
     .filter(Boolean)
     .join(" · ");
-}
-
-/** @param {Group | null} group */
-function isLeaving(group) {
-  return group?.state === "left" || group?.state === "closed";
 }
 
 /** @param {string} notice */
@@ -125,21 +120,16 @@ async function load() {
   if (!open) return;
   const { key, group } = open;
   const [thisLoad, stretch] = [++loads, asked ?? kept(shown, hasLater)];
-  const [found, events, unseen, work] = await Promise.all([
+  const [found, events, unseen] = await Promise.all([
     fetchStretch(key, stretch),
     group ? groupEvents(key) : [],
     open.unread > 0 ? unread(key) : NONE_UNREAD,
-    isLeaving(group) ? owed() : [],
   ]);
   if (thisLoad !== loads || key !== open?.key) return;
   // The reader has scrolled up meanwhile.
   if (!asked && !stretch.at && !isAtEnd()) return load();
 
   const putBack = holdStill(shown);
-  if (group && isLeaving(group)) {
-    const waits = work.some((one) => one.key === key && one.kind !== "invitations");
-    showNotice(waits ? LEAVE_WAITS : ENDINGS[group.state]);
-  }
   [shown, hasLater, asked] = [found.entries, found.hasLater, undefined];
   const where = { inGroup: !!group, me, isOver: !!group && group.state !== "active" };
   showAll(

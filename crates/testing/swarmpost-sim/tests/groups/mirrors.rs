@@ -1,4 +1,4 @@
-//! Swarms keep each other's records. These tests ask the swarms themselves, with every worker offline.
+//! Swarms keep each other's records. So after the loss of one, no admin need vouch.
 
 use swarmpost_base::{NodeId, SwarmId};
 use swarmpost_directory::admin::Request as Order;
@@ -142,4 +142,41 @@ fn a_removal_is_in_force_while_the_mirrors_are_down_and_says_that_it_awaits_them
     assert!(!record(&mut world, mailbox).1.awaits_mirror);
     burn_home(&mut world, mailbox);
     assert!(record(&mut world, mailbox).0 == after);
+}
+
+#[test]
+fn after_one_swarms_loss_posts_go_with_no_admin_and_a_removal_holds() {
+    let mut world = network(305, 3);
+    let (group, [admin, bob, dan, carol]) = team(&mut world, 0);
+    let mailbox = mailbox_of_group(&world, admin);
+    world.disconnect_workers();
+    remove(&mut world, admin, group, carol);
+    burn_home(&mut world, mailbox);
+    post(&mut world, bob, group, "not for carol");
+    [carol, bob, dan, carol].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!([dan, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+    let was_refused = |event: &Event| matches!(event, Event::Outcome { state: State::Refused(_), .. });
+    assert!(!world.events(bob).iter().any(was_refused));
+
+    let restored = world.restore_from_phrase(dan);
+    world.sync(&[admin, restored]);
+    assert_eq!([admin, restored].map(|one| world.look(one, |tx| tx.groups_in_trouble())), [[], []]);
+}
+
+#[test]
+fn a_removal_is_not_done_until_a_mirror_has_it() {
+    let mut world = network(304, 2);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let (mailbox, person) = (mailbox_of_group(&world, admin), world.address(carol));
+    let others = nodes_of(&world, &other_swarms(&world, mailbox));
+    others.iter().for_each(|&node| world.kill(node));
+    world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+    let row = post(&mut world, admin, group, "posts do not wait for that");
+    await_saved(&mut world, admin, row);
+    world.run(Duration::from_secs(20));
+    assert_eq!(summaries(&world, admin)[0].changes_waiting, 1);
+    others.iter().for_each(|&node| world.start(node));
+    world.wait_for("a mirror", Duration::from_secs(120), |world| {
+        summaries(world, admin)[0].changes_waiting == 0
+    });
 }

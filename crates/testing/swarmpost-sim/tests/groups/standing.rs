@@ -532,3 +532,52 @@ fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
     world.sync(&[restored]);
     assert!(!summaries(&world, restored).is_empty(), "it has no group");
 }
+
+#[test]
+fn a_leave_is_said_to_wait_only_until_it_is_in_force() {
+    let mut world = world(150);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    queue(&mut world, bob, LEAVE, group, &[]);
+    assert!(summaries(&world, bob)[0].leave_waits);
+    let work = |world: &World| world.look(bob, |tx| tx.unfinished_changes(&group));
+    world.wait_for("the leave", Duration::from_secs(10), |world| work(world)[0] == 0);
+    assert!(work(&world)[1] > 0 && !summaries(&world, bob)[0].leave_waits, "only its notices wait");
+    world.sync(&[admin]);
+    assert_eq!(summaries(&world, admin)[0].member_count, 1);
+}
+
+#[test]
+fn posts_that_were_refused_after_a_removal_wait_for_their_author_to_say_so() {
+    for is_confirmed in [true, false] {
+        let mut world = world(151);
+        let (group, [admin, bob]) = team(&mut world, 0);
+        go_offline(&mut world, &[bob]);
+        post(&mut world, bob, group, "old");
+        for change in [REMOVE, ADD] {
+            make(&mut world, admin, change, group, &[bob]);
+            world.sync(&[bob]);
+        }
+        post(&mut world, bob, group, "new");
+        assert!(world.stored_posts(bob).is_empty() && world.look(bob, |tx| tx.progress()).held == 1);
+        let answer =
+            |tx: &Tx| if is_confirmed { tx.confirm_changes(&group) } else { tx.cancel_changes(&group) };
+        world.command(bob, answer).unwrap();
+        [bob, admin].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!(texts(&world, admin, group), ["old", "new"][usize::from(!is_confirmed)..]);
+    }
+}
+
+#[test]
+fn a_device_that_saw_only_a_removal_follows_its_owners_return_as_the_only_admin() {
+    let mut world = world(152);
+    let (group, [founder, phone]) = team(&mut world, 0);
+    let laptop = world.restore_from_phrase(phone);
+    world.sync(&[laptop]);
+    make(&mut world, founder, REMOVE, group, &[phone]);
+    world.sync(&[laptop]);
+    go_offline(&mut world, &[laptop]);
+    [ADD, PROMOTE, LEAVE].into_iter().for_each(|change| make(&mut world, founder, change, group, &[phone]));
+    drop_mail(&mut world, phone);
+    world.sync(&[laptop]);
+    assert!(summaries(&world, laptop)[0].you_are_admin);
+}

@@ -547,3 +547,54 @@ fn an_admins_word_frees_no_stepping_down_that_a_backup_has_brought_back() {
     assert!(summaries(&world, copy)[0].you_are_admin, "she has stepped down unasked");
     assert_eq!(summaries(&world, copy)[0].questions.len(), 1);
 }
+
+#[test]
+fn an_admin_whose_finished_leave_a_fork_has_lost_need_not_vouch() {
+    let mut world = network(153);
+    let (group, [leaver, ann, bob]) = team(&mut world, 0);
+    make(&mut world, leaver, PROMOTE, group, &[ann]);
+    world.sync(&[ann, bob]);
+    lose(&mut world, Loss::Restored, |world| make(world, leaver, LEAVE, group, &[]));
+    rename(&mut world, ann, group);
+    post(&mut world, bob, group, "help");
+    take_turns_but(&mut world, &[leaver, ann, bob], &[leaver]);
+    assert_eq!(texts(&world, ann, group), ["help"]);
+}
+
+#[test]
+fn a_removal_and_a_close_that_followed_a_held_leave_come_back() {
+    for is_forked in [false, true] {
+        let mut world = network(154);
+        let (group, [admin, deputy, bob, carol]) = team(&mut world, 0);
+        make(&mut world, admin, PROMOTE, group, &[deputy]);
+        let spare = world.restore_from_phrase(admin);
+        take_turns(&mut world, &[admin, spare, deputy]);
+        make(&mut world, deputy, LEAVE, group, &[]);
+        lose(&mut world, Loss::Restored, |world| {
+            make(world, admin, LEAVE, group, &[]);
+            remove(world, admin, group, carol);
+            world.command(admin, |tx| tx.confirm_changes(&group)).unwrap();
+            world.sync(&[admin]);
+        });
+        if is_forked {
+            take_turns_but(&mut world, &[spare], &[spare]);
+        }
+        take_turns_but(&mut world, &[admin, bob, carol], &[admin]);
+        let states = [admin, bob, carol].map(|worker| summaries(&world, worker)[0].state);
+        assert_eq!(states, [Membership::Closed, Membership::Closed, Membership::Removed], "{is_forked}");
+    }
+}
+
+#[test]
+fn nothing_waits_for_the_admins_of_a_closed_group() {
+    let mut world = network(155);
+    let (group, [admin, _]) = team(&mut world, 0);
+    let second = world.restore_from_phrase(admin);
+    take_turns(&mut world, &[second]);
+    post(&mut world, second, group, "too late");
+    world.command(admin, |tx| tx.close_group(&group)).unwrap();
+    world.sync(&[admin]);
+    lose(&mut world, Loss::Restored, |_| {});
+    take_turns(&mut world, &[second]);
+    assert!(world.look(second, |tx| tx.owed(None)).is_empty() && !summaries(&world, second)[0].awaits_admins);
+}

@@ -96,7 +96,7 @@ impl Tracker {
             self.settle_attempt(cx, group.as_ref(), next.id().number, &carried);
             match group {
                 Some(group) => {
-                    let has_new_key = group.held.id().number > 1 && group.key.0 == group.held.id().number;
+                    let has_new_key = group.has_new_key();
                     self.adopt(cx, group, Shelves::default());
                     if has_new_key {
                         self.fetch.awaits_mirror = true;

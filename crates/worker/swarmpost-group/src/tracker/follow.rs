@@ -61,7 +61,9 @@ impl Tracker {
             self.leaves().filter_map(|leaf| shelves_for(&record, leaf)).fold(0, |all, more| all | more.0);
         let base = if known.id.number == 0 { Held::default() } else { held };
         let next = base.followed_by(record, pages.into_iter().flat_map(|page| page.slots));
-        self.recognize_attempt(cx, &next);
+        if self.recognize_attempt(cx, &next).is_some_and(|own| own.has_new_key()) {
+            self.fetch.awaits_mirror = keeping.is_some_and(|it| it.awaits_mirror);
+        }
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
         let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match self.open(cx.me, &next) {
@@ -93,10 +95,8 @@ impl Tracker {
 
     /// Ends the intents of this device's last upload if `in_force` follows from it, though no answer said that it was taken.
     /// The worker may since have lost the right to see its outcome, or whom to invite.
-    fn recognize_attempt(&mut self, cx: &mut Context<impl CryptoRng>, in_force: &Held) {
-        let Some(attempt) = cx.archive.attempt.take_if(|attempt| in_force.descends_from(attempt.id())) else {
-            return;
-        };
+    fn recognize_attempt(&mut self, cx: &mut Context<impl CryptoRng>, in_force: &Held) -> Option<Group> {
+        let attempt = cx.archive.attempt.take_if(|attempt| in_force.descends_from(attempt.id()))?;
         let upload = self.upload.take_if(|upload| upload.record == attempt.id());
         let (carried, reader) = upload.map(|upload| (upload.carried(), upload.reader)).unzip();
         let group = self.open(cx.me, &attempt).ok();
@@ -106,6 +106,7 @@ impl Tracker {
         let listed = || Some(group.as_ref()?.steps().pop()?.intents);
         let outcomes = carried.flatten().or_else(listed).unwrap_or_default();
         self.settle_attempt(cx, group.as_ref(), attempt.id().number, &outcomes);
+        group
     }
 
     /// Every leaf that may be this worker's, the likeliest first.
@@ -209,7 +210,8 @@ impl Tracker {
         if let Phase::Left { is_new, .. } = &mut self.phase {
             *is_new = false;
         }
-        if cx.archive.parting.take().is_some() && self.standing() == Standing::Gone {
+        let is_own_leave = cx.archive.parting.take().is_some() || !cx.archive.lost.is_in(group);
+        if is_own_leave && self.standing() == Standing::Gone {
             // Its leave is lost, and is made again.
             self.phase = Phase::new(Standing::Left);
         }

@@ -73,6 +73,8 @@ pub struct GroupSummary {
     pub asks_your_word: bool,
     /// Whether this worker's posts wait for the admins' word, or for [`Tx::join_group`].
     pub awaits_admins: bool,
+    /// Whether the worker has asked to leave, and is still in until this device has sent that.
+    pub leave_waits: bool,
     /// Why posts cannot go for now.
     pub waiting: Option<String>,
 }

@@ -331,6 +331,10 @@ impl Tx<'_> {
             awaits_admins: kept
                 .as_ref()
                 .is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins()),
+            leave_waits: match kept.as_ref().map(|kept| &kept.tracker) {
+                Some(tracker) if !matches!(tracker.standing(), Standing::Leaving | Standing::Left) => false,
+                _ => group.membership == Membership::Left && self.unfinished_changes(key)? != [0; 3],
+            },
             waiting: if may_post { self.groups().hold(key)? } else { None },
         })
     }
