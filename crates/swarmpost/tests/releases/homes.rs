@@ -42,6 +42,7 @@ fn written() -> Vec<Message> {
 fn send(ann: &Store, heads: &mut Vec<Item>, parts: &mut Vec<Item>) -> usize {
     write(ann, |tx| {
         let (outgoing, mailbox) = (tx.outgoing(), tx.outgoing().mailboxes()?[0]);
+        outgoing.questions(&mailbox)?.iter().try_for_each(|question| outgoing.take_answer(question, None))?;
         let uploads = outgoing.unsaved_parts(&mailbox, 99)?;
         let mut send_heads = || {
             for place in outgoing.ready_heads(&mailbox, 99)? {
