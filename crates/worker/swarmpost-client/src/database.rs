@@ -14,7 +14,7 @@ use swarmpost_mail::Disk;
 use crate::home::{at, with_suffixes};
 use crate::overwriting::{Overwriting, has_foreign_log};
 use crate::wreck::PAGE_BYTES;
-use crate::{Downloads, Error, Home, Result, Store, machine};
+use crate::{Downloads, Error, Home, Result, Store, machine, wiping};
 
 /// How long to wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -113,7 +113,7 @@ impl Disk for Folder {
 
 /// A new store with no tables yet. The caller syncs the file once it is filled and closed.
 pub(crate) fn create(path: &Path, identity: Identity) -> Result<Store> {
-    let connection = Connection::open(path)?;
+    let connection = Connection::open_with_flags_and_vfs(path, OpenFlags::default(), wiping::file_system())?;
     connection.pragma_update(None, "page_size", PAGE_BYTES as u32)?;
     // Without the vacuum, the room of a deleted file would never go back to the disk.
     connection
@@ -129,7 +129,10 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     }
     let _machine = if mode == StoreMode::Shared { machine::claim(&path.with_file_name(""))? } else { None };
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
+    let connection = match mode {
+        StoreMode::Shared => Connection::open_with_flags_and_vfs(path, flags, wiping::file_system())?,
+        StoreMode::Scratch => Connection::open_with_flags(path, flags)?,
+    };
     connection.busy_timeout(BUSY_TIMEOUT)?;
     let (pragmas, cache_kib) = match mode {
         // On macOS a plain fsync stops at the drive's cache.

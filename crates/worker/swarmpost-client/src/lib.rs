@@ -34,6 +34,7 @@ pub mod printed;
 mod routing;
 mod sharing;
 mod transfer_lock;
+mod wiping;
 mod wreck;
 
 pub use client::{Client, WeakClient};
