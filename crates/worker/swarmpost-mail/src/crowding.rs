@@ -1,13 +1,13 @@
-//! Keeps strangers' text from taking the last of the disk, where it would stop everybody else's mail.
+//! Keeps strangers' text from filling the disk, where it would stop everybody else's mail.
 //!
-//! Until then all of it is stored, since any of it may be wanted. After that it waits in the swarm, no drop takes it,
-//! and its mailbox is read again once there is room.
+//! Any of it may be wanted, so it is stored until too much of it is unseen, or the disk is nearly full. After that it waits
+//! in the swarm, no drop takes it, and its mailbox is read again once there is room.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, limits::HEAD_BYTES_MAX};
 use swarmpost_envelope::{Content, Opened};
 use swarmpost_store::{Keys, Left, Mailbox};
 
@@ -19,6 +19,12 @@ const CROWDING: &str = "crowding";
 const SHARE_BYTES: u64 = FREE_BYTES_MIN / 4;
 /// What a message takes besides its head, in rows and indexes.
 const OVERHEAD_BYTES: u64 = 1024;
+/// The most that their messages may take while neither a person nor a program has had them.
+pub(crate) const UNSEEN_BYTES_MAX: u64 = if cfg!(test) { 12 << 20 } else { 250_000_000 };
+/// More heads than a page has.
+const PAGE_HEADS: u64 = 1024;
+/// How many messages the store had when those bytes were last measured, and what they came to.
+const UNSEEN: &str = "strangers' unseen bytes";
 
 #[derive(Default, Serialize, Deserialize)]
 struct Crowding {
@@ -57,12 +63,14 @@ impl Tx<'_> {
 
     /// Whether any head may need [`Tx::crowd_out`].
     pub(crate) fn is_crowded(&self) -> Result<bool> {
-        Ok(self.free_bytes() < FREE_BYTES_MIN || self.setting::<Crowding>(CROWDING)?.is_some())
+        Ok(self.free_bytes() < FREE_BYTES_MIN
+            || self.unseen_bound(PAGE_HEADS)? > UNSEEN_BYTES_MAX
+            || self.setting::<Crowding>(CROWDING)?.is_some())
     }
 
     /// Whether a head counts towards the strangers' share.
     pub(crate) fn is_crowding(&self, mailbox: &Mailbox, opened: &Opened) -> Result<bool> {
-        Ok(self.free_bytes() < FREE_BYTES_MIN
+        Ok((self.free_bytes() < FREE_BYTES_MIN || self.is_too_much_unseen()?)
             && match mailbox.keys {
                 Keys::Person(_) => social::is_stranger(self, &opened.from)?,
                 Keys::Group(group) => social::is_request(self, &group)?,
@@ -87,6 +95,9 @@ impl Tx<'_> {
         }
         crowding.meet(arrival);
         let is_crowding = self.is_crowding(mailbox, opened)?;
+        if is_crowding && self.is_too_much_unseen()? {
+            crowding.bytes = SHARE_BYTES;
+        }
         let stays = is_crowding && crowding.bytes >= SHARE_BYTES;
         if stays {
             let left = crowding.left.entry(mailbox.name).or_insert(Left { first: number, last: 0, count: 0 });
@@ -123,14 +134,14 @@ impl Tx<'_> {
             mailbox.expired += owed.count;
             self.put_crowding(&crowding)?;
         }
-        self.changes.borrow_mut().mailboxes |= crowding.bytes > 0 && self.has_room_again();
+        self.changes.borrow_mut().mailboxes |= crowding.bytes > 0 && self.has_room_again()?;
         Ok(())
     }
 
     /// If the disk has room again, has what was left read again.
     pub(crate) fn end_crowding(&self) -> Result<()> {
         let mut crowding = self.crowding()?;
-        if crowding.bytes == 0 || !self.has_room_again() {
+        if crowding.bytes == 0 || !self.has_room_again()? {
             return Ok(());
         }
         for (name, mut left) in std::mem::take(&mut crowding.left) {
@@ -158,8 +169,33 @@ impl Tx<'_> {
     }
 
     /// With a margin, since each end reads a whole mailbox again.
-    fn has_room_again(&self) -> bool {
-        self.free_bytes() >= FREE_BYTES_MIN + SHARE_BYTES
+    fn has_room_again(&self) -> Result<bool> {
+        Ok(self.free_bytes() >= FREE_BYTES_MIN + SHARE_BYTES
+            && self.measure_unseen()? <= UNSEEN_BYTES_MAX / 10 * 9)
+    }
+
+    fn is_too_much_unseen(&self) -> Result<bool> {
+        let (count, bytes): (u64, u64) = self.setting(UNSEEN)?.unwrap_or_default();
+        // Measuring reads every unseen message, so it waits until the answer could have changed.
+        let may_differ = self.unseen_bound(0)? > UNSEEN_BYTES_MAX && count != self.db.messages().count()?;
+        Ok(bytes > UNSEEN_BYTES_MAX || may_differ && self.measure_unseen()? > UNSEEN_BYTES_MAX)
+    }
+
+    /// The most that strangers' unseen messages could take, after `more` have come.
+    fn unseen_bound(&self, more: u64) -> Result<u64> {
+        let (count, bytes): (u64, u64) = self.setting(UNSEEN)?.unwrap_or_default();
+        Ok(bytes
+            + (self.db.messages().count()?.abs_diff(count) + more) * (HEAD_BYTES_MAX as u64 + OVERHEAD_BYTES))
+    }
+
+    fn measure_unseen(&self) -> Result<u64> {
+        let mut total = 0;
+        for (conversation, count, bytes) in self.db.messages().unseen_sizes()? {
+            if social::is_request(self, &conversation)? {
+                total += bytes + count * OVERHEAD_BYTES;
+            }
+        }
+        self.set_setting(UNSEEN, &(self.db.messages().count()?, total)).map(|()| total)
     }
 
     fn crowding(&self) -> Result<Crowding> {

@@ -212,7 +212,23 @@ impl Messages<'_> {
         self.0.value(sql, (conversation.0, limit))
     }
 
-    /// Whether one of them is urgent.
+    /// For each conversation, how many of its messages neither a person nor a program has had, and their records' size.
+    pub fn unseen_sizes(&self) -> Result<Vec<(PublicKey, u64, u64)>> {
+        let sql =
+            "SELECT conversation, count(*), sum(length(sealed)) FROM messages INDEXED BY messages_unread
+                   WHERE unread AND (new OR phase != 1) GROUP BY conversation";
+        self.0.rows(sql, [], |found| {
+            let (key, count, bytes) = <(_, i64, i64)>::try_from(found)?;
+            Ok((PublicKey(key), count as u64, bytes as u64))
+        })
+    }
+
+    /// How many messages there are.
+    pub fn count(&self) -> Result<u64> {
+        self.0.tally("messages")
+    }
+
+    /// Whether one of a conversation's unread messages is urgent.
     pub fn has_unread_urgent(&self, conversation: &PublicKey) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM messages INDEXED BY messages_urgent WHERE conversation = ? AND unread AND urgent)";
         self.0.value(sql, [conversation.0])

@@ -28,7 +28,8 @@ const TEXT_BYTES_MAX: usize = 64 * 1024;
 const FORM_OVERHEAD_BYTES: usize = 64 * 1024;
 /// What may be shown in the page. Nothing that can hold a script is here, SVG least of all.
 const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/webp"];
-const CROWDED: &str = "The disk is nearly full: strangers’ messages wait in the network until you make room";
+const CROWDED: &str =
+    "Strangers’ messages wait in the network until you make room on the disk, or read their earlier ones";
 const UNKNOWN_TYPE: &str = "application/octet-stream";
 
 struct App {

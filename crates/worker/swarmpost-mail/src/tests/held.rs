@@ -53,15 +53,26 @@ fn somebody_written_to_by_a_draft_is_no_stranger() {
     assert!(device.wanted().is_some());
 }
 
-/// While the disk has room, no text is held back, since any may be wanted.
 #[test]
-#[should_panic(expected = "past the strangers' budget")]
-fn open_k42_strangers_text_keeps_to_their_budget() {
-    let device = Device::new();
-    device.with(|tx| tx.set_disk_budget(DiskBudget { stranger_bytes: 10_000, ..DiskBudget::default() }));
-    let letter = |sequence| device.letter(sequence, &Message::text("spam ".repeat(200))).remove(0);
-    device.receive(0, &Vec::from_iter((1..=50).map(letter)));
-    assert!(device.shown().concat().len() <= 10_000, "past the strangers' budget");
+fn strangers_unseen_text_keeps_to_its_budget_and_the_rest_comes_once_that_is_read() {
+    let (device, spam) = (Device::new(), Message::text("spam ".repeat(1600)));
+    let (peer, to) = (peer(), Destination::Person(device.store.identity().address()));
+    let letter = |number: u128| {
+        swarmpost_envelope::seal(&peer, &to, MessageId(number.to_le_bytes()), Stamp::default(), &spam)
+    };
+    let letters = Vec::from_iter((0..1500).flat_map(|number| letter(number).unwrap()));
+    let fetch = || {
+        device.with(|tx| tx.incoming().open_kept());
+        for page in letters[device.cursor() as usize..].chunks(100) {
+            device.receive(device.cursor(), page);
+        }
+        device.with(|tx| Ok((tx.db.messages().count()?, tx.crowded_out()?)))
+    };
+    let (stored, waiting) = fetch();
+    assert!(stored * 9000 <= crowding::UNSEEN_BYTES_MAX && stored + waiting == 1500);
+    assert_eq!((fetch(), device.droppable(0)), ((stored, waiting), stored));
+    device.with(|tx| tx.mark_read(&peer.address().0, Row(stored as i64)));
+    assert_eq!(fetch(), (1500, 0));
 }
 
 #[test]
