@@ -23,6 +23,8 @@ One file for each decision: the problem, the options that were tried with their 
 
 - [The worker's store](client-store.md)
 - [Reshaping the client](client-reshape.md)
+- [One owner for a home](one-owner.md)
+- [One feed of news, and tokens](feed.md)
 - [The store's encryption, with search in mind](store-encryption.md)
 - [Rows, IDs and the order of display](rows-and-ids.md)
 - [A message apart from its deliveries](deliveries.md)

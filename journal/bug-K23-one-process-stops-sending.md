@@ -1,6 +1,6 @@
 # K23 and N165: a process that was suspended, or had no link, stopped all sending
 
-Status: partly fixed
+Status: fixed by [one owner](one-owner.md), which replaced the fixes below
 
 **Found by** its caveat in the documents. N165 was found by the tester of the worker's commands (a model).
 

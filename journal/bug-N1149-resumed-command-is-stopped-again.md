@@ -1,6 +1,6 @@
 # N1149: a command that is resumed just as another wakes it stays stopped
 
-Status: open
+Status: fixed by [one owner](one-owner.md): no command signals another
 
 **Found by** the tester of the clients (a model).
 

@@ -1,6 +1,6 @@
 # N1270: mail that `fetch` had printed was new to a library program
 
-Status: partly fixed
+Status: fixed by [the feed](feed.md), which removed the cost below
 
 **Found by** the clumsy worker, with seed 1207.
 

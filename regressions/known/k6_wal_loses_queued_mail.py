@@ -5,6 +5,7 @@ import os
 import time
 
 from local_network import CONTROL, Worker, need, up, verdict
+from owner import crash
 from rig import OFFLINE, Page, at, flip
 
 up()
@@ -14,7 +15,7 @@ for harm in "one flipped bit", "cut to half", "deleted":
     page = Page(sender, OFFLINE)
     at(sender, "send", reader.address, harm, "--timeout", 0, env=OFFLINE).must()
     time.sleep(2)
-    page.process.kill()
+    crash(sender.home, page.process.pid)
     page.process.wait()
     wal = sender.home / "mail.db-wal"
     size = wal.stat().st_size if wal.exists() else 0

@@ -4,6 +4,7 @@ is reported. Promises: U5, W30, docs/field-guide.md ("They are on disk by then")
 import signal
 
 from local_network import CONTROL, Worker, up, verdict
+from owner import crash
 from page_kit import end, key_of, picture, post
 from rig import OFFLINE, Page, at
 
@@ -13,6 +14,7 @@ me("contact", "add", "Amina", amina.address).must()
 page, key = Page(me, OFFLINE), key_of(me)
 post(page, key, "The north field", photo, photo=True)
 post(page, key, "Take the north road")
+crash(me.home, page.process.pid)
 end(page, signal.SIGKILL)
 if not CONTROL:
     (me.home / "mail.db-wal").unlink()

@@ -8,6 +8,7 @@ import time
 
 from link_tools import Follower, load
 from local_network import CONTROL, ROOT, Worker, each, up, verdict
+from owner import owner_of
 
 FILE_BYTES, ON, OFF, SECONDS = 160_000, 5, 10, 150
 up()
@@ -18,14 +19,14 @@ def takeovers(wire: Wire) -> int:
     worker, friend = Worker(), Worker()
     friend("send", worker.address, "--file", ROOT / "file", "--wait").must()
     worker("send", friend.address, "--file", ROOT / "file", "--timeout", 0).must()
-    began, count, lock = time.monotonic(), 0, open(worker.home / "transfers.lock")
+    began, owners = time.monotonic(), set()
     wire.drops = lambda way, packet: not CONTROL and (time.monotonic() - began) % (ON + OFF) > ON
     with wire.inside():
         followers = [Follower(worker) for _ in range(2)]
     while time.monotonic() < began + SECONDS and worker("outbox").must().out:
         time.sleep(1)
-        if not os.fstat(lock.fileno()).st_nlink:
-            count, lock = count + 1, open(worker.home / "transfers.lock")
+        owners.add(owner_of(worker.home))
+    count = len(owners - {None}) - 1
     print(
         f"{count} takeovers in {time.monotonic() - began:.0f} s; {wire.bytes[UP] / FILE_BYTES:.1f} times the file sent"
     )

@@ -51,6 +51,9 @@ enum Command {
     Node(NodeCommand),
     #[command(flatten)]
     Operator(operator::Command),
+    /// Own a home for the commands that call it. They start this themselves
+    #[command(hide = true)]
+    Owner,
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -69,6 +72,7 @@ fn main() {
     let output = Output::new(cli.json);
     let result = match cli.command {
         Command::Worker(command) => worker::run(command, cli.home, output),
+        Command::Owner => block_on(async { Ok(swarmpost_client::serve_as_owner().await?) }),
         Command::Hosting(command) => hosting::run(command, output),
         Command::Node(NodeCommand::Hosting(command)) => hosting::run_node(command, output),
         Command::Node(NodeCommand::Operator(command)) => operator::run_node(command, output),

@@ -116,11 +116,6 @@ impl Dialer {
         self.sockets.uses_proxy()
     }
 
-    /// See [`Sockets::is_exempt`].
-    pub fn is_exempt(&self, guard: std::net::SocketAddr) -> bool {
-        self.sockets.is_exempt(guard)
-    }
-
     /// [`Dialer::new`], so that a simulation replays. Keys do not come from `random`.
     pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
         Self {

@@ -17,6 +17,7 @@ mod udp_record;
 mod ways;
 
 pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
+pub use proxy::ProxySetting;
 pub use quinn;
 pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, tune_for_bad_links};
 pub use transport::STREAMS_MAX;

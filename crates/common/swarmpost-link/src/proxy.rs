@@ -26,7 +26,16 @@ pub struct ProxySockets {
     matcher: Option<Matcher>,
 }
 
-impl ProxySockets {
+/// The proxy that the environment asks for.
+pub struct ProxySetting {
+    variable: &'static str,
+    /// Its address, which may hold a password.
+    pub proxy: String,
+    /// `NO_PROXY`.
+    pub exempt: String,
+}
+
+impl ProxySetting {
     /// `None` if no proxy is asked for.
     pub fn from_environment() -> Option<Self> {
         let value = |name| {
@@ -35,10 +44,14 @@ impl ProxySockets {
         };
         let (variable, proxy) = VARIABLES.into_iter().find_map(|name| Some((name, value(name)?)))?;
         let exempt = value("no_proxy").or_else(|| value("NO_PROXY")).unwrap_or_default();
-        Some(Self {
-            variable,
-            matcher: Matcher::builder().all(usual_form(&proxy)).no(exempt).build_strict().ok(),
-        })
+        Some(Self { variable, proxy: usual_form(&proxy), exempt })
+    }
+}
+
+impl ProxySockets {
+    pub fn from_environment() -> Option<Self> {
+        let ProxySetting { variable, proxy, exempt } = ProxySetting::from_environment()?;
+        Some(Self { variable, matcher: Matcher::builder().all(proxy).no(exempt).build_strict().ok() })
     }
 
     /// The proxy for `guard`, and `guard` as the proxy is to be told it. `None` if `NO_PROXY` exempts it.
@@ -81,10 +94,6 @@ impl Sockets for ProxySockets {
 
     fn uses_proxy(&self) -> bool {
         true
-    }
-
-    fn is_exempt(&self, guard: SocketAddr) -> bool {
-        matches!(self.route(&guard.to_string()), Ok(None))
     }
 }
 

@@ -32,10 +32,6 @@ pub trait Sockets: Send + Sync {
     fn uses_proxy(&self) -> bool {
         false
     }
-    /// Whether a guard is dialled without that proxy all the same.
-    fn is_exempt(&self, _guard: SocketAddr) -> bool {
-        false
-    }
 }
 
 /// With its headers it is under 1,280 bytes, so that TCP fits a path that drops larger packets without a word.

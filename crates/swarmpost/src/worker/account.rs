@@ -12,7 +12,7 @@ use swarmpost_client::{Error, Home, Identity, Invite, Options};
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
-use super::{files, session::Session, suspending::put_off};
+use super::{files, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -49,12 +49,12 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
     let identity = secrets.identity()?;
     let passphrase = join.passphrase.then(|| first_passphrase(|| secrets.new_passphrase())).transpose()?;
-    let reclaimed = put_off(|| Ok(Home::reclaim(&session.folder, identity.clone())))?;
+    let reclaimed = Home::reclaim(&session.folder, identity.clone());
     let is_new = reclaimed.is_none();
     let (home, note) = match reclaimed {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.
-            if call(&home, ask::IsOwnNetwork { invite: invite.to_string() })
+            if call(session, &home, ask::IsOwnNetwork { invite: invite.to_string() })
                 .is_ok_and(|is_own| is_own != Some(true))
             {
                 return Err(Exit::BadInput.because(
@@ -74,7 +74,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 .to_owned(),
         ),
     };
-    call(&home, ask::NoteRestored { is_new })?;
+    call(session, &home, ask::NoteRestored { is_new })?;
     if join.passphrase {
         files::lock_away(session, &home)?;
     }
@@ -98,7 +98,8 @@ pub fn address(session: &Session, qr: bool) -> anyhow::Result<()> {
 
 fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
     // With a damaged store, the form without a check of the network reaches the same mailbox.
-    let address = call(home, ask::OwnAddress {}).unwrap_or_else(|_| home.identity().address().to_string());
+    let address =
+        call(session, home, ask::OwnAddress {}).unwrap_or_else(|_| home.identity().address().to_string());
     let mut text = address.clone();
     if qr {
         // Capitals make a smaller code. Blocks are drawn in the text's colour, which is light in most terminals.
@@ -109,8 +110,12 @@ fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()>
     session.output.result("address", &json!({ "address": address }), text)
 }
 
-fn call<R: swarmpost_client::Request>(home: &Home, request: R) -> anyhow::Result<R::Answer> {
-    Ok(Session::connect(home, Options { online: false, ..Options::default() })?.call(request)?)
+fn call<R: swarmpost_client::Request>(
+    session: &Session,
+    home: &Home,
+    request: R,
+) -> anyhow::Result<R::Answer> {
+    Ok(session.connect(home)?.call(request)?)
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {
@@ -134,7 +139,7 @@ pub fn passphrase(session: &Session, remove: bool) -> anyhow::Result<()> {
 /// The invite is tried first on a store that is thrown away, so that a wrong one cannot cut the worker off.
 pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
     let (invite, home) = (read_invite(invite)?, session.unlock()?);
-    let client = Session::connect(&home, Options { online: false, ..Options::default() })?;
+    let client = session.connect(&home)?;
     let foreign =
         || Exit::BadInput.because("that invite is for another network; use `init` with another --home");
     let is_own = |invite: &Invite| client.call(ask::IsOwnNetwork { invite: invite.to_string() });

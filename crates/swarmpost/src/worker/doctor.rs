@@ -4,8 +4,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
 
 use serde_json::json;
 use swarmpost_base::WallTime;
+use swarmpost_client::Handle;
 use swarmpost_client::requests as ask;
-use swarmpost_client::{Handle, Options};
 use swarmpost_wire::link::Obstacle;
 use tokio::time::timeout;
 
@@ -52,12 +52,13 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         report.add("downloads", Finding::Note(warning))?;
     }
     report.add("disk", free_space(home.path())?)?;
-    let store = match super::suspending::put_off(|| home.check()) {
+    let store = match super::repair::check(session, &home) {
         Ok(()) => Finding::Ok("every record passes its check".into()),
         Err(error) => Finding::Problem(error.to_string()),
     };
     if report.add("store", store)? {
-        let client = Session::connect(&home, Options::default())?;
+        let client = session.connect(&home)?;
+        client.set_online(true);
         report.add("clock", clock(&client)?)?;
         if report.add("link", link(&client, patience).await)? {
             report.add("mailbox", mailbox(&client, patience).await)?;

@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
+use swarmpost_client::feed::Token;
 use swarmpost_client::requests as ask;
 use swarmpost_client::{Error, Handle, Receive};
 
@@ -21,6 +22,9 @@ pub struct Fetch {
     /// Stay connected, and print messages as they arrive. It never times out
     #[arg(long)]
     follow: bool,
+    /// Print all that follows the message with this `token`, even if it has been printed before; `start` for everything
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<Token>,
     /// Where to write files [default: downloads in your --home; with a passphrase, nowhere]
     #[arg(long, value_name = "FOLDER")]
     downloads: Option<PathBuf>,
@@ -31,12 +35,11 @@ pub struct Fetch {
 pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let client = session.offline()?;
     let turn_wait = if fetch.follow { Duration::MAX } else { fetch.patience.timeout };
-    let mut printer = Printer::new(session, &client, fetch.downloads, turn_wait)?;
+    let mut printer = Printer::new(session, &client, fetch.after, fetch.downloads, turn_wait)?;
     let mut warnings = Warnings::new(session.output);
+    client.set_receive(if fetch.follow { Receive::Push } else { Receive::Manual });
     client.set_online(true);
-
     if fetch.follow {
-        client.set_receive(Receive::Push);
         let following = follow(&client, session.output, &mut printer, &mut warnings);
         let ended = link::until_interrupted::<()>(&client, following).await;
         printer.finish().await;

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use serde_json::json;
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::FileState;
-use swarmpost_client::{Downloads, Error, FREE_BYTES_MIN, Handle, Home, Options, Row, State};
+use swarmpost_client::{Downloads, Error, FREE_BYTES_MIN, Handle, Home, Row, State};
 
 use super::link::{self, Patience};
 use super::unfinished::{STAND_IN_NAME, Unfinished};
@@ -163,8 +163,7 @@ pub fn lock_away(session: &Session, home: &Home) -> anyhow::Result<()> {
     if !downloads.files().is_empty() {
         fs::remove_file(downloads.path().join(STAND_IN_NAME)).ok();
         let before = downloads.files().len();
-        downloads
-            .remove_copies(&Session::connect(home, Options { online: false, ..Options::default() })?, None)?;
+        downloads.remove_copies(&session.connect(home)?, None)?;
         if let removed @ 1.. = before.saturating_sub(downloads.files().len()) {
             session.output.note(format!(
                 "Removed {} from {}. `swarmpost save` writes any of them out again.",

@@ -3,6 +3,7 @@
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
+use swarmpost_client::feed::Topic;
 use swarmpost_client::requests::{self as ask, Goal, GroupChange, GroupWork, QueuedChange, Who};
 use swarmpost_client::social::{GroupEvent, GroupEventKind, InputError, Word};
 use swarmpost_client::{Error, Handle};
@@ -15,6 +16,7 @@ use super::{
     send::Delivery,
     session::Session,
     vouch::{ADVICE, vouch},
+    warnings::Warnings,
 };
 use crate::{exit::Exit, output::Output};
 
@@ -183,31 +185,6 @@ async fn catch_up(client: &Handle, key: PublicKey, error: &InputError, delivery:
     may_be_outdated
 }
 
-/// Tells a person, beside a command's own output, what has happened in their groups.
-pub fn tell_news(client: &Handle, output: Output) -> Result<(), Error> {
-    tell_events(client, output)?;
-    owed::ask(client, output)?;
-    for one in client.call(ask::GroupsInTrouble {})? {
-        output.note(format!("Warning: {}: {}.", one.0, one.1));
-    }
-    Ok(())
-}
-
-fn tell_events(client: &Handle, output: Output) -> Result<(), Error> {
-    for event in client.call(ask::TakeGroupEvents {})? {
-        let text = format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text);
-        match event.event {
-            // A question is put until it is answered, and not only when it is new.
-            GroupEventKind::Held => {}
-            GroupEventKind::YouWereRemoved => {
-                output.notice("loss", &json!({ "group": event.group, "key": event.key }), text)
-            }
-            _ => output.note(text),
-        }
-    }
-    Ok(())
-}
-
 /// Tries to send all that waits for a group. Being turned away is no refusal: it goes out after `rejoin`.
 async fn flush(client: &Handle, output: Output, key: &PublicKey, delivery: &Delivery) -> anyhow::Result<()> {
     let attempt = async |limit| {
@@ -247,7 +224,7 @@ async fn carry_out(
             }
             return Err(Exit::Refused.because(&failure.text));
         }
-        tell_events(client, output)?;
+        Warnings::new(output).tell_news(client, Topic::Groups)?;
     }
     if let Some(question) = owed.iter().find(|one| one.held && changes > 0 && done == "Left" && delivery.wait)
     {

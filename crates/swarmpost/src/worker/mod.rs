@@ -12,12 +12,10 @@ mod people;
 mod people_file;
 mod printer;
 mod repair;
-mod rousing;
 mod secrets;
 mod send;
 mod session;
 mod status;
-mod suspending;
 mod unfinished;
 mod vouch;
 mod warnings;
@@ -127,7 +125,8 @@ pub enum Switch {
 pub fn run(command: Command, home: Option<PathBuf>, output: Output) -> anyhow::Result<()> {
     let folder = home.or_else(|| Some(std::env::home_dir()?.join(".swarmpost")));
     let folder = folder.ok_or_else(|| Exit::BadInput.because("this user has no home folder; give --home"))?;
-    crate::block_on(dispatch(command, &Session { folder, output })).map_err(with_exit_code)
+    swarmpost_client::forbid_core_dumps()?;
+    crate::block_on(dispatch(command, &Session::new(folder, output))).map_err(with_exit_code)
 }
 
 async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {

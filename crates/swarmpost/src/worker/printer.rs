@@ -1,30 +1,27 @@
-//! Printing each new message once, whichever process received it.
+//! Printing the feed's mail: what is new, once, or all that follows a token.
 
-use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail};
 use serde::Serialize;
-use swarmpost_base::codec;
-pub use swarmpost_client::printed::LOCK_FILE;
+use swarmpost_client::feed::{Cursor, Mark, News, Token, Topic};
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{FileState, Line};
-use swarmpost_client::{Downloads, Entry, Error, Handle, Home, Row, State};
-use swarmpost_client::{printed::marks_in, requests::Mark};
-use tokio::sync::{MutexGuard, watch};
+use swarmpost_client::{Downloads, Error, Handle, Home, Row};
+use tokio::sync::watch;
 use tokio::{task::JoinSet, time::Instant};
 
-use super::{files, session::Session, suspending, whole_lines::WholeLines, words};
+use super::{files, session::Session, whole_lines::WholeLines, words};
 use crate::output::Output;
 
-/// Each message is marked in the lock file as soon as it is printed, and in the store with this many to a commit.
-const BATCH_MESSAGES: u32 = 256;
-/// Enough for a batch of [`Mark`]s.
-const LOCK_FILE_BYTES: usize = 32 * BATCH_MESSAGES as usize;
-const LOCK_RETRY: Duration = Duration::from_millis(20);
+const PAGE_MESSAGES: u32 = 256;
+/// After this, each line of a page is looked up again: it may have been deleted, or printed by another `fetch`.
+const PAGE_LASTS: Duration = Duration::from_millis(100);
+const TURN_RETRY: Duration = Duration::from_millis(20);
+const TURN_RENEWAL: Duration = Duration::from_secs(1);
 /// After a signal, how long a reader has to take the rest of a line that is larger than its pipe.
 const LAST_LINE_WAIT: Duration = Duration::from_secs(2);
 
@@ -40,16 +37,20 @@ impl Printer {
     pub fn new(
         session: &Session,
         client: &Handle,
+        after: Option<Token>,
         downloads: Option<PathBuf>,
         turn_wait: Duration,
     ) -> anyhow::Result<Self> {
-        let mut options = File::options();
-        let lock =
-            options.read(true).write(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
-        let (client, home) = (client.clone(), session.folder.clone());
-        let (output, out, printed) = (session.output, WholeLines::stdout()?, AtomicUsize::new(0));
-        let writer = Arc::new(Writer { client, output, out, home, downloads, lock, printed });
-        Ok(Self { writer, turn_wait, under_way: JoinSet::new() })
+        let writer = Writer {
+            client: client.clone(),
+            output: session.output,
+            out: WholeLines::stdout()?,
+            home: session.folder.clone(),
+            downloads,
+            after: after.map(Mutex::new),
+            printed: AtomicUsize::new(0),
+        };
+        Ok(Self { writer: Arc::new(writer), turn_wait, under_way: JoinSet::new() })
     }
 
     /// Prints what arrives until `work` ends, and then what is left.
@@ -64,9 +65,10 @@ impl Printer {
             let mut changes = self.writer.client.changes();
             loop {
                 let is_last = *ended.borrow_and_update();
-                self.print_new().await?;
-                if is_last {
-                    return anyhow::Ok(());
+                let printed = self.print_pages().await;
+                self.writer.client.end_turn().ok();
+                if printed.is_err() || is_last {
+                    return printed;
                 }
                 tokio::select! {
                     _ = ended.changed() => {}
@@ -84,42 +86,35 @@ impl Printer {
         self.writer.printed.load(Ordering::Relaxed)
     }
 
-    async fn print_new(&mut self) -> anyhow::Result<()> {
-        let mut turn = self.take_turn().await?;
+    async fn print_pages(&mut self) -> anyhow::Result<()> {
         loop {
+            self.await_turn().await?;
             let writer = self.writer.clone();
-            self.under_way.spawn_blocking(move || writer.print_batch());
-            let has_more = self.under_way.join_next().await.expect("one was just started")?;
-            if !matches!(has_more, Ok(true)) {
-                self.writer.lock.unlock()?;
-                return has_more.map(drop);
-            }
-            if suspending::is_wanted() {
-                self.writer.lock.unlock()?;
-                drop(turn);
-                turn = self.take_turn().await?;
+            self.under_way.spawn_blocking(move || writer.print_page());
+            let has_more = loop {
+                match tokio::time::timeout(TURN_RENEWAL, self.under_way.join_next()).await {
+                    Ok(printed) => break printed.expect("one was just started")??,
+                    // If the turn is lost, the next line finds that.
+                    Err(_) => drop(self.writer.may_print()),
+                }
+            };
+            if !has_more {
+                return Ok(());
             }
         }
     }
 
-    async fn take_turn(&self) -> anyhow::Result<MutexGuard<'static, ()>> {
+    async fn await_turn(&self) -> anyhow::Result<()> {
         let started = Instant::now();
-        loop {
-            while suspending::is_wanted() {
-                tokio::time::sleep(suspending::CHECK_GAP).await;
-            }
-            let turn = suspending::PRINTING.lock().await;
-            match self.writer.lock.try_lock() {
-                Err(TryLockError::WouldBlock) if started.elapsed() < self.turn_wait => {
-                    drop(turn);
-                    tokio::time::sleep(LOCK_RETRY).await;
-                }
-                Err(TryLockError::WouldBlock) => bail!(
+        while !self.writer.may_print()? {
+            if started.elapsed() >= self.turn_wait {
+                bail!(
                     "another `fetch` is still printing, perhaps into a pager; close it and fetch again. Nothing is lost"
-                ),
-                locked => return Ok(locked.map(|()| turn)?),
+                );
             }
+            tokio::time::sleep(TURN_RETRY).await;
         }
+        Ok(())
     }
 }
 
@@ -130,62 +125,54 @@ struct Writer {
     home: PathBuf,
     /// The folder that was asked for.
     downloads: Option<PathBuf>,
-    /// Keeps two `fetch`es from printing the same batch, without holding up the store while a pipe is full.
-    /// It also keeps the marks that are not yet in the store, in room that it took beforehand.
-    lock: File,
+    /// For a reader that keeps its own place, and so takes no turns.
+    after: Option<Mutex<Token>>,
     printed: AtomicUsize,
 }
 
 #[derive(Serialize)]
-struct Printed {
+struct Printed<'a> {
     #[serde(flatten)]
-    line: Line,
+    line: &'a Line,
     path: Option<String>,
+    token: Token,
 }
 
 impl Writer {
-    /// Stores the marks that an earlier batch could not, and makes sure of room for the next.
-    fn store_kept_marks(&self) -> anyhow::Result<()> {
-        let mut kept = vec![0; LOCK_FILE_BYTES];
-        if self.lock.read_exact_at(&mut kept, 0).is_ok() {
-            let marks = marks_in(&kept);
-            if marks.is_empty() {
-                return Ok(());
-            }
-            self.client.call(ask::MarkPrinted { marks })?;
-        }
-        self.lock.write_all_at(&[0; LOCK_FILE_BYTES], 0).context("cannot write in the home")
+    fn may_print(&self) -> Result<bool, Error> {
+        Ok(self.after.is_some() || self.client.take_turn()?)
     }
 
     /// Returns whether there may be more to print.
-    fn print_batch(&self) -> anyhow::Result<bool> {
-        self.store_kept_marks()?;
-        let entries = self.client.call(ask::ToPrint { limit: BATCH_MESSAGES })?;
-        if !entries.is_empty() {
-            self.client.call(ask::MoveLog {})?;
+    fn print_page(&self) -> anyhow::Result<bool> {
+        let mut after = self.after.as_ref().map(|after| after.lock().expect("a panic ends the program"));
+        let (cursor, asked_at) =
+            (after.as_deref().map_or(Cursor::New, |token| Cursor::After(*token)), Instant::now());
+        let page = self.client.call(ask::ReadFeed { topic: Topic::Mail, cursor, limit: PAGE_MESSAGES })?;
+        let lasts_until = (Instant::now() + PAGE_LASTS).min(asked_at + TURN_RENEWAL);
+        for (token, news) in &page.news {
+            let News::Message(line, mark) = news else { continue };
+            let text = self.render(line, *mark, *token)?;
+            if !self.out.await_room(&text)? {
+                return Ok(false);
+            }
+            // The next page has what has changed, in its place.
+            if (line.file.is_some() || Instant::now() > lasts_until) && !self.is_unchanged(*token, line)? {
+                break;
+            }
+            self.out.write(&text)?;
+            self.printed.fetch_add(1, Ordering::Relaxed);
+            after.iter_mut().for_each(|after| **after = *token);
+            self.client.note_printed(*mark)?;
         }
-        let printed = self.print_each(&entries);
-        if let Err(error) = self.store_kept_marks() {
-            self.lock.sync_data().ok();
-            return Err(error);
-        }
-        Ok(printed? && !entries.is_empty())
+        Ok(!page.news.is_empty())
     }
 
-    /// Returns `false` if it was stopped.
-    fn print_each(&self, entries: &[Entry]) -> anyhow::Result<bool> {
-        let mut marks = Vec::new();
-        for entry in entries {
-            // The next batch has what has changed, in its place.
-            let Some(line) = self.render(entry)? else { break };
-            if !self.out.print(&line)? {
-                return Ok(!self.out.is_stopped());
-            }
-            marks.push(Mark::of(entry));
-            self.lock.write_all_at(&codec::encode(&marks), 0).context("cannot write in the home")?;
-            self.printed.fetch_add(1, Ordering::Relaxed);
-        }
-        Ok(true)
+    fn is_unchanged(&self, token: Token, line: &Line) -> Result<bool, Error> {
+        let file_state = |line: &Line| line.file.as_ref().map(|file| file.state);
+        let now = || self.client.call(ask::GetNews { token, only_new: self.after.is_none() });
+        Ok(self.may_print()?
+            && matches!(now()?, Some(News::Message(now, _)) if file_state(&now) == file_state(line)))
     }
 
     /// Files in the home would undo what a passphrase is for, and one may be set while this follows.
@@ -200,13 +187,15 @@ impl Writer {
             Err(Error::NoMessage) => return Ok(None),
             Err(error @ Error::Unpack) => {
                 self.output.note(format!("#{row}: {error}."));
-
                 return Ok(None);
             }
             message => message?.data,
         };
         // Unpacking is slow, and the file may have been deleted meanwhile, or a passphrase set.
-        let is_kept = find(&self.client, row)?.is_some_and(|entry| !entry.file_deleted);
+        let is_kept = match self.client.call(ask::GetEntry { row }) {
+            Err(Error::NoMessage) => false,
+            entry => !entry?.file_deleted,
+        };
         let Some(folder) = self.folder().filter(|_| is_kept) else { return Ok(None) };
         match files::write_copy(&self.client, &self.home, row, &folder, name, &data) {
             // The store keeps it for `save`.
@@ -218,39 +207,17 @@ impl Writer {
         }
     }
 
-    /// `None` if another command has deleted or changed the message since it was listed.
-    fn render(&self, entry: &Entry) -> anyhow::Result<Option<String>> {
-        let is_unchanged = || {
-            let is_same = |now: Entry| now.state == entry.state && now.file_deleted == entry.file_deleted;
-            Ok::<_, Error>(find(&self.client, entry.row)?.is_some_and(is_same))
-        };
-        let whole = entry.state == State::Delivered;
-        let Some(line) = self.client.call(ask::GetLines { rows: vec![entry.row] })?.remove(0) else {
-            return Ok(None);
-        };
-        if !is_unchanged()? {
-            return Ok(None);
-        }
-        let mut path = None;
-        if let Some(file) = line
-            .file
-            .as_ref()
-            .filter(|file| whole && file.state == FileState::Here && self.folder().is_some())
-        {
-            path = self.write_file(entry.row, &file.name)?.map(|path| path.to_string_lossy().into_owned());
-            if !is_unchanged()? {
-                return Ok(None);
+    /// Writes the message's file out too.
+    fn render(&self, line: &Line, mark: Mark, token: Token) -> anyhow::Result<String> {
+        let path = match &line.file {
+            Some(file) if mark.is_whole() && file.state == FileState::Here && self.folder().is_some() => {
+                self.write_file(line.row, &file.name)?.map(|path| path.to_string_lossy().into_owned())
             }
-        }
-        let text = words::message(&line, path.as_deref());
-        Ok(Some(self.output.render(if whole { "message" } else { "preview" }, &Printed { line, path }, text)))
-    }
-}
-
-fn find(client: &Handle, row: Row) -> Result<Option<Entry>, Error> {
-    match client.call(ask::GetEntry { row }) {
-        Err(Error::NoMessage) => Ok(None),
-        entry => entry.map(Some),
+            _ => None,
+        };
+        let (kind, text) =
+            (if mark.is_whole() { "message" } else { "preview" }, words::message(line, path.as_deref()));
+        Ok(self.output.render(kind, &Printed { line, path, token }, text))
     }
 }
 

@@ -2,10 +2,10 @@
 
 use serde::Serialize;
 use serde_json::json;
-use swarmpost_base::WallTime;
-use swarmpost_client::{Error, Row, Salvage, StoreMode};
+use swarmpost_client::requests as ask;
+use swarmpost_client::{Error, Home, Row, Salvage};
 
-use super::{account::read_invite, session::Session, suspending::put_off, words::count};
+use super::{account::read_invite, session::Session, words::count};
 
 /// `--json` has all of the rows.
 const ROWS_LISTED_MAX: usize = 20;
@@ -18,19 +18,23 @@ pub fn repair(session: &Session, invite: Option<&str>) -> anyhow::Result<()> {
         salvage: &'a Salvage,
     }
     let (home, invite) = (session.unlock()?, invite.map(read_invite).transpose()?);
-    let salvage = put_off(|| match home.check() {
-        Err(Error::Damaged(_)) => home.rebuild(invite.as_ref()).map(Some),
-        Err(error) => Err(error),
-        Ok(()) => home.store(StoreMode::Shared)?.read(WallTime(0), |tx| tx.untold_salvage()),
-    })?;
+    let salvage = match check(session, &home) {
+        Err(Error::Damaged(_)) => {
+            session.leave();
+            Some(home.rebuild(invite.as_ref())?)
+        }
+        checked => checked.and_then(|()| session.connect(&home)?.call(ask::UntoldSalvage {}))?,
+    };
     let Some(salvage) = &salvage else {
         let text = "The store is sound. Nothing was changed.";
         return session.output.result("repair", &json!({ "rebuilt": false }), text);
     };
     session.output.result("repair", &Repaired { rebuilt: true, salvage }, describe(salvage))?;
-    Ok(put_off(|| {
-        home.store(StoreMode::Shared)?.write(WallTime(0), |tx| tx.set_untold_salvage(None)).map(drop)
-    })?)
+    Ok(session.connect(&home)?.call(ask::NoteSalvageTold {})?)
+}
+
+pub fn check(session: &Session, home: &Home) -> Result<(), Error> {
+    session.connect(home)?.call(ask::CheckStore {})
 }
 
 fn describe(salvage: &Salvage) -> String {

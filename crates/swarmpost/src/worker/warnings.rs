@@ -1,14 +1,15 @@
-//! Warnings about mail that is gone or soon will be. The store keeps what is yet to be told, whichever command learnt it.
+//! Warnings about mail that is gone or soon will be, and news of groups.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use serde_json::json;
 use swarmpost_base::WallTime;
+use swarmpost_client::feed::{Cursor, News, Page, Token, Topic};
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{Missed, Owed};
+use swarmpost_client::social::{GroupEventKind, Owed};
 use swarmpost_client::{Error, Handle, Row};
 
-use super::groups;
+use super::owed;
 use super::words::{count, time};
 use crate::output::Output;
 
@@ -16,13 +17,13 @@ use crate::output::Output;
 const EXPIRY_WARNING: Duration = Duration::from_hours(4 * 24);
 const EXPIRY_REMINDER: Duration = Duration::from_hours(24);
 
+const LOSS: &str = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
+
 /// Says each thing once, however often it is asked to look.
 pub struct Warnings {
     output: Output,
-    /// What has been told, while a full disk keeps that out of the store.
-    unrecorded: Option<Missed>,
-    /// Likewise, the messages that have failed.
-    failed: BTreeSet<Row>,
+    /// How far this command has read on each topic. So it misses nothing that another command tells meanwhile.
+    read: Vec<(Topic, Token)>,
     /// The questions and troubles of groups that were last told.
     standing: (Vec<Owed>, Vec<(String, String)>),
     /// When it last warned of files that will expire, and how many have waited ever since.
@@ -33,26 +34,19 @@ pub struct Warnings {
 
 impl Warnings {
     pub fn new(output: Output) -> Self {
-        Self {
-            output,
-            unrecorded: None,
-            failed: BTreeSet::new(),
-            standing: Default::default(),
-            expiring: None,
-            is_crowded: false,
-        }
+        Self { output, read: Vec::new(), standing: Default::default(), expiring: None, is_crowded: false }
     }
 
     pub fn tell(&mut self, client: &Handle) -> Result<(), Error> {
-        self.tell_missed(client)?;
-        self.tell_failed(client)?;
+        self.tell_news(client, Topic::Warnings)?;
         self.tell_of_groups(client)?;
         self.tell_lasting(client)
     }
 
     /// All but the mail that was missed, also by a removal, which is left for a command that fetches.
     pub fn tell_lasting(&mut self, client: &Handle) -> Result<(), Error> {
-        if !client.call(ask::HasGroupEvents {})?.1 {
+        let waiting = self.page(client, Topic::Groups)?.news;
+        if !waiting.iter().any(|(_, news)| matches!(news, News::Group { is_removed: true, .. })) {
             self.tell_of_groups(client)?;
         }
         self.tell_crowded(client)?;
@@ -71,55 +65,71 @@ impl Warnings {
         Ok(())
     }
 
-    fn tell_missed(&mut self, client: &Handle) -> Result<(), Error> {
-        self.record(client)?;
-        let Some(missed) = client.call(ask::Untold {})? else { return Ok(()) };
-        let kinds = [
-            ("expired", missed.expired, "expired before you could fetch"),
-            ("dropped", missed.dropped, "dropped by another of your devices before this one fetched"),
-            ("unopened", missed.unopened, "from a newer Swarmpost, to be opened when you upgrade"),
-        ];
-        for (kind, number, what) in kinds.into_iter().filter(|(_, number, _)| *number > 0) {
+    fn page(&self, client: &Handle, topic: Topic) -> Result<Page, Error> {
+        let own = self.read.iter().find(|(read, _)| *read == topic).map(|(_, token)| Cursor::After(*token));
+        client.call(ask::ReadFeed {
+            topic,
+            cursor: own.unwrap_or(Cursor::Reader(reader(topic))),
+            limit: u32::MAX,
+        })
+    }
+
+    /// Tells what no command had told when this one began. Returns whether there was any.
+    pub fn tell_news(&mut self, client: &Handle, topic: Topic) -> Result<bool, Error> {
+        let Page { news, end } = self.page(client, topic)?;
+        self.read.retain(|(read, _)| *read != topic);
+        self.read.push((topic, end));
+        if news.is_empty() {
+            return Ok(false);
+        }
+        news.into_iter().try_for_each(|(_, news)| self.tell_one(client, news))?;
+        client.call(ask::Advance { reader: reader(topic), to: end }).map(|()| true)
+    }
+
+    fn tell_one(&self, client: &Handle, news: News) -> Result<(), Error> {
+        let missed = |kind, number, what| {
             let text = format!("warning: {} {what}", count(number, "message"));
             self.output.notice(kind, &json!({ "count": number }), text);
-        }
-        if missed.losses > 0 {
-            let text = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
-            self.output.notice("loss", &json!({}), text);
-        }
-        self.unrecorded = Some(missed);
-        self.record(client)
-    }
-
-    fn tell_failed(&mut self, client: &Handle) -> Result<(), Error> {
-        let rows = client.call(ask::UnmentionedFailures {})?;
-        for &row in &rows {
-            if self.failed.insert(row) {
+        };
+        match news {
+            News::Message(..) => {}
+            News::Expired(number) => missed("expired", number, "expired before you could fetch"),
+            News::Dropped(number) => {
+                missed("dropped", number, "dropped by another of your devices before this one fetched")
+            }
+            News::Unopened(number) => {
+                missed("unopened", number, "from a newer Swarmpost, to be opened when you upgrade")
+            }
+            News::Loss => self.output.notice("loss", &json!({}), LOSS),
+            News::Failed(row) => {
                 let why = why_failed(client, row)?;
-                let text = format!("warning: #{row} was {why}");
-                self.output.notice("failed", &json!({ "row": row, "reason": why }), text);
+                self.output.notice(
+                    "failed",
+                    &json!({ "row": row, "reason": why }),
+                    format!("warning: #{row} was {why}"),
+                );
+            }
+            News::Group { event, .. } => {
+                let text = format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text);
+                match event.event {
+                    // A question is put until it is answered, and not only when it is new.
+                    GroupEventKind::Held => {}
+                    GroupEventKind::YouWereRemoved => {
+                        self.output.notice("loss", &json!({ "group": event.group, "key": event.key }), text)
+                    }
+                    _ => self.output.note(text),
+                }
             }
         }
-        if !rows.is_empty() {
-            client.call(ask::MarkMentioned { rows })?;
-        }
-        self.failed.clear();
-        Ok(())
-    }
-
-    fn record(&mut self, client: &Handle) -> Result<(), Error> {
-        if let Some(missed) = &self.unrecorded {
-            client.call(ask::MarkTold { missed: missed.clone() })?;
-        }
-        self.unrecorded = None;
         Ok(())
     }
 
     fn tell_of_groups(&mut self, client: &Handle) -> Result<(), Error> {
-        let (has_events, _) = client.call(ask::HasGroupEvents {})?;
+        let had_events = self.tell_news(client, Topic::Groups)?;
         let standing = (client.call(ask::Questions {})?, client.call(ask::GroupsInTrouble {})?);
-        if has_events || standing != self.standing {
-            groups::tell_news(client, self.output)?;
+        if had_events || standing != self.standing {
+            owed::ask(client, self.output)?;
+            standing.1.iter().for_each(|(group, why)| self.output.note(format!("Warning: {group}: {why}.")));
             self.standing = standing;
         }
         Ok(())
@@ -143,6 +153,11 @@ impl Warnings {
         self.expiring = Some((recent.map_or(now, |(then, _)| then), files));
         Ok(())
     }
+}
+
+/// The commands share one cursor for each topic.
+fn reader(topic: Topic) -> String {
+    format!("commands: {topic:?}")
 }
 
 /// To follow a message, or a count of them, of which `row` is one.

@@ -9,7 +9,6 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 
-use super::suspending;
 use crate::output::write_whole_line;
 
 /// What a pipe takes in one piece once it says that it has room.
@@ -43,18 +42,14 @@ impl WholeLines {
         self.is_stopped.load(Ordering::Relaxed)
     }
 
-    /// Returns `false`, with nothing written, if it was stopped first or the process is to be suspended.
-    pub fn print(&self, line: &str) -> io::Result<bool> {
-        if !self.await_room(line.len() + 1)? {
-            return Ok(false);
-        }
-        write_whole_line(&self.out, line).map(|()| true)
+    pub fn write(&self, line: &str) -> io::Result<()> {
+        write_whole_line(&self.out, line)
     }
 
-    /// Waits here, and not in the write, which a signal would leave half done.
-    fn await_room(&self, bytes: usize) -> io::Result<bool> {
-        let mut gap = DRAIN_GAP_MIN;
-        while !self.is_stopped() && !suspending::is_wanted() {
+    /// Waits here, and not in the write, which a signal would leave half done. Returns `false` if it was stopped first.
+    pub fn await_room(&self, line: &str) -> io::Result<bool> {
+        let (bytes, mut gap) = (line.len() + 1, DRAIN_GAP_MIN);
+        while !self.is_stopped() {
             let mut out = [PollFd::new(&self.out, PollFlags::OUT)];
             match poll(&mut out, Some(&STOP_CHECK)) {
                 Ok(0) | Err(Errno::INTR) => continue,

@@ -178,15 +178,18 @@ pub struct Running {
 }
 
 impl Running {
-    /// How often each of its threads has gone to sleep so far.
-    pub fn sleeps(&self) -> BTreeMap<PathBuf, u64> {
+    /// How often each of its threads, and of its `owner`'s, has gone to sleep so far.
+    pub fn sleeps(&self, owner: rustix::process::Pid) -> BTreeMap<PathBuf, u64> {
         let of_thread = |thread: std::fs::DirEntry| {
             let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
             let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
             Some((thread.path(), count.trim().parse().ok()?))
         };
-        std::fs::read_dir(format!("/proc/{}/task", self.child.id()))
-            .unwrap()
+        [rustix::process::Pid::from_child(&self.child), owner]
+            .into_iter()
+            .flat_map(|process| {
+                std::fs::read_dir(format!("/proc/{}/task", process.as_raw_nonzero())).unwrap()
+            })
             .flatten()
             .filter_map(of_thread)
             .collect()

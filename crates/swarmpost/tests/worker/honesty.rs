@@ -254,10 +254,7 @@ fn status_leaves_the_news_of_a_removal_for_a_fetch() {
     worker.ok(&["sync"]);
     admin.ok(&["group", "remove", "team", &worker.address, "--wait"]);
     let page = worker.start(&["ui"]);
-    eventually(|| {
-        let store = Home::unlock(&worker.home, None).unwrap().store(StoreMode::Shared).unwrap();
-        store.read(WallTime(0), |tx| tx.has_untold_removal()).unwrap()
-    });
+    eventually(|| worker.json(&["group", "list"])[0]["group"]["state"] == "removed");
     drop(page);
     worker.status();
     assert!(worker.run(&["--json", "fetch"]).stderr.contains("\"loss\""));

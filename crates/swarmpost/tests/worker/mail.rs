@@ -2,8 +2,6 @@
 
 use swarmpost_map::NodeRole;
 
-use std::sync::mpsc::RecvTimeoutError::Timeout;
-
 use crate::harness::*;
 
 #[test]
@@ -78,19 +76,21 @@ fn without_a_quorum_a_send_is_refused_and_stays_queued() {
 
 #[test]
 fn a_finished_fetch_succeeds_though_the_outbox_is_stuck() {
-    let world = World::running();
+    let mut world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
     alice.send(&bob.address, "in");
     bob.ok(&["send", &alice.address, "out", "--timeout", "0"]);
-    // As if a command that has a link, and gets nowhere, had the job of sending.
-    let lock = std::fs::File::create(bob.home.join("transfers.lock")).unwrap();
-    lock.lock().unwrap();
-    let (_running, ended) = std::sync::mpsc::channel::<()>();
-    std::thread::spawn(move || {
-        while ended.recv_timeout(std::time::Duration::from_millis(50)).is_err_and(|why| why == Timeout) {
-            lock.set_len(0).unwrap();
-        }
+    let map = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = swarmpost_client::Options { online: false, ..Default::default() };
+        swarmpost_client::Client::open(&swarmpost_client::Home::unlock(&alice.home, None).unwrap(), options)
+            .unwrap()
+            .map()
     });
+    for (node, _) in
+        map.map().unwrap().relays.iter().filter(|(_, relay)| relay.duty == swarmpost_map::Duty::Send)
+    {
+        world.network.node(*node).kill().unwrap();
+    }
     assert_eq!(texts(&bob.json(&["fetch", "--timeout", "3"])), ["in"]);
     assert_eq!(texts(&bob.json(&["outbox"])), ["out"]);
 }

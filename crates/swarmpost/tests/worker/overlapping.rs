@@ -1,16 +1,12 @@
 //! Calls and commands that run at once on one home.
 
-use std::{fs::File, time::Duration};
+use std::time::Duration;
 
-use swarmpost_base::WallTime;
-use swarmpost_client::{Client, Error, Home, Options, Refusal, StoreMode, Tx};
-use swarmpost_mail::{Parcel, Verdict};
+use swarmpost_client::{Client, Home, Options};
+use swarmpost_map::Policy;
 use tokio::time::timeout;
 
 use crate::harness::*;
-
-/// What a sending process does with a message's head.
-type Work<'a> = dyn Fn(&Tx, &[Parcel]) -> Result<(), Error> + 'a;
 
 #[test]
 fn a_fetch_ends_however_often_others_are_begun() {
@@ -32,29 +28,17 @@ fn a_fetch_ends_however_often_others_are_begun() {
 }
 
 #[test]
-fn sync_does_not_succeed_while_another_process_tries_a_refused_message_again() {
-    let world = World::running();
-    let ann = world.worker("ann");
-    ann.ok(&["send", &ann.address, "refused", "--timeout", "0"]);
-    // This test stands in for the process that sends the outbox.
-    let lock = File::create(ann.home.join("transfers.lock")).unwrap();
-    lock.lock().unwrap();
-    let (store, mailbox) =
-        (Home::unlock(&ann.home, None).unwrap().store(StoreMode::Shared).unwrap(), ann.key().mailbox());
-    let write = |work: &Work| {
-        let with_head = |tx: &Tx| work(tx, &[tx.outgoing().head_parcel(&mailbox, 1)?.unwrap()]);
-        store.write(WallTime(0), with_head).unwrap();
-    };
-    let refuse = |tx: &Tx, head: &[Parcel]| tx.outgoing().mark_refused(&mailbox, head, &Refusal::MailboxFull);
-    write(&refuse);
+fn sync_does_not_succeed_while_another_caller_has_a_refused_message_tried_again() {
+    let world = World::with_policy(Policy { mailbox_bytes_max: 20_000, ..Policy::default() });
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    for _ in 0..4 {
+        ann.ok(&["send", &bob.address, &"x".repeat(7000), "--no-compress", "--timeout", "0"]);
+    }
+    let _follower = ann.start(&["fetch", "--follow"]);
     std::thread::scope(|scope| {
-        let sync = scope.spawn(|| ann.run(&["sync", "--timeout", "120"]));
-        eventually(|| !store.read(WallTime(0), |tx| tx.outgoing().is_settled()).unwrap());
-        write(&|tx, head| refuse(tx, head).and_then(|()| tx.outgoing().open_attempt(head)));
-        eventually(|| store.read(WallTime(0), |tx| tx.summary()).unwrap().last_sync.is_some());
-        std::thread::sleep(Duration::from_secs(2));
-        write(&|tx, head| tx.outgoing().close_attempt(head, Verdict::NotStored));
-        assert_eq!(sync.join().unwrap().code, 3);
+        for _ in 0..4 {
+            scope.spawn(|| (0..3).for_each(|_| assert_eq!(ann.run(&["sync", "--timeout", "120"]).code, 3)));
+        }
     });
 }
 

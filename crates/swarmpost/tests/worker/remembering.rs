@@ -180,12 +180,7 @@ fn a_device_that_finds_no_group_after_a_loss_says_so_in_its_first_fetch_and_its_
 
 #[test]
 fn mail_that_was_shown_early_keeps_its_rows_and_its_order_when_the_swarm_loses_it() {
-    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(|counts| lose_what_was_shown(counts, false));
-}
-
-#[test]
-fn it_does_so_too_if_the_catch_up_is_finished_beside_another_process() {
-    lose_what_was_shown((10, 135), true);
+    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(lose_what_was_shown);
 }
 
 #[test]
@@ -225,7 +220,7 @@ fn flush_tries_a_refused_invitation_again() {
 }
 
 /// Of 130 messages the swarm keeps the first few, and then gets more.
-fn lose_what_was_shown((kept, all): (usize, usize), is_second_process: bool) {
+fn lose_what_was_shown((kept, all): (usize, usize)) {
     let mut world = World::running();
     let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
     let sent: Vec<_> = (0..all).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
@@ -253,10 +248,7 @@ fn lose_what_was_shown((kept, all): (usize, usize), is_second_process: bool) {
 
     copy_disks(&mut world, &restored, "backup", "data");
     send(&sent[130..], &bob.address);
-    let lock = fs::File::create(bob.home.join("transfers.lock")).unwrap();
-    if is_second_process {
-        lock.lock().unwrap();
-    }
+
     let printed = bob.json(&["fetch"]);
     let mut expected = sent.clone();
     expected.retain(|text| !sent[kept..130].contains(text) || texts(&early).contains(text));

@@ -182,10 +182,11 @@ fn an_idle_follower_rests_and_still_sends_what_another_process_queues() {
     assert_eq!(follower.next_line()["text"], "one");
     // A rate can only be measured over time. The first seconds go to the send link, and to looks after the last commit.
     thread::sleep(Duration::from_secs(10));
-    let before = follower.sleeps();
+    let owner = crate::owner::owner_of(&alice).unwrap();
+    let before = follower.sleeps(owner);
     thread::sleep(Duration::from_secs(10));
     let sleeps: u64 =
-        follower.sleeps().iter().map(|(thread, count)| count - before.get(thread).unwrap_or(&0)).sum();
+        follower.sleeps(owner).iter().map(|(thread, count)| count - before.get(thread).unwrap_or(&0)).sum();
     println!("{sleeps} wake-ups in 10 s");
     assert!((1..=50).contains(&sleeps), "{sleeps} wake-ups in 10 s");
     alice.ok(&["send", &bob.address, "two", "--wait", "--timeout", "2"]);

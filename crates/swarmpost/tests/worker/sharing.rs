@@ -8,10 +8,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::harness::*;
 use crate::routes::{Proxy, closed_address, use_proxy};
 
-fn is_sending(worker: &Worker) -> bool {
-    File::open(worker.home.join("transfers.lock")).unwrap().try_lock_shared().is_err()
-}
-
 #[test]
 fn mail_leaves_past_a_suspended_follower_which_then_carries_on() {
     let world = World::running();
@@ -21,15 +17,7 @@ fn mail_leaves_past_a_suspended_follower_which_then_carries_on() {
     let mut follower = command.stderr(Stdio::null()).spawn().unwrap();
     let signal = |signal| kill_process(Pid::from_child(&follower), signal).unwrap();
     eventually(|| !alice.status()["last_sync"].is_null());
-    // Nothing can write past a process that is stopped inside a write.
-    let store = swarmpost_client::Home::unlock(&alice.home, None).unwrap().store(Default::default()).unwrap();
-    let stop = |_: &swarmpost_client::Tx| {
-        signal(Signal::STOP);
-        let stat = format!("/proc/{}/stat", follower.id());
-        eventually(|| fs::read_to_string(&stat).unwrap().contains(") T "));
-        Ok::<_, swarmpost_client::Error>(())
-    };
-    store.write(Default::default(), stop).unwrap();
+    signal(Signal::STOP);
     let sent = alice.run(&["send", &bob.address, "urgent", "--urgent", "--wait"]);
     signal(Signal::CONT);
     alice.ok(&["send", &bob.address, "later", "--timeout", "0"]);
@@ -45,7 +33,7 @@ fn mail_leaves_past_a_follower_that_has_no_link() {
     let (mut alice, bob) = (world.worker("alice"), world.worker("bob"));
     use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{nowhere}"));
     let _follower = alice.start(&["fetch", "--follow"]);
-    eventually(|| is_sending(&alice));
+    eventually(|| crate::owner::is_owned(&alice));
     alice.environment.clear();
     alice.send(&bob.address, "help");
     assert_eq!(bob.fetch(), ["help"]);
@@ -87,21 +75,6 @@ fn a_store_is_not_upgraded_under_an_earlier_program() {
 }
 
 #[test]
-#[should_panic(expected = "nothing was queued")]
-fn open_k23_mail_is_queued_past_another_program_that_is_suspended_inside_a_write() {
-    let world = World::stopped();
-    let ann = world.worker("ann");
-    let store = swarmpost_client::Home::unlock(&ann.home, None).unwrap().store(Default::default()).unwrap();
-    let _suspended = store.database().write().unwrap();
-    let mut command = Command::new(PROGRAM);
-    command.arg("--home").arg(&ann.home).args(["send", &ann.address, "urgent", "--timeout", "0"]);
-    let mut send = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(15));
-    send.kill().unwrap();
-    assert!(send.wait().unwrap().success(), "nothing was queued");
-}
-
-#[test]
 fn a_follower_that_exempts_the_guards_by_their_addresses_counts_as_having_no_proxy() {
     let (world, (nowhere, _kept)) = (World::running(), closed_address());
     let (mut alice, bob) = (world.worker("alice"), world.worker("bob"));
@@ -116,12 +89,12 @@ fn a_follower_that_exempts_the_guards_by_their_addresses_counts_as_having_no_pro
 }
 
 #[test]
-fn ctrl_z_waits_until_a_command_holds_up_no_other() {
+fn a_command_that_gets_ctrl_z_holds_up_no_other() {
     others_get_past_a_command_that_is_sent(Signal::TSTP);
 }
 
 #[test]
-fn a_command_that_sigstop_catches_with_a_lock_is_woken_to_give_it_up() {
+fn nor_does_one_that_sigstop_catches() {
     others_get_past_a_command_that_is_sent(Signal::STOP);
 }
 
@@ -152,18 +125,16 @@ fn others_get_past_a_command_that_is_sent(signal: Signal) {
         kill_process(Pid::from_child(child), signal).unwrap();
         eventually(|| is_stopped(child));
     };
-    let is_locked = |name| File::open(bob.home.join(name)).is_ok_and(|file| file.try_lock().is_err());
 
     // Its pipe fills, so it is in the middle of a batch.
     let paged = start(&["fetch"]);
     eventually(|| rustix::io::ioctl_fionread(paged.stdout.as_ref().unwrap()).unwrap() > 0);
     suspend(&paged);
-    let was_locked = signal == Signal::TSTP && is_locked("printing.lock");
-    let rest = if was_locked { Vec::new() } else { bob.fetch() };
+    let rest = bob.fetch();
     eventually(|| is_stopped(&paged));
     kill_process(Pid::from_child(&paged), Signal::CONT).unwrap();
     let stdout = String::from_utf8(paged.wait_with_output().unwrap().stdout).unwrap();
-    assert!(!was_locked && !rest.is_empty());
+    assert!(!rest.is_empty());
     assert!([texts(&Ran { code: 0, stdout, stderr: String::new() }.lines()), rest].concat() == written);
 
     // A large file passes through the log, so this is inside its write.
@@ -225,26 +196,21 @@ fn ctrl_z_stops_no_command_that_ignores_it_or_that_no_shell_could_resume() {
 }
 
 #[test]
-fn ctrl_z_waits_for_a_command_that_is_opening_its_store() {
+fn ctrl_z_on_a_command_whose_store_is_being_opened_holds_up_no_other() {
     let world = World::stopped();
     let ann = world.worker("ann");
-    // A command that finds a log takes this turn before it opens the store.
+    // An owner that finds a log takes this turn before it opens the store.
     let _store = swarmpost_client::Home::unlock(&ann.home, None).unwrap().store(Default::default()).unwrap();
     let turn = File::create(ann.home.join("turn.lock")).unwrap();
     turn.lock().unwrap();
     let mut command = Command::new(PROGRAM);
     std::os::unix::process::CommandExt::process_group(&mut command, 0);
     let mut follower = command.arg("--home").arg(&ann.home).args(["fetch", "--follow"]).spawn().unwrap();
-    let waiter = format!(" {} ", follower.id());
-    eventually(|| {
-        let locks = fs::read_to_string("/proc/locks").unwrap();
-        locks.lines().any(|lock| lock.contains("->") && lock.contains(&waiter))
-    });
-    kill_process(Pid::from_child(&follower), Signal::TSTP).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    let was_stopped = is_stopped(&follower);
-    drop(turn);
+    eventually(|| crate::owner::is_owned(&ann));
+    rustix::process::kill_process_group(Pid::from_child(&follower), Signal::TSTP).unwrap();
     eventually(|| is_stopped(&follower));
+    drop(turn);
+    let other = ann.run(&["low-data", "on"]);
     follower.kill().and_then(|()| follower.wait()).unwrap();
-    assert!(!was_stopped);
+    assert_eq!(other.code, 0, "{other:?}");
 }

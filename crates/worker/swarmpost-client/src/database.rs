@@ -6,8 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, config::DbConfig};
-use swarmpost_base::{WallTime, system_random};
+use rusqlite::{Connection, OpenFlags, config::DbConfig};
+use swarmpost_base::system_random;
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
@@ -16,7 +16,7 @@ use crate::overwriting::{Overwriting, has_foreign_log};
 use crate::wreck::PAGE_BYTES;
 use crate::{Downloads, Error, Home, Result, Store, machine, wiping};
 
-/// How long to wait for another process's transaction.
+/// How long to wait for the transaction of a tool, such as one for backups.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Together, long enough for an earlier release's brief command to end.
 const UPGRADE_TRIES: u32 = 100;
@@ -33,7 +33,7 @@ const UNUSED_PAGES_MAX: i64 = 1024;
 /// How a store on disk is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StoreMode {
-    /// Every commit is fsynced, and other processes may use the store too.
+    /// Every commit is fsynced, and other processes may call the core.
     #[default]
     Shared,
     /// For load tests: one process only, and no fsync. It survives a crash of the process, but not a power cut.
@@ -57,9 +57,9 @@ struct Folder {
 }
 
 /// A file's device and inode.
-type FileId = (u64, u64);
+pub(crate) type FileId = (u64, u64);
 
-fn id_of(path: &Path) -> Option<FileId> {
+pub(crate) fn id_of(path: &Path) -> Option<FileId> {
     path.metadata().ok().map(|facts| (facts.dev(), facts.ino()))
 }
 
@@ -229,15 +229,4 @@ fn start_vacuuming(store: &Store, just_upgraded: bool, free_bytes: u64) -> Resul
     let vacuumed = connection.execute_batch("PRAGMA temp_store = FILE; PRAGMA auto_vacuum = FULL; VACUUM");
     connection.execute_batch("PRAGMA temp_store = MEMORY").and(vacuumed)?;
     Ok(store.database().empty_log()?)
-}
-
-/// Checks every row, and that the file's header still allows writing.
-pub(crate) fn check(store: &Store) -> Result<()> {
-    store.read(WallTime(0), |tx| tx.check_integrity())?;
-    match store.database().write().map_err(Error::from) {
-        Err(Error::Store(error)) if error.sqlite_error_code() == Some(ErrorCode::ReadOnly) => {
-            Err(Error::Damaged("it cannot be written".into()))
-        }
-        began => began.map(drop),
-    }
 }

@@ -1,21 +1,19 @@
 //! Gives the engine real links and clocks.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
-use swarmpost_core::{Context, Core, Kind, Request};
+use swarmpost_core::{Call, Core, Value, feed::Mark};
 use swarmpost_link::GuardEvent;
 use swarmpost_map::Duty;
 use swarmpost_wire::link::LinkId;
-use tokio::sync::{Notify, broadcast, mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 
-use crate::engine::{Engine, Output};
-use crate::routing::Direct;
-use crate::sharing::Sharing;
-use crate::transfer_lock::{Backlog, TransferLock};
-use crate::{Error, Event, GuardLinks, Observer, Options, Result, Tx, Usage, WallClock};
+use crate::engine::Output;
+use crate::owner::{CallerId, Callers};
+use crate::printed::{MARKS_MAX, MarkFile};
+use crate::{Error, Event, GuardLinks, Observer, Options, Result, Usage, WallClock};
 
 /// The data used is recorded this often while it is worth a write, and otherwise seldom.
 const USAGE_INTERVAL: Duration = Duration::from_secs(5);
@@ -24,7 +22,7 @@ const USAGE_BYTES_MIN: u64 = 2048;
 /// The runtime's timers stop while the device sleeps, so one that fell due meanwhile is at most this late.
 const IDLE_WAIT: Duration = Duration::from_secs(60);
 /// Link events that may wait, and so the most that one transaction takes in.
-const INBOX_EVENTS: usize = 32;
+pub(crate) const INBOX_EVENTS: usize = 32;
 const BROADCAST_EVENTS: usize = 1024;
 
 /// The clock that counts sleep, so that a device which wakes knows that its polls are due and its links stale.
@@ -33,7 +31,7 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-type Inbox = mpsc::Receiver<(LinkId, GuardEvent)>;
+pub(crate) type Inbox = mpsc::Receiver<(LinkId, GuardEvent)>;
 
 /// The instant of a [`Moment`] in this process's events.
 pub fn instant_of(at: Moment) -> Instant {
@@ -45,31 +43,12 @@ pub(crate) fn moment() -> Moment {
     Moment::default() + Duration::try_from(clock_gettime(CLOCK)).unwrap_or_default()
 }
 
-/// A panic in a caller's transaction rolls it back, and leaves the driver sound.
-pub(crate) fn lock(driver: &Mutex<Driver>) -> MutexGuard<'_, Driver> {
-    driver.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-pub(crate) async fn run(driver: Weak<Mutex<Driver>>, mut inbox: Inbox, wake: Arc<Notify>) {
-    let mut events = Vec::new();
-    while let Some(next) = driver.upgrade().map(|driver| lock(&driver).step(std::mem::take(&mut events))) {
-        tokio::select! {
-            _ = inbox.recv_many(&mut events, INBOX_EVENTS) => {}
-            () = wake.notified() => {}
-            () = tokio::time::sleep_until(instant_of(next).into()) => {}
-        }
-    }
-}
-
 pub(crate) struct Driver {
     pub core: Core,
     links: GuardLinks,
-    sharing: Option<Sharing>,
-    foreign_version: i64,
+    pub callers: Callers,
+    marks: Option<MarkFile>,
     online: bool,
-    /// With the version of the map that it was worked out for.
-    direct: Option<(u64, Direct)>,
-    stopped: bool,
     wall_clock: WallClock,
     observer: Option<Observer>,
     events: Option<broadcast::Sender<Event>>,
@@ -80,70 +59,108 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(mut core: Core, sharing: Option<Sharing>, options: Options) -> Result<(Self, Inbox)> {
-        let engine = &mut core.engine;
-        engine.set_receive(options.receive);
-        engine.set_transfers(sharing.is_none());
-        if engine.used_tcp() {
+    pub(crate) fn new(
+        mut core: Core,
+        options: Options,
+        callers: Callers,
+        mut marks: Option<MarkFile>,
+        changes: watch::Sender<()>,
+    ) -> (Self, Inbox) {
+        core.printed = marks.as_mut().map(MarkFile::read).unwrap_or_default();
+        if core.engine.used_tcp() {
             options.dialer.expect_tcp();
         }
-        let foreign_version = engine.store().foreign_version()?;
+
         let (link_events, inbox) = mpsc::channel(INBOX_EVENTS);
         let mut driver = Self {
             core,
             usage_recorded: options.dialer.bytes(),
-            direct: None,
+
             links: GuardLinks::new(options.dialer, link_events),
-            sharing,
-            foreign_version,
+            callers,
+            marks,
             online: false,
-            stopped: false,
             wall_clock: options.wall_clock,
             observer: options.observer,
             events: None,
-            changes: watch::Sender::new(()),
+            changes,
             revision: 0,
             usage_recorded_at: moment(),
         };
-        // Even offline, taking the lock for one step settles the attempts that a dead process left open.
-        driver.with_lock(|lock, _| lock.try_take());
-        driver.set_online(options.online);
-        Ok((driver, inbox))
+        driver.follow_callers();
+        if !driver.online {
+            // That settles the attempts which a dead owner left open.
+            driver.step(Vec::new());
+        }
+        (driver, inbox)
     }
 
     pub(crate) fn now(&self) -> Now {
         Now::new(moment(), (self.wall_clock)())
     }
 
-    pub(crate) fn changes(&self) -> watch::Receiver<()> {
-        self.changes.subscribe()
-    }
-
     pub(crate) fn subscribe(&mut self) -> broadcast::Receiver<Event> {
         self.events.get_or_insert_with(|| broadcast::Sender::new(BROADCAST_EVENTS)).subscribe()
     }
 
-    pub(crate) fn set_online(&mut self, online: bool) {
-        self.online = online;
-        self.core.set_online(moment(), online);
-        if !online {
-            self.step(Vec::new());
+    pub(crate) fn is_to_end(&self) -> bool {
+        self.callers.ends_at().is_some_and(|at| at <= moment())
+    }
+
+    /// Connects or hangs up, after callers have come, gone or changed their wishes.
+    pub(crate) fn follow_callers(&mut self) {
+        self.store_marks();
+        let receive = self.callers.receive().filter(|_| !self.is_to_end());
+        receive.into_iter().for_each(|receive| self.core.engine.set_receive(receive));
+        if std::mem::replace(&mut self.online, receive.is_some()) != self.online {
+            self.core.set_online(moment(), self.online);
+            if !self.online {
+                self.step(Vec::new());
+            }
         }
     }
 
-    /// Ends all work at once, as a crash would.
-    pub(crate) fn stop(&mut self) {
-        self.stopped = true;
-        self.links.close_all();
+    pub(crate) fn with_core<T>(&mut self, work: impl FnOnce(&mut Core, Now) -> T) -> T {
+        let now = self.now();
+        let value = work(&mut self.core, now);
+        if let Some(file) = self.marks.as_mut().filter(|file| file.count != self.core.printed.len())
+            && let Err(error) = file.write(&self.core.printed)
+        {
+            tracing::debug!(%error, "a crash now would have the last lines printed again");
+        }
+        value
+    }
+
+    pub(crate) fn call(&mut self, caller: CallerId, call: Call) -> Result<Value> {
+        if self.callers.is_barred(caller) {
+            return Err(Error::RoundProxy);
+        }
+        let may_queue = self.callers.may_queue(caller);
+        self.with_core(|core, now| core.call(now, may_queue, call))
+    }
+
+    /// Fails if there is no room for the marks of what would be printed.
+    pub(crate) fn take_turn(&mut self, caller: CallerId) -> Result<bool> {
+        self.marks.as_mut().map_or(Ok(()), |file| file.write(&self.core.printed))?;
+        Ok(self.callers.take_turn(caller, moment()))
+    }
+
+    pub(crate) fn note_printed(&mut self, mark: Mark) {
+        if self.core.printed.len() == MARKS_MAX {
+            self.store_marks();
+        }
+        self.with_core(|core, _| core.printed.push(mark));
+    }
+
+    /// If that fails, they stay in their file.
+    pub(crate) fn store_marks(&mut self) {
+        self.with_core(|core, now| core.store_printed(now.wall)).ok();
     }
 
     /// Runs the engine once, and returns when to run it again.
-    fn step(&mut self, events: Vec<(LinkId, GuardEvent)>) -> Moment {
+    pub(crate) fn step(&mut self, events: Vec<(LinkId, GuardEvent)>) -> Moment {
         let now = self.now();
-        if self.stopped {
-            return now.moment + IDLE_WAIT;
-        }
-        self.watch_others(now);
+
         for (link, event) in events {
             self.core.engine.handle(now.moment, link, GuardLinks::input(event));
         }
@@ -154,14 +171,12 @@ impl Driver {
         self.record_usage(now);
         let next = self.core.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
-        if !self.online {
-            self.with_lock(|lock, _| lock.release());
-        }
-        if std::mem::replace(&mut self.revision, self.core.engine.revision()) != self.revision {
+        self.callers.note_links(now.moment, || do_links_work(&self.core, now));
+        if std::mem::replace(&mut self.revision, self.core.revision()) != self.revision {
             self.changes.send_replace(());
         }
-        let look = self.sharing.as_mut().map(|sharing| sharing.next_look(now.moment));
-        next.into_iter().chain(look).fold(now.moment + IDLE_WAIT, Moment::min)
+
+        next.into_iter().chain(self.callers.ends_at()).fold(now.moment + IDLE_WAIT, Moment::min)
     }
 
     fn act(&mut self, output: Output) {
@@ -173,79 +188,6 @@ impl Driver {
         if let Some(events) = &self.events {
             events.send(event).ok();
         }
-    }
-
-    fn watch_others(&mut self, now: Now) {
-        self.announce_route();
-        if self.online {
-            self.with_lock(|lock, engine| {
-                let backlog = || engine.store().read(now.wall, backlog).unwrap_or(Backlog::Nothing);
-                // A holder that can only read, or whose store is gone, must not say that it is at work.
-                let can_send = || {
-                    let waiting =
-                        engine.store().read(now.wall, |tx| Ok::<_, Error>(tx.tables().outbox().count()?));
-                    waiting.is_ok_and(|waiting| waiting == 0 || engine.link_for(Duty::Send).is_some())
-                };
-                let is_able = engine.link().is_some() && (!(lock.is_held() && lock.is_asked()) || can_send());
-                lock.contend(now.moment, is_able, backlog);
-            });
-        }
-        if self.sharing.is_some()
-            && let Ok(version) = self.core.engine.store().foreign_version()
-            && std::mem::replace(&mut self.foreign_version, version) != version
-        {
-            self.core.engine.reload();
-        }
-    }
-
-    fn announce_route(&mut self) {
-        let direct = if self.online { self.direct() } else { Direct::None };
-        if let Some(sharing) = &mut self.sharing {
-            sharing.routing.announce(direct);
-        }
-    }
-
-    fn direct(&mut self) -> Direct {
-        let (dialer, map) = (self.links.dialer(), self.core.engine.map());
-        if !dialer.uses_proxy() {
-            return Direct::All;
-        }
-        if self.direct.is_none_or(|(version, _)| version != map.version())
-            && let Ok(invite) = self.core.engine.store().read(self.now().wall, |tx| tx.invite())
-        {
-            self.direct = Some((map.version(), Direct::of(dialer, map, &invite)));
-        }
-        self.direct.map_or(Direct::None, |(_, direct)| direct)
-    }
-
-    /// Tells the engine if `act` has taken the lock or lost it.
-    fn with_lock(&mut self, act: impl FnOnce(&mut TransferLock, &Engine)) {
-        let Some(Sharing { lock, .. }) = &mut self.sharing else { return };
-        let was_held = lock.is_held();
-        act(lock, &self.core.engine);
-        if lock.is_held() != was_held {
-            self.core.engine.set_transfers(!was_held);
-        }
-    }
-
-    pub(crate) fn write<T, E: From<Error>>(
-        &mut self,
-        work: impl FnOnce(&Tx) -> Result<T, E>,
-    ) -> Result<T, E> {
-        self.core.write(self.now().wall, work)
-    }
-
-    /// With a proxy, this queues nothing that another process would send or fetch without one.
-    pub(crate) fn call<R: Request>(&mut self, request: R) -> Result<R::Answer> {
-        let mut may_queue = true;
-        if R::KIND == Kind::Command {
-            // This process must not take a lock of its own, from before its map changed, for another's.
-            self.announce_route();
-            let direct = self.direct();
-            may_queue = !self.sharing.as_ref().is_some_and(|others| others.routing.would_go_round(direct));
-        }
-        let context = Context { now: self.now(), key: None, may_queue };
-        request.carry_out(&mut self.core, &context)
     }
 
     fn record_usage(&mut self, now: Now) {
@@ -270,13 +212,7 @@ impl Driver {
     }
 }
 
-fn backlog(tx: &Tx) -> Result<Backlog> {
-    let outbox = tx.tables().outbox();
-    Ok(if outbox.rows(1)?.is_empty() && tx.downloading().is_done()? {
-        Backlog::Nothing
-    } else if outbox.attempting()?.is_empty() {
-        Backlog::Waiting
-    } else {
-        Backlog::InFlight
-    })
+fn do_links_work(core: &Core, now: Now) -> bool {
+    let waiting = || core.engine.store().read(now.wall, |tx| Ok::<_, Error>(tx.tables().outbox().count()?));
+    core.engine.link().is_some() && (core.engine.link_for(Duty::Send).is_some() || matches!(waiting(), Ok(0)))
 }

@@ -22,10 +22,6 @@ impl GuardLinks {
         Self { dialer, open: BTreeMap::new(), events }
     }
 
-    pub(crate) fn dialer(&self) -> &Dialer {
-        &self.dialer
-    }
-
     /// Bytes sent and received so far.
     pub fn bytes(&self) -> (u64, u64) {
         self.dialer.bytes()

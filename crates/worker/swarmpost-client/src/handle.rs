@@ -4,16 +4,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmpost_core::{Request, Ticket};
+use swarmpost_core::{Call, Context, Key, Kind, Request, Ticket, Value, decode, encode, feed::Mark};
 use swarmpost_map::Duty;
 use swarmpost_wire::link::Obstacle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::client::Host;
+use crate::host::Host;
+use crate::owner::{CallerId, Order, Remote, Wish};
 use crate::requests::{self, Step, Who};
 use crate::social::Line;
-use crate::{Address, Downloads, Dropped, Error, LinkReport, Message, Packed, Receive, Result, Row, State};
+use crate::{
+    Address, Downloads, Dropped, Error, Home, Identity, LinkReport, Message, Packed, Receive, Result, Row,
+    State,
+};
 
 /// How long past its timeout [`Handle::wait_saved`] waits for an attempt that is under way.
 const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -25,32 +29,135 @@ const LINES_AT_ONCE: usize = 256;
 /// Calls that are not `async` do not wait for the network, and block while the store works.
 #[derive(Clone)]
 pub struct Handle {
-    pub(crate) host: Arc<Host>,
-    pub(crate) address: Address,
-    pub(crate) home: Option<PathBuf>,
+    carrier: Arc<Carrier>,
+    address: Address,
+    home: Option<PathBuf>,
+}
+
+pub(crate) enum Carrier {
+    Own(Arc<Host>),
+    Remote(Arc<Remote>),
+}
+
+impl Carrier {
+    fn leave(&self) {
+        match self {
+            Self::Own(host) => host.close(),
+            Self::Remote(remote) => remote.leave(),
+        }
+    }
+}
+
+impl Drop for Carrier {
+    fn drop(&mut self) {
+        self.leave();
+    }
 }
 
 impl Handle {
-    /// Makes any of the [`requests`].
+    /// Calls the home's owner. If there is none, it starts `swarmpost` from the `PATH` as one. It begins offline.
+    pub fn connect(home: &Home) -> Result<Self> {
+        Self::connect_with(home, "swarmpost")
+    }
+
+    /// The same, with another `program`. Given the argument `owner`, that must call [`crate::serve_as_owner`].
+    pub fn connect_with(home: &Home, program: impl Into<PathBuf>) -> Result<Self> {
+        let remote = Remote::connect(home, program.into(), Wish::new(false, Receive::Manual))?;
+        Ok(Self::new(Carrier::Remote(remote), home.identity(), Some(home)))
+    }
+
+    pub(crate) fn new(carrier: Carrier, identity: &Identity, home: Option<&Home>) -> Self {
+        Self {
+            carrier: Arc::new(carrier),
+            address: identity.address(),
+            home: home.map(|home| home.path().into()),
+        }
+    }
+
+    /// Makes any of the [`requests`]. A command takes effect once, even if the owner is killed meanwhile.
     pub fn call<R: Request>(&self, request: R) -> Result<R::Answer> {
-        self.host.call(request)
+        let may_repeat = R::KIND == Kind::Command && matches!(*self.carrier, Carrier::Remote(_));
+        self.call_under(may_repeat.then(|| Key(rand::random())), request)
+    }
+
+    /// The same under a key of the caller's own, so that the caller may be killed and repeat it too.
+    pub fn call_under<R: Request>(&self, key: Option<Key>, request: R) -> Result<R::Answer> {
+        match &*self.carrier {
+            Carrier::Remote(remote) => decode(&remote.order(Order::Call(Call {
+                name: R::NAME.into(),
+                with: encode(&request)?,
+                key,
+            }))?),
+            Carrier::Own(host) => {
+                let work = |driver: &mut crate::driver::Driver| {
+                    driver.with_core(|core, now| {
+                        request.carry_out(core, &Context { now, key, may_queue: true })
+                    })
+                };
+                if R::KIND == Kind::Query { host.look(work)? } else { host.with_driver(work)? }
+            }
+        }
+    }
+
+    fn order(&self, order: Order) -> Result<Value> {
+        match &*self.carrier {
+            Carrier::Own(host) => host.obey(CallerId::FIRST, order),
+            Carrier::Remote(remote) => remote.order(order),
+        }
     }
 
     /// Signals whenever the store or the link has changed, whoever changed it.
     pub fn changes(&self) -> watch::Receiver<()> {
-        let mut changes = self.host.changes.clone();
-        changes.mark_unchanged();
-        changes
+        match &*self.carrier {
+            Carrier::Own(host) => host.changes.subscribe(),
+            Carrier::Remote(remote) => remote.changes(),
+        }
     }
 
     /// Connects, or hangs up. While no caller is online, nothing is sent and messages wait in the outbox.
     pub fn set_online(&self, online: bool) {
-        self.host.with_driver(|driver| driver.set_online(online));
+        self.change_wish(|wish| wish.set_online(online));
+        if online {
+            // Whoever watches an owner also replaces it.
+            self.changes();
+        }
     }
 
-    /// Chooses when to fetch.
+    /// Chooses when to fetch. The core fetches as often as any caller that is online has asked.
     pub fn set_receive(&self, receive: Receive) {
-        self.host.with_driver(|driver| driver.core.engine.set_receive(receive));
+        self.change_wish(|wish| wish.receive = receive);
+    }
+
+    /// Whatever stops this fails the next call too.
+    fn change_wish(&self, change: impl FnOnce(&mut Wish)) {
+        match &*self.carrier {
+            Carrier::Own(host) => {
+                drop(host.with_callers(|callers| callers.change_wish(CallerId::FIRST, change)))
+            }
+            Carrier::Remote(remote) => drop(remote.change_wish(change)),
+        }
+    }
+
+    /// Takes the turn to hand on new mail, so that no other caller does so too. It is false if another has it.
+    ///
+    /// Ask again each second: it lapses after three, so that a suspended caller holds up no other.
+    pub fn take_turn(&self) -> Result<bool> {
+        decode(&self.order(Order::TakeTurn)?)
+    }
+
+    /// Gives that turn back.
+    pub fn end_turn(&self) -> Result<()> {
+        self.order(Order::EndTurn).map(drop)
+    }
+
+    /// Notes that a message of the feed has been handed on, and is new to nobody from now on. It waits for no commit.
+    pub fn note_printed(&self, mark: Mark) -> Result<()> {
+        self.order(Order::Printed(mark)).map(drop)
+    }
+
+    /// Ends this caller and its clones, as dropping them all does. If it is the last, the store is closed on return.
+    pub fn leave(&self) {
+        self.carrier.leave();
     }
 
     /// Hangs up and records the data used.

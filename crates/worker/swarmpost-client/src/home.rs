@@ -9,9 +9,6 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
-use crate::routing::Routing;
-use crate::sharing::Sharing;
-use crate::transfer_lock::TransferLock;
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
 use crate::{database, machine};
@@ -28,7 +25,8 @@ const NEXT_STORE_FILE: &str = "mail.db.next";
 const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
-const LOCK_FILE: &str = "transfers.lock";
+/// Locked by the process that owns the home, or is making it.
+pub(crate) const OWNER_FILE: &str = "owner.lock";
 /// There until a new home has its key. Only then is a store without a key known to hold nothing.
 const UNFINISHED_FILE: &str = "unfinished.lock";
 const SET_ASIDE_PREFIX: &str = "damaged-";
@@ -188,7 +186,7 @@ impl Home {
         Ok(())
     }
 
-    /// Opens the store.
+    /// Opens the store itself, for a test or a tool. An owner that is running does not hear of what that changes.
     pub fn store(&self, mode: StoreMode) -> Result<Store> {
         match self.open_store(mode) {
             Err(Error::Replaced) => self.set_foreign_log_aside().and_then(|()| self.open_store(mode)),
@@ -255,7 +253,7 @@ impl Home {
 
     /// Reads all of the store, and fails with [`Error::Damaged`] if it needs [`Home::rebuild`].
     pub fn check(&self) -> Result<()> {
-        database::check(&self.store(StoreMode::Shared)?)
+        self.store(StoreMode::Shared)?.check()
     }
 
     /// Makes a new store of all that is intact in a damaged one, which is only read, and is then set aside.
@@ -346,17 +344,17 @@ impl Home {
         Store::vault(&self.identity).open(sealed).map_err(|_| Error::NoInvite)
     }
 
-    /// The locks that say which process sends the outbox and downloads attachments, and how.
-    pub(crate) fn sharing(&self, wake: std::sync::Arc<tokio::sync::Notify>) -> Result<Sharing> {
-        let lock = self.path.join(LOCK_FILE);
-        let lock = TransferLock::open(lock.clone()).map_err(at(&lock))?;
-        // The program may change its working folder.
-        let routing = std::path::absolute(&self.path).and_then(|home| Routing::new(&home));
-        Ok(Sharing::new(&self.path, lock, routing.map_err(at(&self.path))?, wake))
+    pub(crate) fn unlocked(path: PathBuf, identity: Identity) -> Self {
+        Self { path, identity }
+    }
+
+    /// The same home, whatever the working folder is later.
+    pub(crate) fn with_whole_path(&self) -> Result<Self> {
+        Ok(Self { path: std::path::absolute(&self.path).map_err(at(&self.path))?, ..self.clone() })
     }
 
     fn lock_file(&self) -> Result<File> {
-        let path = self.path.join(LOCK_FILE);
+        let path = self.path.join(OWNER_FILE);
         private().open(&path).map_err(at(&path))
     }
 

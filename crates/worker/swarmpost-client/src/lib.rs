@@ -25,19 +25,17 @@ mod driver;
 mod guard_links;
 mod handle;
 mod home;
+mod host;
 mod machine;
 mod options;
 mod overwriting;
+mod owner;
 mod preparing;
-#[doc(hidden)]
-pub mod printed;
-mod routing;
-mod sharing;
-mod transfer_lock;
+mod printed;
 mod wiping;
 mod wreck;
 
-pub use client::{Client, WeakClient};
+pub use client::Client;
 pub use database::StoreMode;
 pub use downloads::Downloads;
 pub use driver::instant_of;
@@ -46,7 +44,8 @@ pub use guard_links::GuardLinks;
 pub use handle::Handle;
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
-pub use swarmpost_core::{Request, requests};
+pub use owner::{forbid_core_dumps, serve_as_owner};
+pub use swarmpost_core::{Key, Request, feed, requests};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{
     Address, Destination, Identity, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError, abort_on_other_panics,

@@ -1,29 +1,52 @@
-//! The marks that `swarmpost fetch` keeps beside the store, for what it has printed and not yet marked there.
+//! Keeps the marks of what has been printed until the store has them, in room that was taken beforehand.
+//!
+//! A commit for each line would be slow, and on a full disk impossible.
 
-use std::{fs, path::Path};
+use std::fs::{self, File};
+use std::io::{Seek, Write};
+use std::path::{Path, PathBuf};
 
-use swarmpost_base::{WallTime, codec};
-use swarmpost_mail::Store;
+use swarmpost_base::codec;
+use swarmpost_core::feed::Mark;
 
-use crate::requests::Mark;
+use crate::Result;
+use crate::home::{at, private};
 
-/// The file in the home that holds them.
-pub const LOCK_FILE: &str = "printing.lock";
+const FILE: &str = "printing.lock";
+/// With so many, they go to the store.
+pub(crate) const MARKS_MAX: usize = 256;
+const FILE_BYTES: usize = 32 * MARKS_MAX;
 
-/// Those that a [`LOCK_FILE`] holds.
-pub fn marks_in(file: &[u8]) -> Vec<Mark> {
-    codec::decode_prefix(file).map(|(marks, _)| marks).unwrap_or_default()
+pub(crate) struct MarkFile {
+    path: PathBuf,
+    open: Option<File>,
+    /// How many it holds.
+    pub count: usize,
 }
 
-/// Keeps what a `fetch` printed before it was killed, or ran out of room, from being new to another program.
-///
-/// The file stays as it is for the next `fetch`, since storing these marks twice does no harm. A full disk keeps no client from opening.
-pub(crate) fn store_kept_marks(home: &Path, store: &Store, now: WallTime) {
-    let mut marks = marks_in(&fs::read(home.join(LOCK_FILE)).unwrap_or_default());
-    marks.retain(|mark| mark.is_whole);
-    if !marks.is_empty()
-        && let Err(error) = store.write(now, |tx| marks.iter().try_for_each(|mark| mark.store(tx)))
-    {
-        tracing::debug!(%error, "cannot mark what `fetch` has printed");
+impl MarkFile {
+    pub(crate) fn of(home: &Path) -> Self {
+        Self { path: home.join(FILE), open: None, count: 0 }
+    }
+
+    /// What an earlier owner has left.
+    pub(crate) fn read(&mut self) -> Vec<Mark> {
+        let bytes = fs::read(&self.path).unwrap_or_default();
+        let marks: Vec<_> = codec::decode_prefix(&bytes).map(|(marks, _)| marks).unwrap_or_default();
+        self.count = marks.len();
+        marks
+    }
+
+    /// The first write takes the room for all.
+    pub(crate) fn write(&mut self, marks: &[Mark]) -> Result<()> {
+        let mut bytes = codec::encode(marks);
+        if self.open.is_none() {
+            bytes.resize(bytes.len().max(FILE_BYTES), 0);
+        }
+        let mut file =
+            self.open.take().map_or_else(|| private().open(&self.path), Ok).map_err(at(&self.path))?;
+        file.rewind().and_then(|()| file.write_all(&bytes)).map_err(at(&self.path))?;
+        (self.open, self.count) = (Some(file), marks.len());
+        Ok(())
     }
 }

@@ -56,6 +56,7 @@ fn outbox(home: &Home) -> Result<Vec<Message>> {
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.retain(|file| !file.ends_with("owner.socket"));
     files.sort();
     files
 }
@@ -152,10 +153,10 @@ fn an_identity_is_never_overwritten() {
 #[tokio::test]
 async fn a_client_hears_of_what_another_writes_to_the_same_home() {
     let (_folder, home) = new_home(None);
-    let (watcher, writer) = (open(&home).unwrap(), open(&home).unwrap());
+    let (watcher, writer) = (open(&home).unwrap(), swarmpost_client::Handle::connect(&home).unwrap());
     tokio::task::yield_now().await;
     let mut changes = watcher.changes();
-    let row = queue(&writer, 0);
+    let row = writer.post(&identity().address().to_string(), message(0)).unwrap();
     tokio::time::timeout(std::time::Duration::from_secs(30), changes.changed()).await.unwrap().unwrap();
     assert_eq!(watcher.read(|tx| tx.content(row)).unwrap(), message(0));
 }
@@ -325,6 +326,7 @@ async fn nothing_is_queued_into_a_store_that_has_been_replaced() {
     assert!(matches!(client.read(|tx| tx.summary()), Err(Error::Replaced)));
     drop(client);
     queue(&next, 1);
+    drop(next);
     assert_eq!(outbox(&home).unwrap(), [message(0), message(1)]);
 }
 
@@ -568,7 +570,7 @@ async fn a_home_is_not_opened_while_another_machine_has_it() {
     assert!(matches!(open(&home), Err(Error::OtherMachine(_))));
     assert!(matches!(home.rebuild(None), Err(Error::OtherMachine(_))));
     drop(theirs);
-    let (_first, _second) = (open(&home).unwrap(), open(&home).unwrap());
+    let (_first, _second) = (open(&home).unwrap(), home.store(Default::default()).unwrap());
 }
 
 #[tokio::test]

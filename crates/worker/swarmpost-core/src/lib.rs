@@ -4,6 +4,7 @@
 //! can be serialized, so a caller may be in another process or language. Whoever hosts a core also drives its
 //! [`Core::engine`], after each request that is not a query.
 
+pub mod feed;
 mod request;
 pub mod requests;
 mod rounds;
@@ -12,31 +13,35 @@ pub use ciborium::Value;
 use rand::RngExt;
 pub use request::{Call, Context, Key, Kind, Request, decode, encode};
 pub use rounds::Ticket;
+use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{Random, WallTime};
 use swarmpost_engine::Engine;
 use swarmpost_mail::{Error, Event, Result, Tx};
 
+use crate::feed::Mark;
 use crate::rounds::Rounds;
 
 /// One device.
 pub struct Core {
     /// Give it the links' inputs, and carry out its outputs. Pass its events to [`Core::hear`].
     pub engine: Engine,
+    /// What readers have handed on, and the store has yet to be told. Every transaction sees it as marked.
+    pub printed: Vec<Mark>,
     rounds: Rounds,
     own_pages: u64,
+    /// How many changes to rows have been rolled back.
+    undone: u64,
 }
 
 impl Core {
     /// Takes an engine over.
     pub fn new(engine: Engine, random: &mut Random) -> Self {
-        Self { engine, rounds: Rounds::new(random.random()), own_pages: 0 }
+        Self { engine, rounds: Rounds::new(random.random()), own_pages: 0, printed: Vec::new(), undone: 0 }
     }
 
     /// Carries out a request that has come from elsewhere. [`Request::carry_out`] does so without the encoding.
     pub fn call(&mut self, now: swarmpost_base::Now, may_queue: bool, call: Call) -> Result<Value> {
-        let found = requests::ALL.iter().copied().flatten().find(|(name, _)| *name == call.name);
-        let (_, carry_out) =
-            found.ok_or_else(|| Error::BadCall(format!("nothing is called {:?}", call.name)))?;
+        let (_, _, carry_out) = call.named()?;
         carry_out(self, &Context { now, key: call.key, may_queue }, &call.with)
     }
 
@@ -55,26 +60,98 @@ impl Core {
         }
     }
 
-    /// Runs `work` in one transaction. What it changes then leaves the store's log, where damage could undo it unnoticed.
+    /// A number that changes whenever the store or the link has.
+    pub fn revision(&self) -> u64 {
+        self.engine.revision() - self.undone
+    }
+
+    /// Runs `work` on one consistent view of the store.
+    pub fn read<T, E: From<Error>>(
+        &mut self,
+        wall: WallTime,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<T, E> {
+        if self.store_printed(wall).is_ok() {
+            return self.engine.store().read(wall, work);
+        }
+        // A transaction that is rolled back needs no room on the disk.
+        let (printed, mut seen) = (self.printed.clone(), None);
+        let undone = self.commit::<(), _>(wall, |tx| {
+            printed.iter().for_each(|mark| drop(mark.store(tx)));
+            seen = Some(work(tx));
+            Err(Error::WriteInRead)
+        });
+        seen.unwrap_or_else(|| Err(undone.expect_err("it never commits").into()))
+    }
+
+    /// Runs `work` in one transaction, which commits if it succeeds.
     pub fn write<T, E: From<Error>>(
         &mut self,
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
-        let before = self.engine.store().own_version();
-        let value = self.engine.write(wall, work)?;
-        if self.engine.store().own_version() != before {
-            self.engine.store().move_log();
-        }
+        let printed = self.printed.clone();
+        let value = self.commit(wall, |tx| {
+            printed.iter().try_for_each(|mark| mark.store(tx))?;
+            work(tx)
+        })?;
+        self.printed.clear();
         Ok(value)
     }
 
-    fn command<T>(&mut self, context: &Context, work: impl FnOnce(&Tx) -> Result<T>) -> Result<T> {
-        self.write(
-            context.now.wall,
-            |tx| if context.may_queue { work(tx) } else { queueing_nothing(tx, work) },
-        )
+    /// Empties [`Core::printed`] into the store.
+    pub fn store_printed(&mut self, wall: WallTime) -> Result<()> {
+        if self.printed.is_empty() { Ok(()) } else { self.write(wall, |_| Ok(())) }
     }
+
+    /// What `work` changes leaves the store's log at once, since damage there could undo it unnoticed.
+    fn commit<T, E: From<Error>>(
+        &mut self,
+        wall: WallTime,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let before = self.engine.store().own_version();
+        let result = self.engine.write(wall, work);
+        match (self.engine.store().own_version() - before, &result) {
+            (0, _) => {}
+            (_, Ok(_)) => self.engine.store().move_log(),
+            (changes, Err(_)) => self.undone += changes,
+        }
+        result
+    }
+
+    fn command<T: Serialize + DeserializeOwned>(
+        &mut self,
+        context: &Context,
+        work: impl FnOnce(&Tx) -> Result<T>,
+    ) -> Result<T> {
+        // A full disk must not keep a command from making room.
+        self.store_printed(context.now.wall).ok();
+        let work = |tx: &Tx| if context.may_queue { work(tx) } else { queueing_nothing(tx, work) };
+        self.commit(context.now.wall, |tx| match context.key {
+            Some(key) => once(tx, key, work),
+            None => work(tx),
+        })
+    }
+}
+
+/// Runs `work` unless it has been run under this key. If it changes nothing, nothing is kept.
+fn once<T: Serialize + DeserializeOwned>(
+    tx: &Tx,
+    key: Key,
+    work: impl FnOnce(&Tx) -> Result<T>,
+) -> Result<T> {
+    let (answers, before) = (tx.tables().answers(), tx.tables().own_version());
+    if let Some(answer) = answers.get(key.0)? {
+        return ciborium::from_reader(&answer[..])
+            .map_err(|_| Error::BadCall("its key is that of another command".into()));
+    }
+    let (answer, mut bytes) = (work(tx)?, Vec::new());
+    if tx.tables().own_version() != before {
+        ciborium::into_writer(&answer, &mut bytes).map_err(|error| Error::BadCall(error.to_string()))?;
+        answers.add(key.0, &bytes)?;
+    }
+    Ok(answer)
 }
 
 /// Fails if `work` gives the links anything more to send or fetch.

@@ -58,6 +58,18 @@ pub struct Call {
     pub key: Option<Key>,
 }
 
+impl Call {
+    /// Whether it changes nothing, so that the engine need not be driven after it.
+    pub fn is_query(&self) -> bool {
+        self.named().is_ok_and(|(_, kind, _)| kind == Kind::Query)
+    }
+
+    pub(crate) fn named(&self) -> Result<Named> {
+        let found = crate::requests::ALL.iter().copied().flatten().find(|(name, ..)| *name == self.name);
+        found.copied().ok_or_else(|| Error::BadCall(format!("nothing is called {:?}", self.name)))
+    }
+}
+
 /// A request or an answer, as it travels.
 pub fn encode(value: &impl Serialize) -> Result<Value> {
     Value::serialized(value).map_err(bad_call)
@@ -73,10 +85,10 @@ fn bad_call(ciborium::value::Error::Custom(why): ciborium::value::Error) -> Erro
 }
 
 /// A request's name, and how to carry it out when it is encoded.
-pub(crate) type Named = (&'static str, fn(&mut Core, &Context, &Value) -> Result<Value>);
+pub(crate) type Named = (&'static str, Kind, fn(&mut Core, &Context, &Value) -> Result<Value>);
 
 pub(crate) const fn named<R: Request>() -> Named {
-    (R::NAME, |core, context, with| encode(&decode::<R>(with)?.carry_out(core, context)?))
+    (R::NAME, R::KIND, |core, context, with| encode(&decode::<R>(with)?.carry_out(core, context)?))
 }
 
 /// Makes each function a struct of that name, whose fields are its other arguments, and lists them all in `$list`.
@@ -122,11 +134,11 @@ macro_rules! controls {
 pub(crate) use {commands, controls, define, queries};
 
 pub(crate) fn query<T>(
-    core: &Core,
+    core: &mut Core,
     context: &Context,
     work: impl FnOnce(&swarmpost_mail::Tx) -> Result<T>,
 ) -> Result<T> {
-    core.engine.store().read(context.now.wall, work)
+    core.read(context.now.wall, work)
 }
 
 pub(crate) fn control<T>(core: &mut Core, context: &Context, work: impl FnOnce((&mut Core, Now)) -> T) -> T {

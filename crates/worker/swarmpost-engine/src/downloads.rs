@@ -77,11 +77,6 @@ impl Downloads {
         self.jobs.values().filter_map(|job| job.exchange.due_at())
     }
 
-    /// Ends every job, for another process to carry on.
-    pub(crate) fn give_up(&mut self, network: &mut Network) {
-        std::mem::take(&mut self.jobs).values_mut().for_each(|job| job.exchange.close(network));
-    }
-
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         if network.link().is_none() {
             return Ok(());

@@ -212,7 +212,7 @@ struct Work {
     downloads: Downloads,
     dropper: Dropper,
     keeper: Keeper,
-    transfers: bool,
+
     /// After a failed commit, nothing is fetched until the store has shown room for so many bytes.
     room_needed: Option<usize>,
 }
@@ -237,7 +237,7 @@ impl Engine {
             downloads: Downloads::new(),
             dropper: Dropper::default(),
             keeper: Keeper::default(),
-            transfers: true,
+
             room_needed: None,
         };
         Ok(Self {
@@ -369,28 +369,6 @@ impl Engine {
         self.work.network.map()
     }
 
-    /// Whether this engine sends the outbox and downloads attachments. What is under way is given up at the next flush,
-    /// which must come before it is turned on again.
-    pub fn set_transfers(&mut self, transfers: bool) {
-        self.stir().transfers = transfers;
-        if transfers {
-            (self.work.sender, self.work.downloads) = (Sender::new(), Downloads::new());
-        }
-    }
-
-    /// Looks at the whole store again, after another process has changed it.
-    pub fn reload(&mut self) {
-        self.revision += 1;
-        self.take_changes(Changes {
-            retry: true,
-            mailboxes: true,
-            downloads: true,
-            invite: true,
-            groups: true,
-            ..Changes::default()
-        });
-    }
-
     /// A number that changes whenever the store or the link has.
     pub fn revision(&self) -> u64 {
         self.revision + self.work.keeper.revision + self.store.own_version() + self.work.network.revision()
@@ -486,8 +464,8 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, keeper, transfers, room_needed } = self;
-        network.load_needs(tx, now, *transfers)?;
+        let Self { network, reader, sender, downloads, dropper, keeper, room_needed } = self;
+        network.load_needs(tx, now)?;
         network.save(tx)?;
         while let Some((owner, report)) = network.next_report() {
             match owner {
@@ -507,18 +485,13 @@ impl Work {
         // In this order, so that the small requests that start a download are ahead of any upload.
         let may_fetch = room_needed.is_none();
         if may_fetch {
-            reader.advance(tx, network, now, *transfers)?;
+            reader.advance(tx, network, now)?;
         }
         dropper.advance(tx, network, now)?;
-        if *transfers {
-            if may_fetch {
-                downloads.advance(tx, network, now)?;
-            }
-            sender.advance(tx, network, reader, now)?;
-        } else {
-            downloads.give_up(network);
-            sender.give_up(tx, network)?;
+        if may_fetch {
+            downloads.advance(tx, network, now)?;
         }
+        sender.advance(tx, network, reader, now)?;
         keeper.advance(tx, network, reader, now, sender.is_sending_heads())
     }
 

@@ -302,15 +302,14 @@ impl Network {
     }
 
     /// Reads what the links depend on. The send link is sought only if this engine `is_sending`.
-    pub(crate) fn load_needs(&mut self, tx: &Tx, now: Moment, is_sending: bool) -> Result<()> {
+    pub(crate) fn load_needs(&mut self, tx: &Tx, now: Moment) -> Result<()> {
         if std::mem::take(&mut self.invite_stale) {
             let invite = tx.invite()?;
             if std::mem::replace(&mut self.map_cache.invite, invite) != self.map_cache.invite {
                 self.with_slots(now, GuardSlots::start_over);
             }
         }
-        self.has_outbox =
-            Some(is_sending && self.slots.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty());
+        self.has_outbox = Some(self.slots.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty());
         self.memory.is_low_data = tx.low_data()?;
         self.tick(now);
         Ok(())

@@ -132,14 +132,8 @@ impl Reader {
         }
     }
 
-    /// Makes the requests that are due. Of the processes on one home, only one `may_read_ahead`.
-    pub(crate) fn advance(
-        &mut self,
-        tx: &Tx,
-        network: &mut Network,
-        now: Moment,
-        may_read_ahead: bool,
-    ) -> Result<()> {
+    /// Makes the requests that are due.
+    pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
@@ -159,8 +153,7 @@ impl Reader {
         readings.sort_by_key(|(reading, _)| (reading.mailbox != own, reading.overflows, reading.shared));
         for (reading, mode) in &mut readings {
             if reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now) {
-                let newest =
-                    may_read_ahead.then_some(if reading.shared { NEWEST_POSTS } else { newest_own(network) });
+                let newest = if reading.shared { NEWEST_POSTS } else { newest_own(network) };
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
             }
         }

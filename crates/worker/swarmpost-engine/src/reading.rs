@@ -198,20 +198,20 @@ impl Reading {
         Some(self.front.open.as_ref()?.behind.as_ref()?.start)
     }
 
-    /// Asks on the front stream: for a span of the `newest` items, or else for all in order.
+    /// Asks on the front stream: for a `span` of the newest items, or else for all in order.
     pub(crate) fn ask(
         &mut self,
         tx: &Tx,
         network: &mut Network,
         now: Moment,
         follow: bool,
-        newest: Option<Span>,
+        span: Span,
         cuts: &Cuts,
     ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
         let ahead = tx.incoming().ahead(&self.mailbox)?;
-        if let Some(span) = newest.filter(|_| !stored.in_order) {
+        if !stored.in_order {
             fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
             fetch.span = span;
             (self.is_ahead, self.is_covered) = (ahead.is_some(), false);

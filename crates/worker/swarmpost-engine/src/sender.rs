@@ -222,12 +222,6 @@ impl Sender {
         Ok(())
     }
 
-    /// Ends every job, for another process to carry on. A head that is in flight becomes unknown.
-    pub(crate) fn give_up(&mut self, tx: &Tx, network: &mut Network) -> Result<()> {
-        let jobs = std::mem::replace(self, Self::new()).jobs;
-        jobs.into_values().try_for_each(|job| job.abandon(tx, network))
-    }
-
     /// Returns the mailboxes with urgent mail.
     fn put_urgent_first(&mut self, tx: &Tx) -> Result<BTreeSet<MailboxId>> {
         let is_idle = self.jobs.is_empty() && self.heads.is_empty() && self.parts.is_empty();

@@ -34,7 +34,7 @@ pub enum Error {
     /// The folder holds an identity already.
     #[error("{0} already holds an identity")]
     HomeExists(PathBuf),
-    /// The store cannot be rebuilt while it is open.
+    /// Another program owns the home, or its store is to be rebuilt while it is open.
     #[error("another program is using {0}; close it first")]
     HomeInUse(PathBuf),
     /// The home is on a network file system, and another machine has its store open.
@@ -47,6 +47,15 @@ pub enum Error {
         "an earlier Swarmpost is still using {0}, perhaps as `fetch --follow` or `ui`; end it, so that the store can be upgraded"
     )]
     OlderProgram(PathBuf),
+    /// The home has been taken over by a later release.
+    #[error("a newer Swarmpost is using {0}; start that one instead")]
+    NewerProgram(PathBuf),
+    /// The process that owns the home does not answer, and is not one that a caller may end.
+    #[error("the program that has {0} open is frozen, perhaps by a debugger; let it go on, or end it")]
+    Frozen(PathBuf),
+    /// The caller has left its core.
+    #[error("the home has been closed")]
+    Closed,
     /// This process has a proxy, and another on its home would send its mail without one. Nothing was queued.
     #[error(
         "another program on this home, such as `fetch --follow` or `ui`, would send or fetch this without the proxy; end it, or start it with the proxy too. Nothing was queued"

@@ -156,6 +156,17 @@ impl Store {
         Ok((value, changes))
     }
 
+    /// Checks every row, and that the file's header still allows writing.
+    pub fn check(&self) -> Result<()> {
+        self.read(WallTime(0), |tx| tx.check_integrity())?;
+        match self.database.write().map_err(Error::from) {
+            Err(Error::Store(error)) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly) => {
+                Err(Error::Damaged("it cannot be written".into()))
+            }
+            began => began.map(drop),
+        }
+    }
+
     fn check_in_place(&self) -> Result<()> {
         if self.disk.as_ref().is_none_or(|disk| disk.is_in_place()) {
             return Ok(());
@@ -195,11 +206,6 @@ impl Store {
     /// A number that rises with each row that this process changes.
     pub fn own_version(&self) -> u64 {
         self.database.own_version()
-    }
-
-    /// A number that changes when another process commits.
-    pub fn foreign_version(&self) -> Result<i64> {
-        Ok(self.database.foreign_version()?)
     }
 
     fn lend<'a>(&'a self, wall: WallTime, db: Transaction<'a>) -> Tx<'a> {

@@ -4,10 +4,12 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod ahead;
+mod answers;
 mod copies;
 mod deliveries;
 mod display;
 mod erasing;
+mod feed;
 mod files;
 mod groups;
 mod layout;
@@ -31,9 +33,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
 pub use ahead::Ahead;
+pub use answers::Answers;
 pub use copies::Copies;
 pub use deliveries::Deliveries;
 pub use display::{Display, Time};
+pub use feed::{Fed, Feed, Subject};
 pub use files::{Download, Files};
 pub use groups::Groups;
 pub use logs::Age;
@@ -136,11 +140,6 @@ impl Database {
     /// A number that rises with each row that this connection changes.
     pub fn own_version(&self) -> u64 {
         self.connection.total_changes()
-    }
-
-    /// A number that changes when another connection commits.
-    pub fn foreign_version(&self) -> Result<i64> {
-        Ok(self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?)
     }
 }
 

@@ -61,6 +61,7 @@ impl Transaction<'_> {
         self.migrate()?;
         self.skip_lost_numbers(&counts)?;
         self.display().catch_up()?;
+        self.feed().clear()?;
         self.restore_from_outbox()?;
         Ok(counts)
     }

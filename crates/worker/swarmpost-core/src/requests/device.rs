@@ -1,12 +1,13 @@
 //! The device as a whole: its figures, its settings and its invite.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::WallTime;
+use swarmpost_base::{Now, WallTime};
 use swarmpost_mail::social::Progress;
 use swarmpost_mail::{DiskBudget, Error, Result, Salvage, Summary, Tx};
 use swarmpost_map::Invite;
 
-use crate::request::{commands, queries};
+use crate::Core;
+use crate::request::{commands, controls, queries};
 
 /// What [`GetStatus`] gives.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -18,6 +19,13 @@ pub struct Status {
     /// How many strangers' messages wait in the swarm for room on the disk.
     pub crowded_out: u64,
 }
+
+controls!(
+    /// Reads all of the store, and fails if any of it is damaged.
+    fn CheckStore((core, _): (&mut Core, Now)) -> Result<()> {
+        core.engine.store().check()
+    }
+);
 
 queries!(
     /// The figures that a person is shown.

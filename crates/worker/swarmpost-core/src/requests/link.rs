@@ -33,7 +33,7 @@ controls!(
 
     /// Has refused mail, changes to groups and invitations tried again now.
     fn Retry((core, now): (&mut Core, Now)) -> Result<()> {
-        core.write(now.wall, |tx| tx.retry_refused()).map(|()| core.engine.hurry_groups())
+        core.commit(now.wall, |tx| tx.retry_refused()).map(|()| core.engine.hurry_groups())
     }
 
     /// Whether all that waits to be sent is saved, or has been refused since [`Retry`].

@@ -14,6 +14,7 @@ pub use {device::*, files::*, groups::*, link::*, news::*, people::*, reading::*
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
     device::QUERIES,
     device::COMMANDS,
+    device::CONTROLS,
     files::QUERIES,
     files::COMMANDS,
     groups::QUERIES,
@@ -21,6 +22,7 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     link::CONTROLS,
     news::QUERIES,
     news::COMMANDS,
+    news::CONTROLS,
     people::QUERIES,
     people::COMMANDS,
     reading::QUERIES,

@@ -119,6 +119,11 @@ pub enum InputError {
     /// As from a variable that was never set. Every message but the first would be discarded as a repeat.
     #[error("an ID cannot be empty")]
     EmptyId,
+    /// This device's feed has no such entry.
+    #[error(
+        "that token is not from this home, or is from before a repair or a restored backup; `--after start` gives all that it holds"
+    )]
+    ForeignToken,
     /// The message is text alone.
     #[error("#{0} has no file")]
     NoFile(Row),

@@ -7,13 +7,13 @@ mod contacts;
 mod error;
 mod groups;
 mod listing;
+mod missed;
 mod names;
 mod progress;
 pub mod testing;
 #[cfg(test)]
 mod tests;
 mod unqueued;
-mod untold;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -27,10 +27,10 @@ pub use groups::{
 };
 pub(crate) use groups::{Route, Whole};
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
+pub use missed::Missed;
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
 pub use unqueued::{Preparation, Problem, Unqueued};
-pub use untold::Missed;
 
 use crate::{Draft, Result, Row, State, Tx};
 

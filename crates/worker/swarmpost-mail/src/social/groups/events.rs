@@ -91,6 +91,12 @@ impl Tx<'_> {
         self.db.groups().events(key, limit)?.into_iter().map(|event| self.describe_event(event)).collect()
     }
 
+    /// The event with this [`GroupEvent::number`].
+    pub fn group_event(&self, number: i64) -> Result<Option<GroupEvent>> {
+        let found = self.db.feed().group_event(number)?;
+        found.map(|(key, logged)| self.describe_event((number, PublicKey(key), logged))).transpose()
+    }
+
     /// The events of all groups that this has not returned before.
     pub fn take_group_events(&self) -> Result<Vec<GroupEvent>> {
         self.db.groups().take_new_events()?.into_iter().map(|event| self.describe_event(event)).collect()

@@ -3,6 +3,7 @@
 //! A store counts the steps that it has taken, so a new step goes last, and one that is here keeps its tables.
 
 mod deliveries;
+mod feed;
 
 use crate::{Result, Transaction};
 
@@ -10,6 +11,7 @@ use crate::{Result, Transaction};
 pub(crate) const STEPS: &[Step] = &[
     // One on each line.
     deliveries::STEP,
+    feed::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

@@ -1,0 +1,57 @@
+//! `fetch --after`, for a reader that keeps its own place.
+
+use serde_json::Value;
+
+use crate::harness::*;
+
+fn after(worker: &Worker, line: &Value) -> Vec<Value> {
+    worker.json(&["fetch", "--after", line["token"].as_str().unwrap()])
+}
+
+#[test]
+fn a_reader_that_is_killed_again_and_again_handles_each_message_once() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let sent = Vec::from_iter((0..30).map(|number| format!("report {number}")));
+    sent.iter().for_each(|text| drop(ann.ok(&["send", &bob.address, text, "--timeout", "0"])));
+    ann.ok(&["sync"]);
+    let mut handled = Vec::<Value>::new();
+    for _ in 0..10 {
+        let token = handled.last().map_or("start", |line| line["token"].as_str().unwrap());
+        let reader = bob.start(&["fetch", "--follow", "--after", token]);
+        handled.extend([(); 3].map(|()| reader.next_line()));
+        bob.fetch();
+    }
+    assert_eq!(texts(&handled), sent);
+    assert!(after(&bob, &handled[29]).is_empty() && bob.fetch().is_empty());
+}
+
+#[test]
+fn a_file_that_comes_late_follows_the_token_of_a_later_text() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let (path, data) = world.file("map.bin", 50_000);
+    bob.ok(&["low-data", "on"]);
+    ann.ok(&["send", &bob.address, "map", "--file", &path, "--wait"]);
+    ["deleted", "text"].into_iter().for_each(|text| ann.send(&bob.address, text));
+    let first = bob.json(&["fetch"]);
+    assert_eq!((first.len(), &first[0]["type"]), (3, &"preview".into()));
+    bob.ok(&["delete", &first[1]["row"].to_string()]);
+    bob.ok(&["save", &first[0]["row"].to_string()]);
+    assert_eq!(texts(&after(&bob, &first[1])), ["text", "map"]);
+    assert!(contents(&after(&bob, &first[2])[0]) == data);
+}
+
+#[test]
+fn a_token_from_before_a_restored_backup_is_refused_and_skips_nothing() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    std::fs::copy(bob.home.join("mail.db"), world.path("backup")).unwrap();
+    ann.send(&bob.address, "one");
+    let token = bob.json(&["fetch"])[0]["token"].as_str().unwrap().to_owned();
+    std::fs::copy(world.path("backup"), bob.home.join("mail.db")).unwrap();
+    assert_eq!(bob.fetch(), ["one"]);
+    bob.fails(&["fetch", "--after", &token], 2, "--after start");
+    bob.fails(&["fetch", "--after", ""], 2, "`start`");
+    assert_eq!(texts(&bob.json(&["fetch", "--after", "start"])), ["one"]);
+}

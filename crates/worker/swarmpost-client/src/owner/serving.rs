@@ -1,0 +1,147 @@
+//! The owner's end of its socket, with a thread for each connection.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use interprocess::local_socket::{Stream, prelude::*};
+use swarmpost_core::{Value, encode};
+
+use super::dialling::Line;
+use super::protocol::{self, Greeting, Order, Purpose, STRANGER_BYTES_MAX, Secret, Side};
+use super::{CallerId, Callers, Ownership};
+use crate::home::at;
+use crate::host::Host;
+use crate::{Error, Home, Options, Result, machine};
+
+/// How long a home may go without an owner that answers, and the gap between tries.
+pub(super) const OWNER_WAIT: Duration = Duration::from_secs(30);
+pub(super) const TRY_GAP: Duration = Duration::from_millis(10);
+const STRANGER_WAIT: Duration = Duration::from_secs(10);
+
+/// Makes this program a home's owner, in place of a detached one.
+pub(crate) fn take_over(home: &Home, options: &Options, callers: impl Fn() -> Callers) -> Result<Arc<Host>> {
+    let (whole, began) = (home.with_whole_path()?, Instant::now());
+    while began.elapsed() < OWNER_WAIT {
+        if let Some(host) = own(&whole, options.clone(), callers(), true)? {
+            return Ok(host);
+        }
+        match Line::dial(&whole).and_then(|line| line.begin(&Purpose::TakeOver)) {
+            // Only a program answers that.
+            Ok(()) => break,
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                return Err(Error::Frozen(home.path().into()));
+            }
+            Err(_) => thread::sleep(TRY_GAP),
+        }
+    }
+    Err(Error::HomeInUse(home.path().into()))
+}
+
+/// Opens a home and serves its callers, unless another process owns it.
+pub(super) fn own(
+    home: &Home,
+    options: Options,
+    callers: Callers,
+    is_program: bool,
+) -> Result<Option<Arc<Host>>> {
+    let Some((ownership, door)) = Ownership::take(home.path(), is_program).map_err(at(home.path()))? else {
+        return machine::claim(home.path()).map(|_| None);
+    };
+    let runtime = tokio::runtime::Handle::current();
+    let server = Arc::new(Server { secret: Secret::of(home), is_program, runtime, host: OnceLock::new() });
+    let serving = server.clone();
+    // Before the store is opened, since an upgrade takes long enough to pass for being frozen.
+    let accept = move || {
+        for stream in door {
+            let server = serving.clone();
+            thread::Builder::new().spawn(move || server.serve(stream)).ok();
+        }
+    };
+    thread::Builder::new().spawn(accept).map_err(at(home.path()))?;
+    let host = Host::open(home, options, callers, Some(ownership));
+    server.host.get_or_init(|| host.as_ref().ok().cloned());
+    host.map(Some)
+}
+
+struct Server {
+    secret: Secret,
+    is_program: bool,
+    runtime: tokio::runtime::Handle,
+    /// `None` if the store could not be opened.
+    host: OnceLock<Option<Arc<Host>>>,
+}
+
+impl Server {
+    fn serve(&self, mut stream: Stream) -> io::Result<()> {
+        let purpose = self.greet(&mut stream)?;
+        let (Some(host), _runtime) = (self.host.wait(), self.runtime.enter()) else { return Ok(()) };
+        host.check_in_place();
+        match purpose {
+            Purpose::TakeOver if self.is_program && host.is_open() => protocol::send(&mut stream, &()),
+            Purpose::TakeOver => {
+                host.close();
+                Ok(())
+            }
+            Purpose::Watch => self.tell_of_changes(host, stream),
+            Purpose::Call { route, wish, has_started_it } => {
+                let added = host.with_callers(|callers| {
+                    if has_started_it && !self.is_program {
+                        callers.remove(CallerId::FIRST);
+                    }
+                    callers.add(route, wish)
+                });
+                let Some(caller) = added.ok().filter(|_| host.is_open()) else { return Ok(()) };
+                let _attending = host.attended.subscribe();
+                let served = take_orders(host, caller, &mut stream);
+                host.with_callers(|callers| callers.remove(caller)).ok();
+                served.and_then(|()| protocol::send(&mut stream, &Ok::<_, Error>(Value::Null)))
+            }
+        }
+    }
+
+    fn greet(&self, stream: &mut Stream) -> io::Result<Purpose> {
+        stream.set_recv_timeout(Some(STRANGER_WAIT))?;
+        let proof = self.secret.prove(Side::Owner, protocol::receive_within(stream, STRANGER_BYTES_MAX)?);
+        let nonce = rand::random();
+        protocol::send(stream, &Greeting { proof, nonce, release: protocol::release() })?;
+        self.secret.check(Side::Caller, nonce, protocol::receive_within(stream, STRANGER_BYTES_MAX)?)?;
+        stream.set_recv_timeout(None)?;
+        protocol::receive(stream)
+    }
+
+    fn tell_of_changes(&self, host: &Host, mut stream: Stream) -> io::Result<()> {
+        let mut changes = host.changes.subscribe();
+        while host.is_open() {
+            protocol::send(&mut stream, &())?;
+            protocol::receive::<()>(&mut stream)?;
+            self.runtime.block_on(changes.changed()).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+/// Ends without an error when the caller leaves.
+fn take_orders(host: &Host, caller: CallerId, stream: &mut Stream) -> io::Result<()> {
+    protocol::send(stream, &())?;
+    loop {
+        let answer = match protocol::receive(stream)? {
+            Order::Leave => return Ok(()),
+            order @ Order::Printed(_) => {
+                host.obey(caller, order).ok();
+                continue;
+            }
+            order => host.obey(caller, order),
+        };
+        match &answer {
+            // The caller asks the next owner.
+            Err(Error::Closed) => return Err(io::ErrorKind::ConnectionAborted.into()),
+            // It names a file whose path is not text.
+            Err(error) if encode(error).is_err() => {
+                protocol::send(stream, &Err::<(), _>(Error::Stalled(error.to_string())))
+            }
+            _ => protocol::send(stream, &answer),
+        }?;
+    }
+}

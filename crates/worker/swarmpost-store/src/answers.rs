@@ -1,0 +1,33 @@
+//! The answers to the latest commands.
+
+use crate::{Result, Transaction};
+
+const KEPT: i64 = 4096;
+
+/// See [`Transaction::answers`].
+pub struct Answers<'a>(&'a Transaction<'a>);
+
+impl Transaction<'_> {
+    /// The answers to the latest commands.
+    pub fn answers(&self) -> Answers<'_> {
+        Answers(self)
+    }
+
+    /// See [`crate::Database::own_version`].
+    pub fn own_version(&self) -> u64 {
+        self.database.own_version()
+    }
+}
+
+impl Answers<'_> {
+    /// The one that was given under a key.
+    pub fn get(&self, key: [u8; 16]) -> Result<Option<Vec<u8>>> {
+        self.0.unseal_first("SELECT sealed FROM answers WHERE key = ?", [key])
+    }
+
+    /// Keeps one, and forgets the oldest.
+    pub fn add(&self, key: [u8; 16], answer: &[u8]) -> Result<()> {
+        self.0.run("INSERT INTO answers VALUES (NULL, ?, ?)", (key, self.0.seal(answer)))?;
+        self.0.run("DELETE FROM answers WHERE place <= (SELECT max(place) FROM answers) - ?", [KEPT])
+    }
+}
