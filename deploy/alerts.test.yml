@@ -31,3 +31,13 @@ tests:
       - expr: count_over_time(ALERTS{alertstate="firing"}[2m])
         eval_time: 2m
         exp_samples: []
+
+  - name: with neither a status nor a list of nodes, somebody is woken
+    interval: 15s
+    input_series:
+      - { series: 'swarmpost_network_status_known{job="swarmpost-monitor"}', values: 0x12 }
+    promql_expr_test:
+      - expr: sum by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="SwarmpostNothingKnown", severity="critical"}', value: 1 }

@@ -30,6 +30,18 @@ groups:
           summary: "No {{ $labels.duty }} is running, so every swarm is cut off"
           runbook: docs/runbooks.md#swarmpostrelaysout
 
+      # The two rules above need either a status or a list of nodes.
+      - alert: SwarmpostNothingKnown
+        expr: >-
+          absent(up{job="swarmpost"})
+          unless on () swarmpost_network_status_known == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: "There is no status and no list of nodes, so the whole network may be down"
+          runbook: docs/runbooks.md#swarmpostnothingknown
+
       - alert: SwarmpostNetworkDegraded
         expr: >-
           swarmpost_network_degraded > 0

@@ -91,6 +91,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [One test of health](health.md)
 - [Asking the members, afresh](status.md)
 - [The operator's decisions, as facts that merge](operator-facts.md)
+- [Seven things that a node took for granted](what-nodes-assumed.md)
 
 ## Testing and measuring
 

@@ -27,6 +27,8 @@ None but the last was built. The rest were dropped on paper, each for a case tha
   That turned out to be the migration too: an old folder's maps go through the same function.
 - **"The roster can be a pure function of the set."** Three members of one swarm may be evicted over a year, and all come back with a backup. Evicting them together loses the mail in that backup, which `new-history` used to do.
   Now that a mere status merges, that could not stay. A merged eviction waits for its node to be replaced, and the status names it.
+- **"Every setting should come back."** An operator who shortens the retention by mistake may restore a backup just to get that mail back, and the first status would have deleted it again.
+  `later_disk_wins_election` showed that, by the way. A merge now never shortens the retention.
 - **"Settings can wait for feature level 2."** After `start-over` the first roster lists a node that has long retired, so the level stays at 1 for half an hour, and the settings stayed lost.
   They now wait only while an older node is reporting.
 - **"A fact need never name a number."** A roster keeps no name for a key that has retired. `EvictRetired` lists the retired keys, and the name picks among them.

@@ -4,7 +4,7 @@ say Healthy for as long as the move lasts. Promises: O2, O21, B6; CHANGELOG.md. 
 import os
 import time
 
-from fleet import Machine, found, op, run, settle
+from fleet import Machine, found, invite, op, run, settle
 from local_network import CONTROL, ROOT, Worker, each, need, verdict
 
 machines = sum(found(), [])
@@ -19,14 +19,15 @@ settle("30s" if CONTROL else "4s")
 each(Machine.stop, machines, 20)
 each(Machine.back_up, machines)
 each(Machine.start, machines)
-op("network", "set", "--copy-bytes-per-second", 100_000_000).must()
 run("network", "pass", "rotate").must()
 op("network", "pass", "revoke", 1).must()
-settle().must()
+settle("4s")
 each(Machine.switch_off, machines, 20)
 each(Machine.restore, machines)
 each(Machine.start, machines)
 settle("15s")
 codes = [time.sleep(5) or op("network", "status").code for _ in range(5)]
-need(thief.send(thief.address, "with the revoked pass"), "the restored network does not serve")
-verdict(0 not in codes, f"with the revoked pass at work again, the status exits {codes}")
+invite()
+need(Worker().send(thief.address, "with the present pass"), "the restored network does not serve")
+is_let_in = thief.send(thief.address, "with the revoked pass")
+verdict(0 not in codes and not is_let_in, f"the status exits {codes}; the revoked pass works: {is_let_in}")

@@ -205,7 +205,11 @@ impl Keyring {
 
     fn store<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> io::Result<()> {
         let keys: Vec<_> = keys.map(|key| (key.public.serial, &*key.secret)).collect();
-        self.disk.replace(KEYS_FILE, &Zeroizing::new(codec::encode_versioned(VERSION, &keys)))
+        let old = self.disk.open(KEYS_FILE);
+        self.disk.replace(KEYS_FILE, &Zeroizing::new(codec::encode_versioned(VERSION, &keys)))?;
+        // Or its blocks would be freed with the expired key in them. The new file is in force, even if this fails.
+        let _ = old.and_then(|old| old.write_at(&vec![0; old.size()? as usize], 0).and_then(|()| old.sync()));
+        Ok(())
     }
 
     fn read_ages(&mut self) -> io::Result<()> {
@@ -295,6 +299,16 @@ mod tests {
         assert!(node.holds(first));
         node.run(1, None);
         assert!(!node.holds(first) && node.holds(second));
+    }
+
+    #[test]
+    fn the_file_that_held_earlier_keys_is_overwritten_before_it_is_freed() {
+        let mut node = Node::new();
+        let old = node.keyring.disk.open(KEYS_FILE).unwrap();
+        node.run(PERIOD_HOURS + 1, None);
+        let mut bytes = vec![1; old.size().unwrap() as usize];
+        old.read_at(&mut bytes, 0).unwrap();
+        assert!(bytes.len() > 32 && bytes.iter().all(|byte| *byte == 0));
     }
 
     #[test]

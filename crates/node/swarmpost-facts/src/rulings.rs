@@ -1,6 +1,7 @@
 //! What a set of facts comes to, and what that does to a network.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_map::{About, Departure, Host, Network, PassRecord, Roster};
@@ -63,7 +64,10 @@ impl Rulings {
     }
 
     /// Brings a network into line, but takes no node off its roster: see [`Rulings::to_evict`]. It lifts no bar and no revocation.
+    ///
+    /// Nor does it shorten the retention: a backup may have been restored just to get back the mail that doing so deleted.
     pub fn apply(&self, about: &mut About, roster: &mut Roster) {
+        let retention = roster.policy.retention;
         about.operator = about.operator.map(|key| self.heir_of(key));
         self.bar_keys(roster);
         self.bind_hosts(roster);
@@ -77,6 +81,7 @@ impl Rulings {
                 claim.setting.apply(about, roster).ok();
             }
         }
+        roster.policy.retention = retention.max(roster.policy.retention);
     }
 
     /// Puts in `roster` what [`crate::published_in`] finds.
@@ -116,6 +121,14 @@ impl Rulings {
     /// The key that administers in the place of `key`, which may be itself.
     pub fn heir_of(&self, key: PublicKey) -> PublicKey {
         self.line_from(key).last().unwrap_or(key)
+    }
+
+    /// The retention that was last chosen, if it is shorter than that of `roster`.
+    pub fn shorter_retention(&self, roster: &Roster) -> Option<Duration> {
+        match settings::winner(self.claims_about(&Setting::Retention(Duration::ZERO)))?.setting {
+            Setting::Retention(time) if time < roster.policy.retention => Some(time),
+            _ => None,
+        }
     }
 
     /// The decision that gives `setting` its value, in place of all in hand.

@@ -23,7 +23,9 @@ fn card(number: u32) -> NodeCard {
 }
 
 fn genesis() -> Genesis {
-    Genesis::new(&key(1), SALT, 1, (1..=8).map(card).collect()).unwrap()
+    let mut genesis = Genesis::new(&key(1), SALT, 1, (1..=8).map(card).collect()).unwrap();
+    genesis.policy.retention = Duration::from_hours(1);
+    genesis
 }
 
 fn first() -> Network {
@@ -115,6 +117,8 @@ proptest! {
         prop_assert!(revoked.iter().all(|pass| !expected.passes.contains(pass)) && !expected.passes.is_empty());
         prop_assert!(evicted.iter().all(|key| expected.departure(*key) == Some(Departure::Evicted)));
         for backup in backups {
+            let mut expected = expected.clone();
+ expected.policy.retention = expected.policy.retention.max(backup.roster.policy.retention);
             prop_assert_eq!(&ruled(&backup, &all).roster, &expected);
         }
     }

@@ -2,8 +2,8 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -136,17 +136,42 @@ fn write_new(path: &Path, mode: u32, bytes: &[u8]) -> anyhow::Result<()> {
             .tempfile_in(folder)?;
         draft.as_file_mut().write_all(bytes)?;
         draft.as_file().sync_all()?;
-        let stored = if is_empty(&path) { draft.persist(&path) } else { draft.persist_noclobber(&path) };
-        stored.map_err(|failure| failure.error)?;
+        let _claim = claim(&path, mode)?;
+        draft.persist(&path).map_err(|failure| failure.error)?;
         // A new folder's own name is durable only once its parent is synced.
         anyhow::Ok(folder.ancestors().take(1 + missing).try_for_each(|each| File::open(each)?.sync_all())?)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Holds `path` with an empty, locked file. Some file systems have neither hard links nor a rename that refuses to replace.
+fn claim(path: &Path, mode: u32) -> io::Result<File> {
+    let mut options = File::options();
+    let file = match options.write(true).clone().create_new(true).mode(mode).open(path) {
+        Err(_) if is_empty(path) => options.open(path)?,
+        created => created?,
+    };
+    file.lock()?;
+    if is_empty(path) { Ok(file) } else { Err(io::ErrorKind::AlreadyExists.into()) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn of_several_that_write_one_key_at_once_only_one_succeeds() {
+        for _ in 0..20 {
+            let folder = tempfile::tempdir().unwrap();
+            let path = &folder.path().join("key");
+            let write = |seed| write_key(path, &SigningKey::from_seed([seed; 32])).ok().map(|()| seed);
+            let winners: Vec<_> = std::thread::scope(|scope| {
+                let writers = Vec::from_iter((0..8).map(|seed| scope.spawn(move || write(seed))));
+                writers.into_iter().filter_map(|writer| writer.join().unwrap()).collect()
+            });
+            assert_eq!(winners, [read_key(path).unwrap().seed()[0]]);
+        }
+    }
 
     #[test]
     fn a_key_is_private_and_is_never_replaced() {

@@ -12,10 +12,12 @@ pub mod files;
 mod locks;
 mod log_queue;
 mod logging;
+pub mod metrics;
 mod monitor;
 mod owner;
 mod pulse;
 mod runtime_folder;
+mod systemd;
 mod watch;
 
 use std::io;

@@ -1,64 +1,59 @@
 //! Log lines on their way to standard error. A reader that has stopped costs lines, and never stops the node.
 
 use std::io::{self, Write};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::{LazyLock, Mutex, mpsc};
+use std::{thread, time::Duration};
+
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 const LINES_QUEUED_MAX: usize = 1024;
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
-const FLUSH_STEP: Duration = Duration::from_millis(2);
 
-static UNWRITTEN: AtomicU64 = AtomicU64::new(0);
-static DROPPED: AtomicU64 = AtomicU64::new(0);
-static QUEUE: LazyLock<SyncSender<Vec<u8>>> = LazyLock::new(|| {
-    let (sender, lines) = mpsc::sync_channel(LINES_QUEUED_MAX);
-    thread::spawn(|| write_out(lines));
-    sender
+static FAILED_WRITES: AtomicU64 = AtomicU64::new(0);
+static QUEUE: LazyLock<(NonBlocking, Mutex<Option<WorkerGuard>>)> = LazyLock::new(|| {
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(LINES_QUEUED_MAX).thread_name("log");
+    let (queue, guard) = builder.finish(Stderr { told: 0 });
+    (queue, Mutex::new(Some(guard)))
 });
 
 /// Takes one line with each write.
-pub struct LogQueue;
+pub fn writer() -> NonBlocking {
+    QUEUE.0.clone()
+}
 
-impl Write for LogQueue {
+pub fn dropped_lines() -> u64 {
+    QUEUE.0.error_counter().dropped_lines() as u64 + FAILED_WRITES.load(Relaxed)
+}
+
+/// Gives the last lines a moment to leave, before the process ends.
+pub fn drain() {
+    let (done, ended) = mpsc::channel();
+    // With a full queue the guard complains on standard output, which may be the very pipe that is stuck.
+    let flush = move || done.send(QUEUE.1.lock().map(|mut guard| drop(guard.take())).is_ok());
+    if thread::Builder::new().spawn(flush).is_ok() {
+        ended.recv_timeout(FLUSH_WAIT).ok();
+    }
+}
+
+/// Marks the place of each gap.
+struct Stderr {
+    told: u64,
+}
+
+impl Write for Stderr {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        UNWRITTEN.fetch_add(1, Relaxed);
-        if QUEUE.try_send(line.to_vec()).is_err() {
-            UNWRITTEN.fetch_sub(1, Relaxed);
-            DROPPED.fetch_add(1, Relaxed);
+        let untold = dropped_lines() - self.told;
+        if untold > 0 && writeln!(io::stderr(), "{untold} log lines were dropped").is_ok() {
+            self.told += untold;
+        }
+        if io::stderr().write_all(line).is_err() {
+            FAILED_WRITES.fetch_add(1, Relaxed);
         }
         Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-pub fn dropped_lines() -> u64 {
-    DROPPED.load(Relaxed)
-}
-
-/// Gives the last lines a moment to leave, before the process ends.
-pub fn drain() {
-    let start = Instant::now();
-    while UNWRITTEN.load(Relaxed) > 0 && start.elapsed() < FLUSH_WAIT {
-        thread::sleep(FLUSH_STEP);
-    }
-}
-
-fn write_out(lines: Receiver<Vec<u8>>) {
-    let mut told = 0;
-    for line in lines {
-        let dropped = dropped_lines();
-        if dropped > told && writeln!(io::stderr(), "{} log lines were dropped", dropped - told).is_ok() {
-            told = dropped;
-        }
-        if io::stderr().write_all(&line).is_err() {
-            DROPPED.fetch_add(1, Relaxed);
-        }
-        UNWRITTEN.fetch_sub(1, Relaxed);
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
 
-use crate::log_queue::{self, LogQueue};
+use crate::log_queue;
 
 const OUR_TARGETS: &str = "swarmpost";
 
@@ -27,7 +27,7 @@ pub fn start(configured: &str) -> anyhow::Result<()> {
     // Libraries trace workers' addresses and stored keys, so no setting lets them through.
     let ours = filter_fn(|event| event.target().starts_with(OUR_TARGETS));
     let format =
-        tracing_subscriber::fmt::layer().with_writer(|| LogQueue).with_ansi(io::stderr().is_terminal());
+        tracing_subscriber::fmt::layer().with_writer(log_queue::writer).with_ansi(io::stderr().is_terminal());
     tracing::subscriber::set_global_default(
         tracing_subscriber::registry().with(format).with(wanted).with(ours),
     )?;
@@ -35,7 +35,7 @@ pub fn start(configured: &str) -> anyhow::Result<()> {
     // A node with a dead task or job would limp on and look healthy.
     std::panic::set_hook(Box::new(|panic| {
         let text = format!("{panic}\n{}\n", Backtrace::capture());
-        io::Write::write_all(&mut LogQueue, text.as_bytes()).ok();
+        io::Write::write_all(&mut log_queue::writer(), text.as_bytes()).ok();
         log_queue::drain();
         std::process::exit(101);
     }));

@@ -1,7 +1,6 @@
 //! `/metrics`, `/healthz` and `/readyz`. Each is answered by the node's own loop, so a stuck node fails all three.
 
 use std::convert::Infallible;
-use std::fmt::Write;
 use std::time::Duration;
 
 use hyper::header::CONTENT_TYPE;
@@ -15,6 +14,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::metrics::{self, Page};
 
 const CONNECTIONS_MAX: usize = 16;
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
@@ -59,12 +60,15 @@ fn page(path: &str, role: NodeRole, report: Option<RoleReport>) -> Response<Stri
     };
     Response::builder()
         .status(status)
-        .header(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+        .header(
+            CONTENT_TYPE,
+            if path == "/metrics" { metrics::CONTENT_TYPE } else { "text/plain; charset=utf-8" },
+        )
         .body(body)
         .expect("the header is valid")
 }
 
-/// Prometheus's text format. The only labels are the role and the release.
+/// The only labels are the role and the release.
 fn metrics(role: NodeRole, report: &RoleReport) -> String {
     let count =
         |test: fn(&ShardReport) -> bool| report.shards.iter().filter(|shard| test(shard)).count() as u64;
@@ -79,12 +83,8 @@ fn metrics(role: NodeRole, report: &RoleReport) -> String {
         .into_iter()
         .chain(copies.into_iter().filter(|_| role == NodeRole::Storage))
         .chain(report.metrics.iter().map(|(name, value)| (name.as_str(), *value)));
-    let release = env!("CARGO_PKG_VERSION");
-    let mut text =
-        format!("# TYPE swarmpost_info gauge\nswarmpost_info{{role=\"{role}\",release=\"{release}\"}} 1\n");
-    for (name, value) in values {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let _ = writeln!(text, "# TYPE swarmpost_{name} {kind}\nswarmpost_{name}{{role=\"{role}\"}} {value}");
-    }
-    text
+    let (mut page, role) = (Page::default(), ("role", role.to_string()));
+    page.add("info", [(vec![role.clone(), ("release", env!("CARGO_PKG_VERSION").to_owned())], 1)]);
+    values.for_each(|(name, value)| page.add(name, [(vec![role.clone()], value)]));
+    page.into_text()
 }

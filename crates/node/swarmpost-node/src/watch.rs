@@ -8,6 +8,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_net::{PeerLinks, WorkerLinks};
 use swarmpost_service::Event;
 use swarmpost_wire::machine::{DISK_STALL, Machine};
+use swarmpost_wire::report::RoleReport;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 use crate::Config;
 use crate::monitor::Question;
 use crate::pulse::{Beat, Pulse};
+use crate::systemd::Systemd;
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
 const LOOKS_PER_SYNC: u32 = 4;
@@ -39,7 +41,7 @@ impl Watch {
         });
         // A relay keeps nothing there that it cannot do without.
         let mut disk = (!is_relay).then(|| DiskWatch::new(data));
-        let (mut told, mut was_ready) = (Machine::default(), false);
+        let (mut told, mut was_ready, mut systemd) = (Machine::default(), false, Systemd::new());
         loop {
             let disk_failure = match &mut disk {
                 None => None,
@@ -69,7 +71,9 @@ impl Watch {
                 told = machine.clone();
                 self.events.send(Event::Machine(Box::new(machine))).ok();
             }
-            let is_ready = self.is_ready().await;
+            let report = self.report().await.unwrap_or_default();
+            let is_ready = report.ready;
+            systemd.tell(&report);
             match (std::mem::replace(&mut was_ready, is_ready), is_ready) {
                 (false, true) => tracing::info!("in service"),
                 (true, false) => tracing::warn!("not serving for now"),
@@ -79,10 +83,10 @@ impl Watch {
         }
     }
 
-    async fn is_ready(&self) -> bool {
+    async fn report(&self) -> Option<RoleReport> {
         let (question, report) = oneshot::channel();
         self.questions.send(question).await.ok();
-        report.await.is_ok_and(|report| report.ready)
+        report.await.ok()
     }
 }
 

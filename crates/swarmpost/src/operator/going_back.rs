@@ -168,12 +168,14 @@ fn prefix(session: &Session) -> String {
     format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt))
 }
 
-fn read<T: DeserializeOwned>(session: &Session, name: &str) -> Option<T> {
+/// One of the folder's notes about its network.
+pub fn read<T: DeserializeOwned>(session: &Session, name: &str) -> Option<T> {
     let text = fs::read_to_string(session.folder.join(name)).ok()?;
     serde_json::from_str(text.strip_prefix(&prefix(session))?).ok()
 }
 
-fn write(session: &Session, name: &str, value: &impl Serialize) {
+/// The folder must be locked.
+pub fn write(session: &Session, name: &str, value: &impl Serialize) {
     if let Ok(text) = serde_json::to_string(value) {
         store(session, name, format!("{}{text}\n", prefix(session)).as_bytes());
     }

@@ -3,14 +3,13 @@
 //! A dead swarm has nobody left to report it, so the alert for one has to come from outside.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::fs::ReadDir;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SigningKey, system_random};
@@ -18,6 +17,7 @@ use swarmpost_directory::admin::Status;
 use swarmpost_facts::Setting;
 use swarmpost_map::NodeState;
 use swarmpost_node::files::{self, NETWORK_FILE};
+use swarmpost_node::metrics::{self, Page};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -26,6 +26,8 @@ use super::session::{MONITOR_KEY_FILE, Session};
 use super::{going_back, overview, swarms};
 use crate::{exit::Exit, output::Output};
 
+/// The last list of targets. Prometheus keeps its own only in memory, and with none would miss that every node is down.
+const TARGETS_FILE: &str = "targets-seen";
 /// The pages are never older than this and the gap together.
 const LOOK_WAIT: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_secs(5);
@@ -33,7 +35,7 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 #[derive(Default)]
 struct Pages {
     metrics: String,
-    /// `None` until the directory has answered. Prometheus keeps its last list meanwhile.
+    /// `None` until the directory has first answered this folder.
     targets: Option<Value>,
 }
 
@@ -62,10 +64,17 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
 pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> anyhow::Result<()> {
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let address = listener.local_addr()?;
-    let (pages, for_metrics) = watch::channel(Pages { metrics: metrics(None), targets: None });
+    let (mut addresses, last_targets) = going_back::read(&session, TARGETS_FILE).unwrap_or_default();
+    let (pages, for_metrics) = watch::channel(Pages { metrics: metrics(None), targets: last_targets });
     let for_targets = for_metrics.clone();
-    let router =
-        Router::new().route("/metrics", get(async move || for_metrics.borrow().metrics.clone())).route(
+    let router = Router::new()
+        .route(
+            "/metrics",
+            get(async move || {
+                ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], for_metrics.borrow().metrics.clone())
+            }),
+        )
+        .route(
             "/targets",
             get(async move || {
                 for_targets.borrow().targets.clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
@@ -76,7 +85,7 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     output.result("monitoring", &json!({ "address": address }), text)?;
 
     session.timeout = session.timeout.min(LOOK_WAIT);
-    let (mut addresses, mut is_blind) = (BTreeMap::new(), false);
+    let mut is_blind = false;
     loop {
         session.try_to_merge().await;
         match overview::glance(&mut session).await {
@@ -90,6 +99,9 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                     findings.add_restore();
                 }
                 let targets = Some(targets(&status, &mut addresses));
+                if let Ok(_lock) = files::lock_folder(&session.folder) {
+                    going_back::write(&session, TARGETS_FILE, &(&addresses, &targets));
+                }
                 pages.send_replace(Pages { metrics: metrics(Some((&status, &findings))), targets });
             }
             Err(error) => {
@@ -121,24 +133,25 @@ fn targets(status: &Status, addresses: &mut BTreeMap<NodeId, SocketAddr>) -> Val
 }
 
 fn metrics(status: Option<(&Status, &Findings)>) -> String {
-    let mut text = String::new();
-    let mut gauge = |name: &str, series: Vec<(String, usize)>| {
-        let _ = writeln!(text, "# TYPE swarmpost_{name} gauge");
-        for (labels, value) in series {
-            let _ = writeln!(text, "swarmpost_{name}{{{labels}}} {value}");
-        }
+    let mut page = Page::default();
+    let mut gauge = |name: &str, series: Vec<(metrics::Labels, usize)>| {
+        page.add(name, series.into_iter().map(|(labels, value)| (labels, value as u64)))
     };
-    gauge("network_status_known", vec![(String::new(), status.is_some().into())]);
-    let Some((status, findings)) = status else { return text };
-    let kinds = findings.kinds(Verdict::Degraded).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
-    gauge("network_degraded", [(String::new(), 0)].into_iter().chain(kinds).collect());
+    gauge("network_status_known", vec![(Vec::new(), status.is_some().into())]);
+    let Some((status, findings)) = status else { return page.into_text() };
+    let kinds =
+        findings.kinds(Verdict::Degraded).into_iter().map(|kind| (vec![("kind", kind.to_owned())], 1));
+    gauge("network_degraded", [(Vec::new(), 0)].into_iter().chain(kinds).collect());
     let relays_fail = findings.kinds(Verdict::Failing).contains("relays");
     let swarms = swarms::all(status).into_iter().map(|(id, swarm)| {
         let all_are_out = relays_fail || swarm.is_undiallable(status);
-        (format!("swarm=\"{id}\""), if all_are_out { swarm.shards.len() } else { swarm.waiting().count() })
+        (
+            vec![("swarm", id.to_string())],
+            if all_are_out { swarm.shards.len() } else { swarm.waiting().count() },
+        )
     });
     gauge("swarm_shards_out", swarms.collect());
     let nodes = status.nodes.iter().filter(|node| node.state != NodeState::Lost);
-    gauge("node_up", nodes.map(|node| (format!("node=\"{}\"", node.node), node.up.into())).collect());
-    text
+    gauge("node_up", nodes.map(|node| (vec![("node", node.node.to_string())], node.up.into())).collect());
+    page.into_text()
 }

@@ -97,7 +97,14 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     session.ask(Request::NewHistory(last_version, history)).await?;
     // A directory that has only now heard from every node took no settings before.
     session.merge(Exit::Unknown).await?;
-    session.remember().await?;
+    let roster = session.remember().await?.roster;
+    if let Some(shorter) = session.facts.rulings().shorter_retention(&roster) {
+        output.note(format!(
+            "The retention is {} again. You had shortened it to {}, which deletes mail, so repeat that with `swarmpost network set` if you still mean it.",
+            words::time(roster.policy.retention),
+            words::time(shorter)
+        ));
+    }
     output.result(
         "new_history",
         &json!({ "start": start }),

@@ -34,7 +34,7 @@ impl Monitor {
         command.args(["network", "monitor", "--listen", &address.to_string(), "--dir"]).arg(&folder);
         let monitor =
             Self { folder, address, _process: Running(command.stdout(Stdio::null()).spawn().unwrap()) };
-        eventually("it has a status", || monitor.metrics().contains("status_known{} 1")).await;
+        eventually("it has a status", || monitor.metrics().contains("status_known 1")).await;
         monitor
     }
 

@@ -19,7 +19,7 @@ fn a_look_from_any_folder_that_has_merged_puts_every_decision_back() {
     {
         site.ok(change);
     }
-    let settings = site.ok("network set --retention 3d --replace-after 2h --dns-name localhost:443 --yes");
+    let settings = site.ok("network set --retention 30d --replace-after 2h --dns-name localhost:443 --yes");
     site.ok("node list --dir other");
 
     site.restore(1..=15);
@@ -105,4 +105,20 @@ fn a_second_new_history_changes_nothing_until_the_whole_directory_has_stopped() 
     site.restore(ALL);
     site.start(ALL);
     assert_ne!(start(&site), first);
+}
+
+#[test]
+fn a_restore_gets_back_the_mail_that_a_short_retention_deleted() {
+    let mut site = Site::with_workers();
+    site.ok("--home ann send Bob waiting --wait");
+    site.back_up(ALL);
+    site.ok("network set --retention 1s --yes");
+    site.restore(ALL);
+    site.start(ALL);
+    let renewed = site.run("network new-history --yes --timeout 60s");
+    assert!(renewed.code == 0 && renewed.errors.contains("shortened it to 1s"), "{}", renewed.errors);
+    site.settle();
+    site.bob_gets("waiting");
+    assert_eq!(site.json("network set")[0]["retention_seconds"], 14 * 86_400);
+    assert_eq!(site.json("network set --retention 1s --yes")[0]["retention_seconds"], 1);
 }

@@ -82,7 +82,24 @@ impl Log {
             let (next, _) = self.check(entries.clone(), max_bytes);
             if next < entries.end.min(self.last_index + 1) {
                 self.overwrites.unread.push_front(next..entries.end);
+            } else if let Some(place) = self.starts.iter().skip(1).position(|start| *start == entries.end) {
+                // If this fails, the next start only reads the segment again.
+                self.note_clean_reading(place).ok();
             }
         }
+    }
+
+    /// Makes a closed segment's table the later file again, if nothing is wrong. Copying a folder leaves them in any order.
+    fn note_clean_reading(&mut self, place: usize) -> io::Result<()> {
+        let entries = self.starts[place]..self.starts[place + 1];
+        if self.restamp(place) {
+            self.doubt(place);
+        } else if self.damaged.get_mut().range(entries).next().is_none() {
+            let (table, mut byte) = (self.folder.path(&self.segments[place].table_name()), [0]);
+            let table = self.folder.disk.open(&table)?;
+            table.read_at(&mut byte, 0)?;
+            table.write_at(&byte, 0)?;
+        }
+        Ok(())
     }
 }

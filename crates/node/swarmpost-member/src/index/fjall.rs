@@ -70,6 +70,7 @@ impl FjallIndex {
     }
 
     fn open_database(&self) -> fjall::Result<(Keyspace, Database)> {
+        check_folders(&self.folder, 0)?;
         check_manifests(&self.folder)?;
         let sweeper: Arc<dyn Factory> = self.sweeper.clone();
         let database = Database::builder(&self.folder)
@@ -107,11 +108,15 @@ impl FjallIndex {
         if self.open.read().expect(LOCK_IS_SOUND).as_ref().is_some_and(is_sound) {
             return Ok(());
         }
+        self.reopen()?;
+        self.shrink()
+    }
+
+    fn reopen(&self) -> io::Result<()> {
         let mut open = self.open.write().expect(LOCK_IS_SOUND);
         drop(open.take());
         *open = Some(self.open_database().map_err(to_io)?);
-        drop(open);
-        self.shrink()
+        Ok(())
     }
 }
 
@@ -138,13 +143,15 @@ impl Index for FjallIndex {
 
     fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
         self.revive()?;
-        self.with(|keyspace| {
+        let written = self.with(|keyspace| {
             let mut ingestion = keyspace.start_ingestion()?;
             for (key, value) in rows {
                 ingestion.write(key, value)?;
             }
             ingestion.finish()
-        })
+        });
+        // Fjall deletes a half-written table only when it is opened, so each retry would take whatever room had been freed.
+        written.inspect_err(|_| _ = self.reopen())
     }
 
     fn forget(&self, obsolete: Obsolete) {
@@ -210,6 +217,22 @@ impl Index for FjallIndex {
     }
 }
 
+/// Fjall panics at a folder that it did not make. Its own are `keyspaces/NUMBER/tables`.
+fn check_folders(folder: &Path, depth: usize) -> fjall::Result<()> {
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let path = entry?.path();
+        let name = path.file_name().and_then(|name| name.to_str()).ok_or(fjall::Error::Unrecoverable)?;
+        match (depth, name) {
+            _ if !path.is_dir() => {}
+            (0, FILES_FOLDER | "lost+found") => {}
+            (0, "keyspaces") | (2, "tables") => check_folders(&path, depth + 1)?,
+            (1, number) if number.parse::<u64>().is_ok() => check_folders(&path, depth + 1)?,
+            _ => return Err(fjall::Error::Unrecoverable),
+        }
+    }
+    Ok(())
+}
+
 /// Fjall writes a checksum of each list of tables and never reads it, so a flipped bit there can bring old rows back.
 fn check_manifests(folder: &Path) -> fjall::Result<()> {
     let keyspaces = folder.join("keyspaces");
@@ -258,5 +281,22 @@ impl CompactionFilter for Sweep {
             Some(obsolete) if obsolete(item.key(), &item.value()?) => Verdict::Destroy,
             _ => Verdict::Keep,
         })
+    }
+}
+
+#[test]
+fn a_stray_folder_costs_only_a_rebuild() {
+    for stray in ["", "keyspaces/1.bak", "keyspaces/1/tables/77", "9.jnl"] {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, row) = (root.path().join("index"), || [(vec![1], vec![2])].into_iter());
+        FjallIndex::open(&folder).unwrap().write(&mut row()).unwrap();
+        fs::create_dir_all(folder.join(stray)).unwrap();
+        for file in fs::read_dir(folder.join("keyspaces/1")).unwrap().flatten().filter(|_| !stray.is_empty())
+        {
+            fs::copy(file.path(), folder.join(stray).join(file.file_name())).ok();
+        }
+        let index = FjallIndex::open(&folder).unwrap();
+        assert_eq!(index.get(&[1]).unwrap().is_some(), stray.is_empty(), "{stray}");
+        index.write(&mut row()).unwrap();
     }
 }
