@@ -107,6 +107,15 @@ impl Epochs {
         self.after(other.current()).is_some_and(|later| !later.is_empty())
     }
 
+    /// The log index through which a log with these epochs and one with `other` have the same mail.
+    pub fn shared_with(&self, other: &Self) -> u64 {
+        let mut names = self.listed.iter().rev().map(|epoch| epoch.name).chain([self.before]);
+        let since = names.find_map(|name| self.after(name).zip(other.after(name)));
+        since.map_or(0, |(own, theirs)| {
+            own.iter().chain(theirs).fold(u64::MAX, |index, epoch| index.min(epoch.kept))
+        })
+    }
+
     /// Whether the shard lost that mail before it expired.
     pub fn has_lost(&self, saved: SavedAt) -> bool {
         let cut = match self.after(saved.epoch) {

@@ -470,6 +470,10 @@ impl<R: Role> Agent<R> {
             send(out, to, &Control::Progress(progress.clone()));
             self.progress_told = progress;
         }
+        let epochs = role.unpublished_epochs(&self.network.map);
+        if !epochs.is_empty() {
+            send(out, to, &Control::Epochs(epochs));
+        }
     }
 
     fn report_if_due(&mut self, now: Now, out: &mut Vec<Action>) {

@@ -9,6 +9,7 @@ mod changes;
 mod comparison;
 mod decisions;
 mod departures;
+mod epochs;
 mod fleet;
 mod founding;
 mod lookout;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
-use swarmpost_map::Founder;
+use swarmpost_map::{Epochs, Founder};
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, RoundTrips, encode_call};
 
 use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
+use crate::epochs::EpochNews;
 use crate::fleet::Fleet;
 use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
@@ -38,6 +39,7 @@ pub(crate) struct Office {
     pub term: u64,
     fleet: Fleet,
     steward: Steward,
+    epochs: EpochNews,
     last_round: Moment,
     has_news: bool,
     /// The version that the last draft makes, which may not be committed yet.
@@ -99,6 +101,7 @@ impl Office {
             term,
             fleet: Fleet::new(cx.now.moment, &state.network.roster, state.ledger.shard_count),
             steward: Steward::default(),
+            epochs: EpochNews::default(),
             last_round: Moment::default(),
             has_news: true,
             drafted_version: 0,
@@ -153,6 +156,11 @@ impl Office {
 
     pub fn shun(&mut self, nodes: Vec<NodeId>) {
         self.fleet.shunned = nodes;
+    }
+
+    pub fn hear_epochs(&mut self, from: NodeId, epochs: BTreeMap<ShardId, Epochs>, state: &State) {
+        self.epochs.hear(from, epochs, state.ledger.shard_count);
+        self.has_news = true;
     }
 
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
@@ -402,6 +410,7 @@ impl Office {
         });
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
+        self.epochs.publish(cx.now, &mut draft, &self.fleet);
         let version = draft.version;
         if draft.map.about.history != state.network.map.about.history {
             let start = *self.began.insert(draft.map.about.history_start());

@@ -1,6 +1,6 @@
 //! The member's end of one onion's path.
 
-use swarmpost_base::{Moment, NodeId};
+use swarmpost_base::{Extras, Moment, NodeId};
 use swarmpost_onion::ReplyWriter;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Reply;
@@ -14,6 +14,8 @@ pub struct Circuit {
     pub writer: ReplyWriter,
     /// When its onion came. Any read index that is asked for later will do, so a reader that has queued seldom waits for one.
     pub arrived: Moment,
+    /// For [`Circuit::answer`].
+    pub extras: Extras,
 }
 
 impl Circuit {
@@ -27,7 +29,7 @@ impl Circuit {
 
     /// Ends a circuit on which nothing has been sent, and which therefore has credit.
     pub fn answer(mut self, cx: &mut Context<'_>, reply: &Reply) {
-        self.writer.write(reply);
+        self.writer.write_with(reply, &self.extras);
         self.writer.finish();
         self.transmit(cx);
     }

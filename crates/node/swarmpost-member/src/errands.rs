@@ -183,7 +183,7 @@ impl Errands {
     ) {
         let Some(errand) = self.open.get_mut(&ticket).filter(|errand| errand.is_with(from)) else { return };
         errand.with = None;
-        if !matches!(outcome, Outcome::Done(_)) {
+        if !matches!(outcome, Outcome::Done(..)) {
             self.next_review = self.next_review.min(errand.review_at(cx.now.moment));
         }
         match outcome {
@@ -198,7 +198,8 @@ impl Errands {
                 }
             }
             Outcome::Deposed => errand.maybe_stored = true,
-            Outcome::Done(reply) => {
+            Outcome::Done(reply, extras) => {
+                errand.circuit.extras = extras;
                 if reply == refused(&errand.unchecked.request.op, Refusal::NoQuorum) {
                     self.last_leaders.remove(&errand.shard);
                 } else {

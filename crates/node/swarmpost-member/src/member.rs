@@ -4,11 +4,10 @@ use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::Founder;
-use swarmpost_map::NodeRole;
+use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId};
+use swarmpost_map::{Epochs, Founder, Map, NodeRole};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
-use swarmpost_replica::{Io, Replicas, Settings};
+use swarmpost_replica::{Io, Lead, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
@@ -16,13 +15,15 @@ use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
+use crate::custody;
 use crate::errands::Errands;
+use crate::hand_over::HandOver;
 use crate::index::Index;
 use crate::isolation::Isolation;
 use crate::ledger::Ledger;
 use crate::metrics::Totals;
 use crate::openers::Openers;
-use crate::peer::Message;
+use crate::peer::{Message, Outcome, Ticket};
 use crate::placement;
 use crate::queue::{Line, Onion, Place, Queue};
 use crate::reads::Reads;
@@ -63,6 +64,7 @@ pub struct Member {
     /// In this turn.
     sends_peeled: usize,
     errands: Errands,
+    hand_over: HandOver,
     reads: Reads,
     totals: Totals,
     life: Life,
@@ -117,6 +119,7 @@ impl Member {
             told_lost: Vec::new(),
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
+            hand_over: HandOver::default(),
             reads: Reads::default(),
             totals: Totals::default(),
             life: Life::Serving,
@@ -194,12 +197,16 @@ impl Member {
                 return circuit::reset(cx, key);
             }
         };
-        let circuit = Circuit { key, writer, arrived: place.arrived };
+        let circuit = Circuit { key, writer, arrived: place.arrived, extras: Extras::default() };
         // Whoever carries a request out checks it again. This only spares the leader what is plainly malformed.
-        let unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked)) {
+        let mut unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked))
+        {
             Ok(unchecked) => unchecked,
             Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
         };
+        if cx.network.roster.policy.feature_level < custody::FEATURE_LEVEL_MIN {
+            unchecked.extras = Extras::default();
+        }
         let mailbox = unchecked.request.mailbox;
         let shard = cx.network.map.shard_of(&mailbox);
         self.shards.count_request(shard);
@@ -246,9 +253,8 @@ impl Member {
                 self.shards.take(cx, shard, (from, ticket), &unchecked);
             }
             Ok(Message::Outcome(..)) if bytes.len() > OUTCOME_BYTES_MAX => {}
-            Ok(Message::Outcome(ticket, outcome)) => {
-                self.errands.hear(cx, &mut self.totals, from, ticket, outcome)
-            }
+            Ok(Message::Outcome(ticket, outcome)) => self.hear_outcome(cx, from, ticket, outcome),
+            Ok(Message::HandOver(ticket, parcel)) => self.shards.take_parcel(cx, (from, ticket), &parcel),
             Ok(Message::AskRoom) => self
                 .shards
                 .replicas
@@ -274,10 +280,17 @@ impl Member {
         }
     }
 
+    fn hear_outcome(&mut self, cx: &mut Context<'_>, from: NodeId, ticket: Ticket, outcome: Outcome) {
+        match self.hand_over.awaits(ticket) {
+            true => self.hand_over.hear(cx, &self.shards, outcome),
+            false => self.errands.hear(cx, &mut self.totals, from, ticket, outcome),
+        }
+    }
+
     fn deliver_outcomes(&mut self, cx: &mut Context<'_>) {
         for ((asker, ticket), outcome) in mem::take(&mut self.shards.outcomes) {
             if asker == cx.me {
-                self.errands.hear(cx, &mut self.totals, asker, ticket, outcome);
+                self.hear_outcome(cx, asker, ticket, outcome);
             } else {
                 Message::Outcome(ticket, outcome).send(cx, asker);
             }
@@ -370,6 +383,7 @@ impl Role for Member {
             self.end(cx, Exit::Failed("the index cannot be written".into()));
         } else if self.life == Life::Serving {
             self.shards.save_if_due(cx);
+            self.hand_over.flush(cx, &mut self.shards);
         }
         self.shards.end_batch();
         let replicas =
@@ -439,6 +453,16 @@ impl Role for Member {
         lacking.map(|(shard, _)| *shard).collect()
     }
 
+    fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {
+        let led = self.shards.held.iter().filter_map(|(&id, shard)| {
+            let Lead::Here { start, .. } = shard.lead? else { return None };
+            Some((id, &shard.serving().filter(|ledger| ledger.applied() >= start)?.custody()?.epochs))
+        });
+        led.filter(|(id, epochs)| map.epochs(*id) != **epochs)
+            .map(|(id, epochs)| (id, epochs.clone()))
+            .collect()
+    }
+
     fn check_files(&mut self) {
         self.shards.replicas.check_files();
     }
@@ -468,6 +492,7 @@ impl Role for Member {
         let ledgers = self.shards.held.values().filter_map(|shard| shard.serving());
         let levels = [
             ("member_index_rebuilds_total", self.shards.rebuilds_total),
+            ("member_items_handed_over_total", self.hand_over.items_total),
             ("member_applied_bytes_total", self.shards.applied_bytes_total),
             (
                 "member_shards_from_index",

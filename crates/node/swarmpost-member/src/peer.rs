@@ -1,13 +1,14 @@
 //! What members say to each other beside Raft.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::NodeId;
 use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::{Extras, NodeId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::PeerFrame;
 
+use crate::hand_over::Parcel;
 use crate::leader::Letter;
 
 const VERSION: u8 = 2;
@@ -24,15 +25,32 @@ pub enum Message {
     Room(u64),
     /// Between the leaders of a shard and of its mirror.
     Mirror(Letter),
+    /// For the shard's leader. Answered by an [`Outcome`].
+    HandOver(Ticket, Parcel),
 }
 
 impl Message {
-    pub fn send(&self, cx: &mut Context<'_>, to: NodeId) {
-        cx.send(to, PeerFrame::Member(codec::encode_versioned(VERSION, self).into()));
+    pub fn send(mut self, cx: &mut Context<'_>, to: NodeId) {
+        let mut bytes = codec::encode_versioned(VERSION, &self);
+        self.extras().into_iter().for_each(|extras| extras.append_to(&mut bytes));
+        cx.send(to, PeerFrame::Member(bytes.into()));
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(VERSION, bytes)
+        let ((found, mut message), extras): ((u8, Self), _) = Extras::decode_after(bytes)?;
+        if let Some(own) = message.extras() {
+            *own = extras;
+        }
+        (found == VERSION).then_some(message).ok_or(DecodeError::Version { found, supported: VERSION })
+    }
+
+    /// Those of the request or the reply, which follow the message.
+    fn extras(&mut self) -> Option<&mut Extras> {
+        match self {
+            Self::Forward(_, UncheckedRequest { extras, .. })
+            | Self::Outcome(_, Outcome::Done(_, extras)) => Some(extras),
+            _ => None,
+        }
     }
 }
 
@@ -44,11 +62,17 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The answer for the worker.
-    Done(Reply),
+    Done(Reply, #[serde(skip)] Extras),
     /// Nothing was written. This node may be able to do it.
     NotLeader(Option<NodeId>),
     /// The lead was lost after something was written, which the next leader may or may not keep.
     Deposed,
+}
+
+impl From<Reply> for Outcome {
+    fn from(reply: Reply) -> Self {
+        Self::Done(reply, Extras::default())
+    }
 }
 
 #[cfg(test)]
@@ -68,7 +92,8 @@ mod tests {
             bytes.extend(
                 (0..random.random_range(0..80)).map(|_| random.random::<u8>() >> random.random_range(0..8)),
             );
-            if let Ok(message) = Message::decode(&bytes) {
+            if let Ok(mut message) = Message::decode(&bytes) {
+                message.extras().map(std::mem::take);
                 assert_eq!(Message::decode(&codec::encode_versioned(VERSION, &message)), Ok(message));
                 parsed += 1;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
-use swarmpost_replica::{Entry, KIND_DATA, Lead, ReadError, Replicas};
+use swarmpost_replica::{Entry, KIND_DATA, KIND_EMPTY, Lead, ReadError, Replicas};
 
 use crate::clock::Clock;
 use crate::command::Command;
@@ -158,6 +158,10 @@ fn apply(ledger: &mut Ledger, entries: &[Entry], keeper: &mut Keeper) -> Result<
     let (mut step, mut items) = (Step::default(), 0);
     let (head_bytes, expired) = (ledger.head_bytes_total(), ledger.expired().main);
     for entry in entries {
+        // Any other empty entry begins a term.
+        if entry.kind == KIND_EMPTY && entry.term == ledger.applied_term() {
+            ledger.note_blank(entry.index);
+        }
         let command = if entry.kind == KIND_DATA { &entry.data[..] } else { &[] };
         if let Some(recipient) = ledger.apply(entry.index, entry.term, command)? {
             step.recipients.insert(recipient);

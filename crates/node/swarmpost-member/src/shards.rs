@@ -8,9 +8,10 @@ use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId}
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
-use swarmpost_wire::mail::Refusal;
+use swarmpost_wire::mail::{Refusal, Reply};
 
 use crate::command::{Command, Rules};
+use crate::hand_over::Parcel;
 use crate::index::Index;
 use crate::keeper::Keeper;
 use crate::leader::{
@@ -110,7 +111,7 @@ impl Shards {
             }
             bytes += step.bytes;
             self.settle_lead(cx, id);
-            self.tend_mirrors(cx, id);
+            self.tend(cx, id);
             changed.push((id, step.recipients));
         }
         self.applied_bytes_total += bytes as u64;
@@ -177,12 +178,15 @@ impl Shards {
         }
     }
 
-    fn tend_mirrors(&mut self, cx: &Context<'_>, id: ShardId) {
+    /// A leader's work that even an empty shard has: its epochs and its mirrors.
+    fn tend(&mut self, cx: &Context<'_>, id: ShardId) {
         let applied = self.held.get(&id).and_then(|shard| shard.ledger.as_ref()).map(Ledger::applied);
         if !matches!(self.replicas.lead(cx.now, id), Lead::Here { start, .. } if applied >= Some(start)) {
             return;
         }
-        if self.desk(cx, id).is_none_or(|mut desk| desk.tend_mirrors() == Chores::Unfinished) {
+        if self.desk(cx, id).is_none_or(|mut desk| {
+            desk.begin_epoch().is_err() | (desk.tend_mirrors() == Chores::Unfinished) | desk.is_epoch_due()
+        }) {
             self.unfinished.insert(id);
             self.next_retry.get_or_insert(next_tick(cx.now.moment));
         }
@@ -253,7 +257,24 @@ impl Shards {
             })
         });
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
-        let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {
+        let no_quorum = refused(&request.request.op, Refusal::NoQuorum);
+        self.decide(cx, (id, asker), no_quorum, |desk| desk.take(asker, request, backlog));
+    }
+
+    /// Likewise.
+    pub fn take_parcel(&mut self, cx: &Context<'_>, asker: Asker, parcel: &Parcel) {
+        let no_quorum = Reply::Declined(Refusal::NoQuorum);
+        self.decide(cx, (parcel.shard, asker), no_quorum, |desk| desk.take_parcel(asker, parcel));
+    }
+
+    fn decide(
+        &mut self,
+        cx: &Context<'_>,
+        (id, asker): (ShardId, Asker),
+        no_quorum: Reply,
+        take: impl FnOnce(&mut Desk<'_>) -> Result<Option<Outcome>, Fault>,
+    ) {
+        let outcome = match self.desk(cx, id).map(|mut desk| take(&mut desk)) {
             Some(Ok(None)) => return,
             Some(Ok(Some(outcome))) => outcome,
             Some(Err(fault)) => {
@@ -263,7 +284,7 @@ impl Shards {
             None => match self.replicas.lead(cx.now, id) {
                 Lead::At(leader) => Outcome::NotLeader(Some(leader)),
                 Lead::Here { .. } | Lead::Soon => Outcome::NotLeader(Some(cx.me)),
-                Lead::NoQuorum => Outcome::Done(refused(&request.request.op, Refusal::NoQuorum)),
+                Lead::NoQuorum => no_quorum.into(),
                 Lead::Absent => Outcome::NotLeader(None),
             },
         };

@@ -19,6 +19,10 @@ pub const SNAPSHOT_BYTES_MAX: usize = 256 * 1024 * 1024;
 /// How long a read index vouches for "that is the end", counted from when it was asked for.
 pub const READ_FRESHNESS: Duration = Duration::from_secs(2);
 
+/// The term rises by at least this much wherever committed entries may have been lost: in a new history, and at an election
+/// among members whose disks may have gone back.
+pub const TERM_JUMP_MIN: u64 = 256;
+
 /// What is fixed while a node runs.
 #[derive(Clone, Debug)]
 pub struct Settings {

@@ -6,6 +6,7 @@ mod gathering;
 mod lifecycle;
 mod queries;
 mod salvage;
+mod set_aside;
 mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,8 @@ use crate::tombstone::Tombstone;
 use crate::watermark::Watermarks;
 use crate::wire::{self, Body};
 use crate::{GroupId, History, Io, Plan, ProposeError, Settings, Topics};
+
+pub use set_aside::SetAside;
 
 /// A node that is asked to stop gives its handovers this long.
 const STOP_MAX: Duration = Duration::from_secs(3);
@@ -352,6 +355,7 @@ impl Replicas {
 
     /// As [`Replicas::accept_loss`], for a group whose plan names the new history, on the one node that is to begin it.
     pub fn go_on_alone(&mut self, group: GroupId) {
+        self.data.remove(&format!("{}/{}", lifecycle::folder(group), set_aside::HANDED_OVER)).ok();
         self.with_group(group, |group, node| group.go_on_alone(node));
     }
 

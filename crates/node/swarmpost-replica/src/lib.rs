@@ -27,15 +27,15 @@ mod watermark;
 mod wire;
 
 pub use api::*;
-pub use host::Replicas;
+pub use host::{Replicas, SetAside};
 pub use identity::History;
 pub use peers::next_tick;
 pub use swarmpost_log::{Entry, Snapshot};
 
 /// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.
 pub const KIND_DATA: u8 = 0;
-/// An empty entry: a leader's first.
-const KIND_EMPTY: u8 = 1;
+/// An empty entry: a leader's first, or one that an accepted loss has blanked.
+pub const KIND_EMPTY: u8 = 1;
 /// A whole new configuration.
 const KIND_MEMBERSHIP: u8 = 2;
 /// A barrier for a member that is not current. It names the process.

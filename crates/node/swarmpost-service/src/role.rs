@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::Network;
+use swarmpost_map::{Epochs, Map, Network};
 use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{Order, Reached, RoleReport};
@@ -41,6 +41,10 @@ pub trait Role {
     /// The shards of which it has a current copy that lacks the given entry.
     fn lacking(&self, _entries: &BTreeMap<ShardId, Reached>) -> Vec<ShardId> {
         Vec::new()
+    }
+    /// The epochs of the shards that it leads, where `map` has others.
+    fn unpublished_epochs(&self, _map: &Map) -> BTreeMap<ShardId, Epochs> {
+        BTreeMap::new()
     }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}

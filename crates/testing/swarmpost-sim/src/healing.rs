@@ -86,6 +86,7 @@ impl World {
             });
             let verdict = self.ledger.check_complete(mailbox.id, self.time());
             self.check(verdict);
+            self.check_stubs(&mailbox);
         }
     }
 

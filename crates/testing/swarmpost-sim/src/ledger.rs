@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, limits::ACK_COPIES_MIN};
 use swarmpost_replica::READ_FRESHNESS;
+use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Cursor, LossMark, Tag};
 
 use crate::copies::Witness;
@@ -18,6 +19,7 @@ pub(crate) struct Ledger {
     /// The shortest that has been in force.
     pub retention: Duration,
     pub mailboxes: BTreeMap<MailboxId, Account>,
+    pub stubs: BTreeMap<(MailboxId, MessageId), Stub>,
     pub acknowledgments: u64,
     pub pages: u64,
     /// False where devices send what the world does not hear of, as they do for groups.
@@ -46,6 +48,7 @@ pub(crate) struct Account {
     pub old_cursors: Vec<(Cursor, MessageId)>,
     /// Whether an empty item may stand where a damaged one was given up.
     pub has_stand_ins: bool,
+    pub has_had_loss: bool,
 }
 
 struct Message {
@@ -80,7 +83,14 @@ pub(crate) struct Reading<'a> {
 
 impl Ledger {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, mailboxes: BTreeMap::new(), acknowledgments: 0, pages: 0, judges_pages: true }
+        Self {
+            retention,
+            mailboxes: BTreeMap::new(),
+            stubs: BTreeMap::new(),
+            acknowledgments: 0,
+            pages: 0,
+            judges_pages: true,
+        }
     }
 
     pub fn account(&mut self, mailbox: MailboxId) -> &mut Account {
@@ -235,6 +245,14 @@ impl Account {
         ensure(!self.old_marks.contains(&mark), || "honest: a page does not tell of an accepted loss".into())
     }
 
+    /// The messages that no reader has met, and that cannot have expired or been dropped.
+    pub fn missing(&self, now: Duration, retention: Duration) -> impl Iterator<Item = MessageId> {
+        let is_missing = move |message: &Message| {
+            message.number.is_none() && !message.may_be_gone(now, retention, self.dropped_through)
+        };
+        self.messages.iter().filter(move |(_, message)| is_missing(message)).map(|(id, _)| *id)
+    }
+
     pub fn expect_new_mark(&mut self) {
         self.old_marks.push(self.mark);
     }
@@ -251,7 +269,16 @@ impl Account {
         }
         let old_cursors =
             tags.into_iter().map(|(number, tag)| (Cursor { number, tag }, order[&number])).collect();
-        *self = Self { key, messages, mark, old_marks, old_cursors, has_stand_ins, ..Self::default() };
+        *self = Self {
+            key,
+            messages,
+            mark,
+            old_marks,
+            old_cursors,
+            has_stand_ins,
+            has_had_loss: true,
+            ..Self::default()
+        };
     }
 
     fn check_expiry(&mut self, through: u64, now: Duration, retention: Duration) -> Verdict {

@@ -38,6 +38,7 @@ mod renumbering;
 mod seeds;
 mod sightings;
 mod sites;
+mod stubs;
 mod worker;
 mod worker_link;
 mod world;

@@ -3,10 +3,11 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, SigningKey};
+use swarmpost_base::{Extras, NodeId, SigningKey};
 use swarmpost_map::Duty;
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_service::LinkEvent;
+use swarmpost_wire::custody::STUB;
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId, duty_of};
 use swarmpost_wire::mail::{Fetch, Item, ItemKind, NotSaved, Op, Refusal, Reply, Request};
 
@@ -26,6 +27,8 @@ pub(crate) struct Probe {
     /// Until the stream ends.
     open: Option<(LinkId, ReplyReader)>,
     replies: Vec<Reply>,
+    /// Of the last reply.
+    extras: Extras,
     /// How much had been seen to expire when the request was made.
     expired_through: u64,
 }
@@ -33,10 +36,23 @@ pub(crate) struct Probe {
 impl World {
     /// Sends one request to `member`, signed by `owner` if given. No time passes.
     pub fn ask(&mut self, member: NodeId, request: Request, owner: Option<&SigningKey>) -> Exchange {
+        let extras = matches!(request.op, Op::Send(_) | Op::Probe(_)).then(crate::stubs::asking_for_a_stub);
+        self.ask_with(member, request, &extras.unwrap_or_default(), owner)
+    }
+
+    /// The same with chosen extras.
+    pub fn ask_with(
+        &mut self,
+        member: NodeId,
+        request: Request,
+        extras: &Extras,
+        owner: Option<&SigningKey>,
+    ) -> Exchange {
         let (exchange, mailbox, now) = (Exchange(self.probes.len()), request.mailbox, self.time());
         let duty = duty_of(&request.op);
         let open = self.choose_path(duty, member).map(|(guard, path)| {
-            let sealed = swarmpost_onion::seal(&request, owner, &[path], false, &mut self.random);
+            let sealed =
+                swarmpost_onion::seal_with(&request, extras, owner, &[path], false, &mut self.random);
             let (onion, reader) = sealed.expect("the request fits in an onion");
             let pass = self.pass();
             let link = self.open_link(Owner::Probe(exchange), guard, Hello { pass, duty, map_version: None });
@@ -57,13 +73,24 @@ impl World {
             _ => {}
         }
         let expired_through = self.ledger.account(mailbox).expired_through;
-        self.probes.push(Probe { request, open, replies: Vec::new(), expired_through });
+        self.probes.push(Probe {
+            request,
+            open,
+            replies: Vec::new(),
+            extras: Extras::default(),
+            expired_through,
+        });
         exchange
     }
 
     /// The replies so far.
     pub fn replies(&self, exchange: Exchange) -> &[Reply] {
         &self.probes[exchange.0].replies
+    }
+
+    /// The extras of the last reply.
+    pub fn extras(&self, exchange: Exchange) -> &Extras {
+        &self.probes[exchange.0].extras
     }
 
     /// Whether the stream has ended, cleanly or not.
@@ -106,6 +133,7 @@ impl World {
             Arrival::Down(_, Down::Reply { route, sealed, last }) => {
                 match (reader.read(route, &sealed), witness) {
                     (Ok(replies), Some(witness)) => {
+                        self.probes[exchange.0].extras = reader.extras().clone();
                         for reply in replies {
                             let verdict = self.judge(exchange, &reply, &witness);
                             self.check(verdict);
@@ -141,6 +169,7 @@ impl World {
                 }
                 for (item, _) in heads(&items[..saved]) {
                     self.ledger.saved(mailbox, item.id, witness)?;
+                    self.ledger.stubs.extend(probe.extras.get(STUB).map(|stub| ((mailbox, item.id), stub)));
                     self.ledger.renewed(mailbox, item.id, probe.expired_through, witness.time);
                 }
                 if matches!(rest, Some(NotSaved::Refused(_))) {

@@ -18,6 +18,7 @@ use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 use swarmpost_wire::record::Put;
 
 use crate::clock::ShardTime;
+use crate::custody::Custody;
 
 const VERSION: u8 = 2;
 
@@ -52,6 +53,8 @@ pub enum Command<'a> {
     },
     /// A record's new [`crate::note::Note`].
     Note { mailbox: MailboxId, note: Bytes },
+    /// The shard's epochs from here on.
+    Custody(Box<Custody>),
 }
 
 impl<'a> Command<'a> {
@@ -75,7 +78,7 @@ impl<'a> Command<'a> {
                 | Self::Note { mailbox, .. }
                 | Self::Lapse(mailbox),
             ) => is_read(mailbox),
-            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_)) => false,
+            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_)) => false,
             Ok(Self::Expire(_)) | Err(_) => true,
         }
     }

@@ -7,6 +7,7 @@ use swarmpost_base::{MailboxId, MessageId, codec};
 use swarmpost_wire::mail::{Cursor, ItemId, Lane};
 
 use crate::command::{Command, Lanes, Parts, Rules};
+use crate::custody::Custody;
 use crate::ledger::{self, Lease, Place};
 
 #[derive(Default)]
@@ -15,6 +16,10 @@ pub struct Draft {
     pub last_index: u64,
     /// The newest rules proposed in this term.
     pub rules: Option<Rules>,
+    /// Likewise.
+    pub custody: Option<Custody>,
+    /// The log index of the newest mail proposed in this term.
+    pub last_mail: u64,
     /// The furthest expiry proposed in this term.
     pub expired: Lanes<u64>,
     /// The log index of the last stamp or expiry.
@@ -67,6 +72,7 @@ impl Draft {
         self.last_index = index;
         match *command {
             Command::Mail(ref mail) => {
+                self.last_mail = index;
                 let (mailbox, id, bytes) = (mail.mailbox, mail.item_id(), mail.body.len() as u32);
                 self.ids.insert((mailbox, id), Place { index, number: mail.number, bytes });
                 let item = Some((id, Cursor { number: mail.number, tag: mail.tag }));
@@ -90,6 +96,7 @@ impl Draft {
             Command::Stamp { .. } => self.last_chore = index,
             Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
             Command::Rules(rules) => self.rules = Some(rules),
+            Command::Custody(ref custody) => self.custody = Some(Custody::clone(custody)),
         }
     }
 

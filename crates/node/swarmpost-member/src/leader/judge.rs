@@ -164,7 +164,7 @@ impl Desk<'_> {
     }
 
     /// The ID check: whether sending this item again should change nothing.
-    fn holds(&self, mailbox: &MailboxId, item: ItemId) -> Result<bool, Fault> {
+    pub(super) fn holds(&self, mailbox: &MailboxId, item: ItemId) -> Result<bool, Fault> {
         if item.part.is_some()
             && self.kept_part(mailbox, item)?.is_some_and(|place| self.is_claimable(mailbox, &place))
         {
@@ -180,18 +180,32 @@ impl Desk<'_> {
     }
 
     pub(super) fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {
+        let places = self.parts_of(mailbox, item)?;
+        if !self.has_quota_for(mailbox, item, &places) {
+            return Err(Refusal::MailboxFull.into());
+        }
+        self.append(mailbox, item, places)
+    }
+
+    /// Where an item's parts are, if the disks have room for it.
+    pub(super) fn parts_of(&self, mailbox: &MailboxId, item: &Item) -> Result<Vec<Place>, Stop> {
         if !self.replicas.has_room(self.now, self.shard) {
             return Err(Refusal::DiskFull.into());
         }
-        let places = match item.kind {
+        Ok(match item.kind {
             ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
                 self.find_parts(mailbox, item.id, parts)?
             }
             ItemKind::Part { .. } => Vec::new(),
-        };
-        if !self.has_quota_for(mailbox, item, &places) {
-            return Err(Refusal::MailboxFull.into());
-        }
+        })
+    }
+
+    pub(super) fn append(
+        &mut self,
+        mailbox: &MailboxId,
+        item: &Item,
+        places: Vec<Place>,
+    ) -> Result<Place, Stop> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;

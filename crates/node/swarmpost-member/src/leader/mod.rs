@@ -3,22 +3,24 @@
 mod allowance;
 mod backlog;
 mod chores;
+mod custody;
 mod draft;
 mod judge;
 mod mirrors;
+mod parcels;
 mod parts;
 mod ration;
 mod records;
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
-use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::Network;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
-use swarmpost_wire::mail::{Era, Lane, LossMark, NotSaved, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Era, Lane, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
 pub use self::backlog::NodeBacklog;
@@ -67,8 +69,9 @@ struct Held {
     index: u64,
     since: Moment,
     asker: Asker,
-    mailbox: MailboxId,
+    mailbox: Option<MailboxId>,
     reply: Reply,
+    extras: Extras,
 }
 
 /// A leader, with all that it needs to decide. The ledger has applied every entry of earlier terms.
@@ -111,6 +114,13 @@ impl Leader {
         }
     }
 
+    fn hold(&mut self, held: Held) {
+        if let Some(mailbox) = held.mailbox {
+            *self.held_by_mailbox.entry(mailbox).or_default() += 1;
+        }
+        self.held.push_back(held);
+    }
+
     /// Releases the replies whose entries have been applied. `term_at` gives an entry's term.
     pub fn note_applied(
         &mut self,
@@ -120,7 +130,9 @@ impl Leader {
     ) {
         self.draft.note_applied(applied);
         while let Some(held) = self.held.pop_front_if(|held| held.index <= applied) {
-            if let Entry::Occupied(mut count) = self.held_by_mailbox.entry(held.mailbox) {
+            if let Some(Entry::Occupied(mut count)) =
+                held.mailbox.map(|mailbox| self.held_by_mailbox.entry(mailbox))
+            {
                 *count.get_mut() -= 1;
                 if *count.get() == 0 {
                     count.remove();
@@ -128,7 +140,10 @@ impl Leader {
             }
             // Another leader's entry may have taken its place.
             let ours = term_at(held.index) == Some(self.term);
-            outcomes.push((held.asker, if ours { Outcome::Done(held.reply) } else { Outcome::Deposed }));
+            outcomes.push((
+                held.asker,
+                if ours { Outcome::Done(held.reply, held.extras) } else { Outcome::Deposed },
+            ));
         }
     }
 
@@ -158,30 +173,43 @@ impl Desk<'_> {
                 Refusal::Busy { .. } if is_bystander(self.leader, &unchecked.request) => Ok(()),
                 _ => Err(refusal),
             });
-        if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
-            return Ok(Some(Outcome::Done(refused(op, refusal))));
+        if let Err(refusal) =
+            admitted.and_then(|()| self.adopt_rules()).and_then(|()| self.keep_custody(&unchecked.extras))
+        {
+            return Ok(Some(refused(op, refusal).into()));
         }
         let verdict = match CheckedRequest::new(unchecked, self.held(&mailbox)) {
+            _ if self.requires_other_epoch(&unchecked.extras) => {
+                Verdict::Now(refused(op, Refusal::OtherEpoch))
+            }
             Ok(request) => self.judge(request)?,
             // A leader that has been deposed may not know the mailbox's admin.
             Err(refusal) => Verdict::OnCommit(Reply::Declined(refusal)),
         };
+        let (Verdict::Now(reply) | Verdict::OnCommit(reply)) = &verdict;
+        let extras = self.reply_extras(unchecked, reply)?;
         let reply = match verdict {
-            Verdict::Now(reply) => reply,
-            Verdict::OnCommit(reply) => match self.confirm_quorum() {
+            Verdict::Now(reply) if extras.is_empty() => reply,
+            Verdict::Now(reply) | Verdict::OnCommit(reply) => match self.confirm_quorum() {
                 Ok(index) if reply == Reply::RecordPut && self.hold_for_mirror(asker, mailbox, index) => {
                     return Ok(None);
                 }
                 Ok(index) => {
-                    self.leader.held.push_back(Held { index, since: self.now.moment, asker, mailbox, reply });
-                    *self.leader.held_by_mailbox.entry(mailbox).or_default() += 1;
+                    self.leader.hold(Held {
+                        index,
+                        since: self.now.moment,
+                        asker,
+                        mailbox: Some(mailbox),
+                        reply,
+                        extras,
+                    });
                     return Ok(None);
                 }
                 // Nothing was proposed for this request, or no other entry would have been needed.
                 Err(refusal) => refused(op, refusal),
             },
         };
-        Ok(Some(Outcome::Done(reply)))
+        Ok(Some(reply.into()))
     }
 
     fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
@@ -217,8 +245,8 @@ impl Desk<'_> {
     }
 
     fn era(&self) -> Era {
-        let history = self.replicas.history(self.shard).filter(|history| history.number > 0);
-        Era { maps: self.age().maps, loss: history.map(|one| LossMark(one.mark.to_le_bytes())) }
+        let history = self.replicas.history(self.shard).unwrap_or_default();
+        Era { maps: self.age().maps, loss: crate::custody::loss_mark(history, self.custody()) }
     }
 
     fn age(&self) -> Age {

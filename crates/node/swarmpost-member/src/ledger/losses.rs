@@ -6,8 +6,26 @@ use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 
 use super::{Fault, Ledger, Slot};
 use crate::command::{LANES, Mail};
+use crate::custody::Custody;
 
 impl Ledger {
+    pub fn custody(&self) -> Option<&Custody> {
+        self.header.custody.as_ref()
+    }
+
+    /// No mail that this log has ever held is at a later index.
+    pub fn last_mail(&self) -> u64 {
+        self.header.witness.map_or(0, |(index, _)| index).max(self.header.expired.main)
+    }
+
+    pub fn first_blank(&self) -> Option<u64> {
+        self.header.first_blank
+    }
+
+    pub fn note_blank(&mut self, index: u64) {
+        self.header.first_blank.get_or_insert(index);
+    }
+
     /// Says where the log's history begins, to a ledger that has applied nothing yet.
     pub fn begin_in_history(&mut self, first_term: u64) {
         self.first_term = first_term;

@@ -35,9 +35,11 @@ pub use self::losses::stand_in;
 pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
 pub use self::records::Lease;
 pub use self::saving::Batch;
+pub use self::snapshot::custody_and_expiry;
 use self::snapshot::{Remains, Snapshot};
 use self::table::Table;
 use crate::command::{Command, LANES, Lanes, Mail, Rules};
+use crate::custody::Custody;
 use crate::index::Index;
 
 /// About what memory spends on a head, beside its body.
@@ -109,6 +111,9 @@ struct Header {
     reserved: u64,
     /// The mailboxes and their counters, summed, so that a row which is missing or stale is noticed.
     tally: u64,
+    custody: Option<Custody>,
+    /// The first entry that an accepted loss has blanked, of those that this ledger has applied.
+    first_blank: Option<u64>,
 }
 
 /// The log index that a batch reached.
@@ -123,13 +128,21 @@ impl Ledger {
         (applied, applied_term): (u64, u64),
         snapshot: &[u8],
     ) -> Result<Self, Fault> {
-        let Snapshot { rules, expired, time, records_through, mailboxes } =
+        let Snapshot { rules, expired, time, records_through, mailboxes, custody } =
             Snapshot::decode(snapshot).map_err(|_| Fault::Unsupported)?;
         // Release 0.1.0 did not say how far ahead a snapshot was. Replaying the log brings its expiries back.
         let expired = Lanes::from_fn(|lane| expired[lane].min(applied.max(records_through.1)));
         let calendar = Calendar::starting_at(time);
-        let header =
-            Header { applied, applied_term, rules, expired, calendar, records_through, ..Header::default() };
+        let header = Header {
+            applied,
+            applied_term,
+            rules,
+            expired,
+            calendar,
+            records_through,
+            custody,
+            ..Header::default()
+        };
         let mut ledger =
             Self::new(index, generation, header, mailboxes.into_iter().map(Remains::into_mailbox).collect());
         ledger.header.reserved = ledger.leases().map(|(_, lease)| lease.reserved).sum();
@@ -155,7 +168,8 @@ impl Ledger {
         let Header { rules, expired, ref calendar, .. } = self.header;
         let mailboxes = self.mailboxes.all().map(|mailbox| Remains::of(&mailbox)).collect();
         let records_through = self.header.records_through.max((self.applied_term(), self.applied()));
-        Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes }.encode()
+        let custody = self.header.custody.clone();
+        Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes, custody }.encode()
     }
 
     pub fn generation(&self) -> Generation {
@@ -396,6 +410,7 @@ impl Ledger {
             }
             Command::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
             Command::Rules(rules) => self.header.rules = Some(rules),
+            Command::Custody(custody) => self.header.custody = Some(*custody),
         }
         (self.header.applied, self.header.applied_term) = (index, term);
         Ok(recipient)

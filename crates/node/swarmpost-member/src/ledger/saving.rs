@@ -126,7 +126,9 @@ pub(super) fn tally(mailboxes: &Table) -> u64 {
 impl Ledger {
     /// The ledger as it was last saved under `generation`. The caller must check it against the log.
     pub fn load(index: Arc<dyn Index>, generation: Generation) -> Result<Self, Fault> {
-        let header: Header = codec::decode(&index.get(&generation.header_key())?.ok_or(Fault::Mismatch)?)?;
+        let row = index.get(&generation.header_key())?.ok_or(Fault::Mismatch)?;
+        // Release 0.4.0 wrote neither of the last two fields.
+        let header: Header = codec::decode(&row).or_else(|_| codec::decode(&[&row[..], &[0, 0]].concat()))?;
         let mut mailboxes = Vec::new();
         let [from, through] = [0, u32::MAX].map(|place| generation.mailbox_key(place));
         index.scan(&from[..]..=&through[..], &mut |_, value| {

@@ -3,15 +3,17 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_map::{decode_with_tail, encode_with_tail};
 
 use super::mailbox::Lapses;
 use super::{Lease, Mailbox};
 use crate::clock::ShardTime;
 use crate::command::{Lanes, Rules};
+use crate::custody::Custody;
 
-const VERSION: u8 = 2;
-/// The same, and then the lapses of each mailbox that has any, by its place. Only such a snapshot is closed to 0.3.0.
-const VERSION_WITH_LAPSES: u8 = 3;
+/// A [`Snapshot`], and then the lapses of each mailbox that has any, by its place. Custody follows in the next version.
+const VERSION: u8 = 3;
+const VERSION_WITHOUT_LAPSES: u8 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -21,6 +23,8 @@ pub struct Snapshot {
     /// The term and log index up to which its records hold every change.
     pub records_through: (u64, u64),
     pub mailboxes: Vec<Remains>,
+    #[serde(skip)]
+    pub custody: Option<Custody>,
 }
 
 /// What is left of a mailbox without its items.
@@ -41,10 +45,8 @@ type Version1 = (Option<Rules>, Lanes<u64>, Vec<(MailboxId, Lanes<u64>)>);
 impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         let lapses = self.mailboxes.iter().map(|mailbox| &mailbox.lapses).enumerate();
-        match Vec::from_iter(lapses.filter(|(_, lapses)| !lapses.is_empty())) {
-            lapses if lapses.is_empty() => codec::encode_versioned(VERSION, self),
-            lapses => codec::encode_versioned(VERSION_WITH_LAPSES, &(self, lapses)),
-        }
+        let lapses = Vec::from_iter(lapses.filter(|(_, lapses)| !lapses.is_empty()));
+        encode_with_tail(VERSION, &(self, lapses), &self.custody)
     }
 
     /// A new shard's is empty.
@@ -57,16 +59,23 @@ impl Snapshot {
                     gone.into_iter().map(|(id, gone)| Remains { gone, ..Remains::of(&Mailbox::new(id)) });
                 Ok(Self { rules, expired, mailboxes: mailboxes.collect(), ..Self::default() })
             }
-            [VERSION_WITH_LAPSES, rest @ ..] => {
-                let (mut snapshot, all): (Self, Vec<(usize, Lapses)>) = codec::decode(rest)?;
+            [VERSION_WITHOUT_LAPSES, rest @ ..] => codec::decode(rest),
+            _ => {
+                let ((mut snapshot, all), custody): ((Self, Vec<(usize, Lapses)>), _) =
+                    decode_with_tail(VERSION, bytes)?;
                 for (place, lapses) in all {
                     snapshot.mailboxes.get_mut(place).ok_or(DecodeError::Malformed)?.lapses = lapses;
                 }
-                Ok(snapshot)
+                Ok(Self { custody, ..snapshot })
             }
-            _ => codec::decode_versioned(VERSION, bytes),
         }
     }
+}
+
+/// What a snapshot says of those, if it can be read.
+pub fn custody_and_expiry(snapshot: &[u8]) -> (Option<Custody>, Lanes<u64>) {
+    let Snapshot { custody, expired, .. } = Snapshot::decode(snapshot).unwrap_or_default();
+    (custody, expired)
 }
 
 impl Remains {

@@ -263,7 +263,7 @@ fn what_expired_before_a_drop_is_known_from_a_snapshot_the_index_and_a_checkpoin
     let mut ledger = Ledger::from_snapshot(index.clone(), GENERATION, (0, 0), &[]).unwrap();
     (1..=3).for_each(|number| append(&mut ledger, &mail(number)).unwrap());
     append(&mut ledger, &Command::Expire(Lanes { main: 2, bulk: 2 })).unwrap();
-    assert_eq!(ledger.snapshot()[0], 2, "0.3.0 can read it");
+    assert_eq!(ledger.snapshot()[0], 3, "0.4.0 can read it");
     save(&mut ledger);
     append(&mut ledger, &Command::Drop { mailbox: MAILBOX, through: Lanes { main: 3, bulk: 0 } }).unwrap();
 

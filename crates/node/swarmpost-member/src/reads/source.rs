@@ -86,8 +86,7 @@ impl Source<'_> {
     }
 
     pub fn loss(&self) -> Option<LossMark> {
-        let history = self.replicas.history(self.shard).filter(|history| history.number > 0)?;
-        Some(LossMark(history.mark.to_le_bytes()))
+        crate::custody::loss_mark(self.replicas.history(self.shard)?, self.ledger.custody())
     }
 
     pub fn is_hopeless(&self, freshness: Freshness) -> bool {

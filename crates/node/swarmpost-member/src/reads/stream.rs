@@ -45,6 +45,8 @@ impl Stream {
         let (Some(ledger), Some(reader)) = (ledger, &mut self.reader) else {
             return Next::Last(Reply::Declined(unavailable(cx, shards, shard)));
         };
+        self.circuit.writer.epoch =
+            ledger.custody().map(|custody| custody.epochs.current()).unwrap_or_default().0;
         let mut source = Source {
             now: cx.now,
             time: shards.held[&shard].clock.read(cx.now),

@@ -15,6 +15,7 @@ use swarmpost_base::{Moment, NodeId};
 
 use super::ShardCopy;
 use super::library::message;
+use crate::TERM_JUMP_MIN;
 use crate::node::Node;
 use crate::rule::{self, Answer, Standing};
 use crate::wire::{Ballot, Body, Canvass, Position};
@@ -30,7 +31,7 @@ const QUICK_RETRIES: u32 = 4;
 const SLOW_RETRY: Duration = Duration::from_secs(1);
 /// A group that has had no leader for this long is not expected to have one soon.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
-/// A candidate that is not current skips a random number of terms, below this.
+/// A jump of the term is random, and below this.
 const TERM_JUMP_MAX: u64 = 1 << 16;
 
 /// Every peer has been asked for a damaged entry several times by now.
@@ -411,8 +412,9 @@ impl ShardCopy {
         if !is_alien && self.suffices(node, node.now, answer) {
             // Disks that were all restored would otherwise use the terms of their lost future again, and a later backup
             // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
-            if campaign.trial && !self.is_current() && self.last_index() > 1 {
-                let term = self.raft.term + node.random.random_range(0..TERM_JUMP_MAX);
+            let may_be_restored = !self.is_current() || !self.has_watermarks(answer);
+            if campaign.trial && may_be_restored && self.last_index() > 1 {
+                let term = self.raft.term + node.random.random_range(TERM_JUMP_MIN..TERM_JUMP_MAX);
                 return self.call(node, |raft| {
                     raft.become_follower(term, raft::INVALID_ID);
                     raft.campaign(raft::CAMPAIGN_ELECTION);

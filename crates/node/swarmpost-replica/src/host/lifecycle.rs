@@ -439,7 +439,7 @@ pub fn find_copies(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Parked>
     Ok(copies)
 }
 
-fn folder(group: GroupId) -> String {
+pub fn folder(group: GroupId) -> String {
     format!("{FOLDER}/{}", group.0)
 }
 

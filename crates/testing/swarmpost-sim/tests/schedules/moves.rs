@@ -46,6 +46,8 @@ fn old_copies_stay_until_a_majority_of_the_new_voters_know_that_the_move_is_over
     assert!(knowing >= 3, "a copy was deleted when {knowing} new voters knew");
 
     each(&mut world, &old, World::power_cut);
+    // The lead may be on its way to the member that the map prefers.
+    world.wait_for("a leader among the new", seconds(5), |world| world.leader(SHARD).is_some());
     let leader = world.leader(SHARD).unwrap();
     world.kill(leader);
     world.wait_for("the rest to elect a leader alone", seconds(20), |world| world.leader(SHARD).is_some());

@@ -87,7 +87,7 @@ impl Desk<'_> {
                 && (now >= removal.until || keeping.is_none_or(|it| !it.awaits_mirror))
         };
         let over = mirrors.removals.extract_if(.., is_over);
-        mirrors.outcomes.extend(over.map(|removal| (removal.asker, Outcome::Done(Reply::RecordPut))));
+        mirrors.outcomes.extend(over.map(|removal| (removal.asker, Reply::RecordPut.into())));
 
         if self.follow_network() {
             for mailbox in

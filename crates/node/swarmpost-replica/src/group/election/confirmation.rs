@@ -16,11 +16,7 @@ impl ShardCopy {
     /// Whether these answers elect this copy, or commit its entry.
     pub fn suffices(&self, node: &Node, now: Moment, answer: impl Fn(NodeId) -> Answer) -> bool {
         let answer = |voter| self.weigh(voter, answer(voter));
-        // Any move, and any entry, has needed one of such a majority.
-        if rule::is_majority(
-            &self.membership,
-            |voter| matches!(answer(voter), Answer::Yes(standing) if has_watermark(standing)),
-        ) {
+        if self.has_watermarks(answer) {
             return rule::suffices(&self.membership, answer);
         }
         !self.is_short(node)
@@ -28,6 +24,12 @@ impl ShardCopy {
                 Answer::Yes(_) if !node.is_confirmed(now, voter) => Answer::Silent,
                 answer => answer,
             })
+    }
+
+    /// Whether a majority says yes from disks that have not gone back. Any move, and any entry, has needed one of them.
+    pub(super) fn has_watermarks(&self, answer: impl Fn(NodeId) -> Answer) -> bool {
+        let is_sure = |voter| matches!(answer(voter), Answer::Yes(standing) if has_watermark(standing));
+        rule::is_majority(&self.membership, is_sure)
     }
 
     /// Whether this log lacks an entry that the directory knows to be committed.

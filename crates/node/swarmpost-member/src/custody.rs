@@ -1,0 +1,38 @@
+//! What a shard keeps so that senders can notice a loss: its epochs, and the key of its stubs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_map::{EpochName, Epochs};
+use swarmpost_replica::History;
+use swarmpost_wire::{keeping::Age, mail::LossMark};
+
+/// Earlier releases could neither apply its entries nor read extras.
+pub const FEATURE_LEVEL_MIN: u32 = 2;
+
+/// The leader logs all of it at each change.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Custody {
+    pub stub_key: [u8; 32],
+    pub epochs: Epochs,
+    /// The term and the age in which the last epoch began.
+    pub term: u64,
+    pub age: Age,
+    /// The epochs of the last stubs that proved a loss. Each can do so once.
+    pub spent: Vec<EpochName>,
+    /// Drawn at the last proof in this history.
+    pub mark: Option<LossMark>,
+}
+
+impl fmt::Debug for Custody {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Custody").field("epochs", &self.epochs).finish_non_exhaustive()
+    }
+}
+
+/// What tells readers of a shard's last loss, accepted or proven.
+pub fn loss_mark(history: History, custody: Option<&Custody>) -> Option<LossMark> {
+    let proven =
+        custody.filter(|custody| custody.age.history == history.number).and_then(|custody| custody.mark);
+    proven.or((history.number > 0).then(|| LossMark(history.mark.to_le_bytes())))
+}

@@ -1,0 +1,171 @@
+//! Giving a shard's leader the mail that only a set-aside log still has. That needs no sender.
+//!
+//! One log and one parcel at a time. After any failure it starts again, and the leader passes over what it has.
+
+mod old_log;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
+use swarmpost_replica::Lead;
+use swarmpost_service::{Context, Running};
+use swarmpost_wire::custody::EPOCHS;
+use swarmpost_wire::mail::{Item, Reply};
+
+use self::old_log::OldLog;
+use crate::peer::{Message, Outcome, Ticket};
+use crate::shards::Shards;
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+const ANSWER_WAIT: Duration = Duration::from_secs(4);
+const RETRY_GAP: Duration = Duration::from_millis(250);
+/// After this many tries in vain, other logs have their turn.
+const TRIES_MAX: u32 = 20;
+/// For a log that cannot be read or marked.
+const REST: Duration = Duration::from_secs(60);
+
+/// Some of a log's mail, in its order. An empty one only asks for the shard's epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub shard: ShardId,
+    /// No leader of an earlier history may take it.
+    pub history: u64,
+    pub mail: Vec<OldMail>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldMail {
+    pub mailbox: MailboxId,
+    /// The number of the record that it was posted under, and its tag unless both logs have that record.
+    pub record: (u32, Option<[u8; 16]>),
+    pub item: Item,
+}
+
+#[derive(Default)]
+pub struct HandOver {
+    task: Option<Task>,
+    next_look: Moment,
+    /// When each log that has been tried may be tried again.
+    tried: BTreeMap<String, Moment>,
+    pub items_total: u64,
+}
+
+struct Task {
+    shard: ShardId,
+    name: String,
+    /// Once the shard's epochs are known, and while no job has it.
+    log: Option<OldLog>,
+    mail: Vec<OldMail>,
+    hint: Option<NodeId>,
+    tries: u32,
+    step: Step,
+}
+
+enum Step {
+    SendAt(Moment),
+    Sent(Ticket, Moment),
+    /// It brings `None` once the log is spent, and marked so.
+    Reading(Running<swarmpost_log::Result<Option<Read>>>),
+}
+
+type Read = (OldLog, Vec<OldMail>);
+
+impl HandOver {
+    pub fn flush(&mut self, cx: &mut Context<'_>, shards: &mut Shards) {
+        let now = cx.now.moment;
+        if self.task.is_none() && now >= self.next_look {
+            self.next_look = now + LOOK_GAP;
+            let due = |name: &String| self.tried.get(name).copied().unwrap_or_default();
+            let logs = shards.replicas.set_aside_logs().unmarked().into_iter();
+            let next = logs
+                .filter(|(shard, name)| due(name) <= now && (shard.0 as usize) < cx.network.map.shards.len());
+            self.task = next.min_by_key(|(_, name)| due(name)).map(|(shard, name)| Task {
+                shard,
+                name,
+                log: None,
+                mail: Vec::new(),
+                hint: None,
+                tries: 0,
+                step: Step::SendAt(now),
+            });
+        }
+        let Some(task) = &mut self.task else { return };
+        let rest = match &mut task.step {
+            Step::SendAt(due) | Step::Sent(_, due) if now < *due => return,
+            Step::SendAt(_) | Step::Sent(..) if task.tries < TRIES_MAX => return task.send(cx, shards),
+            Step::SendAt(_) | Step::Sent(..) => Duration::ZERO,
+            Step::Reading(job) => match job.take() {
+                None => return,
+                Some(Ok(Some((log, mail)))) => {
+                    (task.log, task.mail) = (Some(log), mail);
+                    return task.send(cx, shards);
+                }
+                Some(Ok(None)) => {
+                    tracing::info!(name = task.name, "a set-aside log's mail has been handed over");
+                    self.next_look = now;
+                    Duration::ZERO
+                }
+                Some(Err(error)) => {
+                    tracing::debug!(name = task.name, %error, "a set-aside log's mail cannot be handed over");
+                    REST
+                }
+            },
+        };
+        self.tried.insert(mem::take(&mut task.name), now + rest);
+        self.task = None;
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.task.as_ref().is_some_and(|task| matches!(task.step, Step::Sent(own, _) if own == ticket))
+    }
+
+    /// Takes the outcome that it [awaits](Self::awaits).
+    pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, outcome: Outcome) {
+        let Some(task) = &mut self.task else { return };
+        task.step = Step::SendAt(cx.now.moment + RETRY_GAP);
+        let (saved, epochs) = match outcome {
+            Outcome::Done(Reply::Sent { saved, .. }, extras) => (usize::from(saved), extras.get(EPOCHS)),
+            Outcome::NotLeader(hint) => return task.hint = hint,
+            _ => return,
+        };
+        self.items_total += task.mail.drain(..saved.min(task.mail.len())).len() as u64;
+        if saved > 0 {
+            task.tries = 0;
+        }
+        let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
+        let (folder, shard, name, log) =
+            (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
+        task.step = Step::Reading(cx.start_job(move || {
+            let log = match log {
+                None => folder.open(shard, &name)?.map(|log| OldLog::new(log, &epochs)).transpose()?,
+                opened => opened,
+            };
+            match log.filter(|log| !log.is_spent()) {
+                Some(mut log) => log.next_mail().map(|mail| Some((log, mail))),
+                None => Ok(folder.mark(&name).map(|()| None)?),
+            }
+        }));
+    }
+}
+
+impl Task {
+    fn send(&mut self, cx: &mut Context<'_>, shards: &mut Shards) {
+        let (shard, ticket) = (self.shard, Ticket(cx.random.random()));
+        let plan = &cx.network.roster.shards[shard.0 as usize];
+        // A node that has not answered is no use as a guess.
+        self.hint.take_if(|_| matches!(self.step, Step::Sent(..)));
+        let leader = match shards.replicas.lead(cx.now, shard) {
+            Lead::At(leader) => Some(leader),
+            Lead::Absent => self.hint.or(plan.holders.iter().copied().cycle().nth(self.tries as usize)),
+            _ => None,
+        };
+        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone() };
+        (self.step, self.tries) = (Step::Sent(ticket, cx.now.moment + ANSWER_WAIT), self.tries + 1);
+        match leader.filter(|leader| *leader != cx.me) {
+            Some(leader) => Message::HandOver(ticket, parcel).send(cx, leader),
+            None => shards.take_parcel(cx, (cx.me, ticket), &parcel),
+        }
+    }
+}

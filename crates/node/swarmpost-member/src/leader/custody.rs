@@ -1,0 +1,147 @@
+//! The leader's part in custody: beginning epochs, giving stubs, and judging those that come back.
+
+use rand::RngExt;
+use swarmpost_base::Extras;
+use swarmpost_map::{Epoch, EpochName, LossKind, SavedAt, ServedTime};
+use swarmpost_onion::UncheckedRequest;
+use swarmpost_replica::TERM_JUMP_MIN;
+use swarmpost_wire::custody::{CHECKED, EPOCHS, LOST, STUB, Stub};
+use swarmpost_wire::keeping::Age;
+use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
+
+use super::Desk;
+use crate::command::Command;
+use crate::custody::{Custody, FEATURE_LEVEL_MIN};
+use crate::ledger::Fault;
+
+const SPENT_MAX: usize = 64;
+
+impl Desk<'_> {
+    /// The last in the log, committed or not.
+    pub(super) fn custody(&self) -> Option<&Custody> {
+        self.leader.draft.custody.as_ref().or(self.ledger.custody())
+    }
+
+    /// Whether mail may have been lost since the last epoch began.
+    pub fn is_epoch_due(&self) -> bool {
+        match self.custody() {
+            None => self.published.feature_level.max(self.rules().feature_level) >= FEATURE_LEVEL_MIN,
+            Some(last) => self.leader.term >= last.term + TERM_JUMP_MIN || self.age_after(last) != last.age,
+        }
+    }
+
+    /// This node's map may be behind that of the leader before.
+    fn age_after(&self, last: &Custody) -> Age {
+        Age { maps: self.age().maps.max(last.age.maps), ..self.age() }
+    }
+
+    /// Logs an epoch if one is due. Full disks store no mail, and an entry that they refused would hold up expiries.
+    pub fn begin_epoch(&mut self) -> Result<(), Refusal> {
+        if !self.is_epoch_due() || !self.replicas.has_room(self.now, self.shard) {
+            return Ok(());
+        }
+        self.adopt_rules()?;
+        let (mut custody, kept) = match self.custody() {
+            Some(last) => (last.clone(), self.kept(last)),
+            // This log has given no stub, so any that exists is from another.
+            None => (Custody { stub_key: self.leader.random.random(), ..Custody::default() }, 0),
+        };
+        let (term, age) = (self.leader.term, self.age_after(&custody));
+        if term >= TERM_JUMP_MIN || age != custody.age {
+            let epoch = Epoch {
+                name: EpochName(self.leader.random.random_range(1..=u32::MAX).to_le_bytes()),
+                kept,
+                began: self.served_time(&custody),
+                loss: (age != custody.age).then_some(LossKind::Declared),
+            };
+            custody.epochs.begin(epoch, self.rules().retention);
+            custody.mark.take_if(|_| age.history != custody.age.history);
+            (custody.term, custody.age) = (term, age);
+        }
+        self.propose(&Command::Custody(Box::new(custody))).map(drop)
+    }
+
+    /// The index through which the log has all the mail that it ever had.
+    fn kept(&self, last: &Custody) -> u64 {
+        let blank = self.ledger.first_blank().filter(|_| self.age().history != last.age.history);
+        self.ledger
+            .last_mail()
+            .max(self.leader.draft.last_mail)
+            .min(blank.map_or(u64::MAX, |index| index - 1))
+    }
+
+    fn served_time(&self, custody: &Custody) -> ServedTime {
+        custody.epochs.listed().iter().map(|epoch| epoch.began).fold(self.network.roster.time(), Ord::max)
+    }
+
+    /// Does what must come before a request is judged.
+    pub(super) fn keep_custody(&mut self, extras: &Extras) -> Result<(), Refusal> {
+        self.begin_epoch()?;
+        if self.is_epoch_due() && extras.get(CHECKED).is_some() {
+            return Err(Refusal::DiskFull);
+        }
+        let is_proof = |(custody, stub): &(&Custody, Stub)| {
+            custody.epochs.is_news_of_loss(stub.saved)
+                && !custody.spent.contains(&stub.saved.epoch)
+                && stub.is_made_with(&custody.stub_key)
+        };
+        let Some((custody, stub)) = self.custody().zip(extras.get(LOST)).filter(is_proof) else {
+            return Ok(());
+        };
+        tracing::warn!(shard = %self.shard, "a sender has proved that saved mail was lost");
+        let mut custody = custody.clone();
+        custody.epochs.note_proof();
+        // A listed epoch shows by itself which cut it proves, and may be cut again.
+        if custody.epochs.after(stub.saved.epoch).is_none() {
+            custody.spent.insert(0, stub.saved.epoch);
+            custody.spent.truncate(SPENT_MAX);
+        }
+        custody.mark = Some(LossMark(self.leader.random.random()));
+        self.propose(&Command::Custody(Box::new(custody))).map(drop)
+    }
+
+    /// Whether the sender has mail here that it has not checked against the last epoch.
+    pub(super) fn requires_other_epoch(&self, extras: &Extras) -> bool {
+        let both = extras.get(CHECKED).zip(self.custody());
+        both.is_some_and(|(checked, custody)| {
+            checked.is_required && checked.epoch != custody.epochs.current()
+        })
+    }
+
+    /// What goes with `reply`. Like an acknowledgment, it holds only if this node still leads.
+    pub(super) fn reply_extras(&self, asked: &UncheckedRequest, reply: &Reply) -> Result<Extras, Fault> {
+        let mut extras = Extras::default();
+        let Some((checked, custody)) = asked.extras.get(CHECKED).zip(self.custody()) else {
+            return Ok(extras);
+        };
+        let epoch = custody.epochs.current();
+        if checked.epoch != epoch {
+            extras.set(EPOCHS, &custody.epochs);
+        }
+        let mut last = None;
+        for head in called_saved(&asked.request.op, reply).into_iter().filter(|item| item.part.is_none()) {
+            last = last.max(self.find(&asked.request.mailbox, head)?.map(|place| place.index));
+        }
+        if let Some(index) = last {
+            let saved = SavedAt { epoch, index, time: self.served_time(custody) };
+            extras.set(STUB, &Stub::new(&custody.stub_key, saved));
+        }
+        Ok(extras)
+    }
+}
+
+fn called_saved(op: &Op, reply: &Reply) -> Vec<ItemId> {
+    match (op, reply) {
+        (Op::Send(items) | Op::PostIn { items, .. }, Reply::Sent { saved, rest }) => {
+            let mut all = Vec::from_iter(items.iter().take((*saved).into()).map(Item::item_id));
+            if let Some(NotSaved::Refused(Refusal::IdTaken(id))) = *rest {
+                all.push(ItemId { id, part: None });
+            }
+            all
+        }
+        (Op::Probe(items), Reply::Probed(held)) => {
+            items.iter().zip(held).filter(|(_, is_held)| **is_held).map(|(item, _)| *item).collect()
+        }
+        _ => Vec::new(),
+    }
+}

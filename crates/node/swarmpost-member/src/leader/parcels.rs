@@ -1,0 +1,63 @@
+//! Taking the mail that a member hands over from a log which it has set aside.
+
+use swarmpost_base::Extras;
+use swarmpost_wire::custody::EPOCHS;
+use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
+use swarmpost_wire::record::RecordId;
+
+use super::judge::Stop;
+use super::{Asker, Desk, Held};
+use crate::hand_over::{OldMail, Parcel};
+use crate::ledger::Fault;
+use crate::peer::Outcome;
+
+impl Desk<'_> {
+    /// Returns the outcome, unless that awaits a commit. It counts the items that need not be offered again.
+    pub fn take_parcel(&mut self, asker: Asker, parcel: &Parcel) -> Result<Option<Outcome>, Fault> {
+        let declined = |refusal| Ok(Some(Reply::Declined(refusal).into()));
+        let is_ready =
+            self.age().history >= parcel.history && self.begin_epoch().is_ok() && !self.is_epoch_due();
+        let Some(custody) = self.custody().filter(|_| is_ready) else { return declined(Refusal::NoQuorum) };
+        let extras = Extras::default().with(EPOCHS, &custody.epochs);
+        let (mut saved, mut rest) = (0, None);
+        for mail in &parcel.mail {
+            match self.take_old_mail(mail) {
+                // Only its sender can make such a file whole.
+                Ok(()) | Err(Stop::Refused(Refusal::PartsMissing)) => saved += 1,
+                Err(Stop::Fault(fault)) => return Err(fault),
+                Err(Stop::Refused(refusal)) => {
+                    rest = Some(NotSaved::Refused(refusal));
+                    break;
+                }
+            }
+        }
+        match self.confirm_quorum() {
+            Ok(index) => {
+                let reply = Reply::Sent { saved, rest };
+                self.leader.hold(Held { index, since: self.now.moment, asker, mailbox: None, reply, extras });
+                Ok(None)
+            }
+            Err(refusal) => declined(refusal),
+        }
+    }
+
+    /// It has been called saved, so no quota keeps it out. A post is taken only under the record that it was sealed for.
+    fn take_old_mail(
+        &mut self,
+        OldMail { mailbox, record: (number, tag), item }: &OldMail,
+    ) -> Result<(), Stop> {
+        if self.network.map.shard_of(mailbox) != self.shard || self.holds(mailbox, item.item_id())? {
+            return Ok(());
+        }
+        if *number > 0 && self.is_recovering(mailbox) {
+            return Err(Refusal::Busy { retry_after_ms: 0 }.into());
+        }
+        let held = self.held(mailbox);
+        let is_open = (*number == 0 || held.record().is_some()) && held.check_post(None, None).is_ok();
+        if is_open || held.id() == (RecordId { number: *number, tag: tag.unwrap_or(held.id().tag) }) {
+            let parts = self.parts_of(mailbox, item)?;
+            self.append(mailbox, item, parts)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! What the nodes do so that lost mail can be healed: epochs, proofs, and handing set-aside mail over.
+
+use swarmpost_base::{Extras, MessageId};
+use swarmpost_directory::admin::Request as Order;
+use swarmpost_map::{Epochs, NodeRole, Policy};
+use swarmpost_wire::custody::{CHECKED, Checked, EPOCHS, LOST, Stub};
+use swarmpost_wire::mail::{Item, ItemKind, LossMark, Op, Refusal, Reply, Request};
+
+use super::*;
+
+fn epochs(world: &World) -> Epochs {
+    world.network().map.epochs(SHARD)
+}
+
+fn sorted(mut ids: Vec<MessageId>) -> Vec<MessageId> {
+    ids.sort();
+    ids
+}
+
+fn reboot_everything(world: &mut World) {
+    let (nodes, before) = (world.all_nodes(), epochs(world));
+    each(world, &nodes, World::power_cut);
+    world.heal();
+    world.wait_for("a new epoch", seconds(10), |world| epochs(world).is_later_than(&before));
+}
+
+fn send_with(world: &mut World, mailbox: &Mailbox, extras: &Extras) -> (Sent, Extras) {
+    let request = Request { mailbox: mailbox.id, op: Op::Send(vec![world.item(100)]) };
+    let follower = world.members(mailbox).into_iter().find(|node| Some(*node) != world.leader(SHARD));
+    let exchange = world.ask_with(follower.unwrap(), request, extras, None);
+    (world.finish_send(exchange), world.extras(exchange).clone())
+}
+
+/// Shows the leader a stub, and returns the mark of loss that a reader then sees.
+fn show(world: &mut World, mailbox: &Mailbox, stub: Stub) -> Option<LossMark> {
+    assert_eq!(send_with(world, mailbox, &Extras::default().with(LOST, &stub)).0, Sent::Saved);
+    let fetch = world.begin_fetch(world.members(mailbox)[1], mailbox, Cursor::default(), None, false);
+    let Some(Reply::Page(page)) = world.finish(fetch).pop() else { panic!("no page") };
+    page.loss
+}
+
+/// Declares `lost` so, brings in as many new nodes, and accepts the loss.
+fn accept_loss(world: &mut World, lost: &[NodeId], survivors: &[NodeId]) {
+    lost.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.insist(Order::DeclareLost(lost.to_vec()));
+    let stranded = world.await_stranded(SHARD);
+    world.give_up(&stranded, survivors);
+    world.insist(Order::AcceptLoss(stranded));
+}
+
+#[test]
+fn a_reboot_begins_an_epoch_that_has_lost_nothing_and_a_change_of_leader_begins_none() {
+    let (mut world, mailbox, [leader, ..]) = swarm::<5>();
+    world.kill(leader);
+    let saved = world.save_many(&mailbox, 3);
+    world.heal();
+    assert_eq!(epochs(&world), Epochs::default());
+    reboot_everything(&mut world);
+    assert_eq!(world.called_lost(&mailbox), []);
+    let stub = world.stub(&mailbox, saved[2]).unwrap();
+    assert_eq!(show(&mut world, &mailbox, stub), None);
+}
+
+#[test]
+fn an_unnoticed_restore_shows_in_the_stubs_of_just_the_mail_that_it_lost() {
+    let (mut world, mailbox, _) = swarm::<5>();
+    let backup = world.backup_everything();
+    let mut lost = world.save_many(&mailbox, 2);
+    reboot_everything(&mut world);
+    lost = world
+        .read(world.members(&mailbox)[0], &mailbox)
+        .ids
+        .into_iter()
+        .skip_while(|id| *id != lost[0])
+        .collect();
+    world.restore_everything(&backup);
+    world.save_many(&mailbox, 30);
+    world.heal();
+    assert_eq!(world.called_lost(&mailbox), sorted(lost));
+}
+
+#[test]
+fn a_send_that_requires_an_earlier_epoch_is_refused_and_told_of_the_later() {
+    let (mut world, mailbox, _) = swarm::<5>();
+    let requiring = |world: &World| {
+        Extras::default().with(CHECKED, &Checked { epoch: epochs(world).current(), is_required: true })
+    };
+    let earlier = requiring(&world);
+    reboot_everything(&mut world);
+    let (sent, extras) = send_with(&mut world, &mailbox, &earlier);
+    assert_eq!((sent, extras.get(EPOCHS)), (Sent::Refused(Refusal::OtherEpoch), Some(epochs(&world))));
+    let later = requiring(&world);
+    let (sent, extras) = send_with(&mut world, &mailbox, &later);
+    assert_eq!((sent, extras.get(EPOCHS)), (Sent::Saved, None));
+}
+
+#[test]
+fn only_a_real_stub_proves_a_loss_to_readers_and_the_map_and_only_once() {
+    let (mut world, mailbox, _) = swarm::<5>();
+    let kept = world.save_many(&mailbox, 1)[0];
+    let backup = world.backup_everything();
+    reboot_everything(&mut world);
+    let lost = world.save_many(&mailbox, 1)[0];
+    world.restore_everything(&backup);
+    world.heal();
+    let [mut forged, real] = [kept, lost].map(|id| world.stub(&mailbox, id).unwrap());
+    forged.saved.index += 100;
+    assert_eq!(show(&mut world, &mailbox, forged), None);
+
+    let mark = show(&mut world, &mailbox, real);
+    assert!(mark.is_some());
+    world.wait_for("the map to show it", seconds(5), |world| {
+        world.network().map.proven_losses(world.network().roster.time()) == [SHARD]
+    });
+    reboot_everything(&mut world);
+    assert_eq!(show(&mut world, &mailbox, real), mark);
+}
+
+#[test]
+fn mail_of_the_last_second_before_three_disks_went_back_is_called_lost() {
+    let (mut world, mailbox, [leader, a, b, c, d]) = swarm::<5>();
+    let (three, directory) = ([b, c, d], world.nodes(NodeRole::Directory));
+    let backups = three.map(|node| world.backup(node));
+    world.partition(&three, &[&[leader, a], &directory[..]].concat());
+    let lost = world.save_many(&mailbox, 1);
+    for (node, backup) in three.into_iter().zip(&backups) {
+        world.roll_back(node, backup);
+    }
+    world.give_up(&[SHARD], &[leader, a]);
+    world.heal();
+    assert_eq!(world.called_lost(&mailbox), lost);
+}
+
+#[test]
+fn mail_that_had_expired_before_its_swarm_burnt_is_not_called_lost_however_long_the_operator_takes() {
+    let day = seconds(30);
+    let policy = Policy { retention: 14 * day, ..Policy::default() };
+    let (mut world, mailbox, members) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let pass_days = |world: &mut World, days: u32| world.run(days * day);
+    pass_days(&mut world, 19);
+    let lost = world.save_many(&mailbox, 2);
+    pass_days(&mut world, 10);
+    each(&mut world, &members, World::destroy);
+    world.run(seconds(30));
+    pass_days(&mut world, 10);
+    accept_loss(&mut world, &members, &[]);
+    world.heal();
+    world.wait_for("its epoch", seconds(5), |world| epochs(world).last_loss().is_some());
+    assert_eq!(world.called_lost(&mailbox), sorted(lost));
+}
+
+#[test]
+fn members_that_return_after_an_accepted_loss_hand_over_what_was_not_dropped_once_and_in_order() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let (away, survivors) = members.split_at(3);
+    world.partition(away, survivors);
+    let dropped = world.save_many(&mailbox, 1)[0];
+    let through = world.read(away[0], &mailbox).next;
+    let op = Op::Drop { through, cursor: world.cursor(&mailbox, through) };
+    let drop = world.ask(away[0], Request { mailbox: mailbox.id, op }, Some(&mailbox.key));
+    assert_eq!(world.finish(drop), [Reply::Dropped]);
+    let mut waiting = world.save_many(&mailbox, 300);
+    let part = Item { kind: ItemKind::Part { index: 0 }, ..world.item(1000) };
+    let head = Item { kind: ItemKind::Head { parts: 1 }, ..part.clone() };
+    waiting.push(head.id);
+    assert_eq!(world.send(away[0], &mailbox, &[part, head]), Sent::Saved);
+
+    each(&mut world, away, World::power_cut);
+    world.heal_network();
+    accept_loss(&mut world, away, survivors);
+    world.save_many(&mailbox, 1);
+    world.heal();
+    world.run(seconds(5));
+    let mut read = world.read(world.members(&mailbox)[0], &mailbox).ids;
+    assert!(!read.contains(&dropped));
+    read.retain(|id| waiting.contains(id));
+    assert_eq!(read, waiting);
+
+    reboot_everything(&mut world);
+    world.run(seconds(5));
+    for node in members {
+        assert!(world.report(node).metrics.contains(&("member_items_handed_over_total".into(), 0)));
+    }
+}
