@@ -50,10 +50,12 @@ pub struct Epoch {
 /// How a loss became known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossKind {
-    /// By `accept-loss` or `new-history`.
+    /// By `accept-loss`.
     Declared,
     /// By a sender's stub.
     Proven,
+    /// By `new-history`, which concerns every shard.
+    Restored,
 }
 
 /// Where and when a shard saved some mail.
@@ -127,7 +129,12 @@ impl Epochs {
                 first => first,
             },
         };
-        cut.is_some_and(|cut| cut.began.since(saved.time).as_secs() < self.life_seconds.into())
+        cut.is_some_and(|cut| self.was_waiting(saved, cut))
+    }
+
+    /// Whether that mail may have been unexpired when `epoch` began.
+    pub fn was_waiting(&self, saved: SavedAt, epoch: &Epoch) -> bool {
+        epoch.began.since(saved.time).as_secs() < self.life_seconds.into()
     }
 
     /// Whether that mail shows a loss later than the last that is known.

@@ -11,7 +11,8 @@ use swarmpost_net::{OTHERS_REQUEST_BYTES_MAX, REQUEST_BYTES_MAX};
 use swarmpost_node::files;
 use swarmpost_wire::report::Reached;
 
-use super::{released, session::Session};
+use super::findings::{Findings, Verdict};
+use super::{released, session::Session, words};
 
 /// The highest version of the map that a status has shown.
 const VERSION_FILE: &str = "version-seen";
@@ -65,13 +66,36 @@ fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
 ///
 /// A folder that cannot be read or written only has less to go by.
 pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
-    if !is_informed(status) {
-        return false;
+    let Some(network) = informed_network(session, status).await else { return false };
+    is_seen_in(session, status, network).await
+}
+
+/// Adds that, and any loss that a sender has proved.
+pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut Findings) {
+    let Some(network) = informed_network(session, status).await else { return };
+    let shards = network.map.proven_losses(network.roster.time());
+    if is_seen_in(session, status, network).await {
+        findings.add_restore();
     }
+    if !shards.is_empty() {
+        let message = format!(
+            "senders have proved that saved mail was lost in {}. They send it again, and its readers are told. \
+             If every node was restored, run `swarmpost network new-history`",
+            words::some(shards)
+        );
+        findings.add(Verdict::Degraded, "proven_loss", message);
+        findings.0.sort_by_key(|finding| finding.verdict);
+    }
+}
+
+async fn informed_network(session: &mut Session, status: &Status) -> Option<Network> {
+    if is_informed(status) { session.network().await.ok() } else { None }
+}
+
+async fn is_seen_in(session: &mut Session, status: &Status, network: Network) -> bool {
     let seen = read(session, VERSION_FILE).unwrap_or(0);
     let (maps, last_map) = (known_maps(session).unwrap_or_default(), read_map(session));
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
-    let Ok(network) = session.network().await else { return false };
     let start = network.map.about.history_start();
     if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
         return true;

@@ -49,9 +49,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let rulings = session.facts.rulings();
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
-    if going_back::is_seen(&mut session, &status).await {
-        findings.add_restore();
-    }
+    going_back::add_findings(&mut session, &status, &mut findings).await;
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();

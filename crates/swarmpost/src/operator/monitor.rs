@@ -95,9 +95,7 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 is_blind = false;
                 let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
                 let mut findings = Findings::of(&status).with_overloaded(&overloaded);
-                if going_back::is_seen(&mut session, &status).await {
-                    findings.add_restore();
-                }
+                going_back::add_findings(&mut session, &status, &mut findings).await;
                 let targets = Some(targets(&status, &mut addresses));
                 if let Ok(_lock) = files::lock_folder(&session.folder) {
                     going_back::write(&session, TARGETS_FILE, &(&addresses, &targets));

@@ -48,11 +48,13 @@ impl Desk<'_> {
         };
         let (term, age) = (self.leader.term, self.age_after(&custody));
         if term >= TERM_JUMP_MIN || age != custody.age {
+            let kind =
+                if age.history == custody.age.history { LossKind::Restored } else { LossKind::Declared };
             let epoch = Epoch {
                 name: EpochName(self.leader.random.random_range(1..=u32::MAX).to_le_bytes()),
                 kept,
                 began: self.served_time(&custody),
-                loss: (age != custody.age).then_some(LossKind::Declared),
+                loss: (age != custody.age).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
             custody.mark.take_if(|_| age.history != custody.age.history);
