@@ -39,7 +39,8 @@ pub fn duty_of(op: &Op) -> Duty {
         | Op::Retired
         | Op::PostIn { .. }
         | Op::PutRecord(_)
-        | Op::PutIn(..) => Duty::Send,
+        | Op::PutIn(..)
+        | Op::PutRival(..) => Duty::Send,
         Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
             Duty::Read
         }

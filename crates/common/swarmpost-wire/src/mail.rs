@@ -7,6 +7,7 @@ use swarmpost_base::padding::stored_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
+use crate::keeping::Receipt;
 use crate::record::{Known, Put, RecordId, RecordPage};
 
 /// One onion's request. It names one mailbox.
@@ -34,7 +35,7 @@ impl Request {
                 !follow && cursor.number < held.after && held.after < held.through.number
             }
             Op::Fetch(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => true,
-            Op::PutRecord(put) | Op::PutIn(_, put) => put.is_valid(),
+            Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => put.is_valid(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
         if valid { Ok(()) } else { Err(Refusal::Malformed) }
@@ -83,6 +84,8 @@ pub enum Op {
     GetRecordFrom(Known, (u8, u32)),
     /// Asks what the mailbox holds of some files, before their parts are sent. Answered by [`Reply::Found`].
     Find(Vec<Sought>),
+    /// A piece of a whole record that was in force before a loss, in place of a disputed one. Otherwise as [`Op::PutRecord`].
+    PutRival(Receipt, Box<Put>),
 }
 
 impl Op {

@@ -30,7 +30,7 @@ impl<'a> CheckedRequest<'a> {
             Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
             Op::Drop { .. } => Some(held.admin(&request.mailbox)),
             Op::PostIn { .. } => held.record().and_then(|signed| signed.record.poster),
-            Op::PutRecord(put) | Op::PutIn(_, put) => Some(put.record.record.reader),
+            Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => Some(put.record.record.reader),
         };
         let signer = key.filter(|key| unchecked.is_signed_by(key));
         if request.op.is_owner_only() && signer.is_none() {

@@ -270,7 +270,7 @@ impl Errands {
 impl Errand {
     fn bytes(&self) -> usize {
         match &self.unchecked.request.op {
-            Op::PutRecord(put) | Op::PutIn(_, put) => codec::encoded_len(put),
+            Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => codec::encoded_len(put),
             Op::Send(items) | Op::PostIn { items, .. } => items.iter().map(|item| item.body.len()).sum(),
             Op::Find(heads) => size_of_val(&heads[..]),
             Op::Probe(items) => size_of_val(&items[..]),

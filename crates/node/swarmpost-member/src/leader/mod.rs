@@ -11,6 +11,7 @@ mod parcels;
 mod parts;
 mod ration;
 mod records;
+mod rivals;
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
@@ -215,7 +216,9 @@ impl Desk<'_> {
     fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
         let mailbox = &request.mailbox;
         match &request.op {
-            op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..)) if self.is_recovering(mailbox) => {
+            op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..) | Op::PutRival(..))
+                if self.is_recovering(mailbox) =>
+            {
                 Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
             }
             Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
@@ -231,6 +234,7 @@ impl Desk<'_> {
                 Ok(Verdict::OnCommit(Reply::Declined(lost.into())))
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
+            Op::PutRival(receipt, put) => self.judge_rival(mailbox, receipt, put, request.signer()),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
