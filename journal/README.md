@@ -30,6 +30,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [A message apart from its deliveries](deliveries.md)
 - [What a home keeps, and what it says of it](a-home-at-rest.md)
 - [Repairing a worker's store](repair.md)
+- [Deleted records in free blocks](free-blocks.md)
 - [Disk budgets](disk-budgets.md)
 - [Commands within 100 ms, on a store of 100,000 messages](command-speed.md)
 - [The envelope: every byte against a 384-byte step](envelope.md)

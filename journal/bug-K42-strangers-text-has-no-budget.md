@@ -14,6 +14,10 @@ Status: partly fixed
 
 **Cost.** Small files are unpacked twice. Mail that waited so comes after later mail from contacts.
 
-**What is left.** While the disk has room, strangers' text has no budget. Any of it may be wanted, and what waits in the swarm expires, so a budget would lose mail that the device could have kept. A wrongly packed file of over 1 MiB is delivered until it is first read.
+**Fix for text while the disk has room.** A budget for all strangers' text would lose mail: an office that never makes contacts of its field workers would reach it, and what waits in the swarm expires.
+So only what neither a person nor a program has had counts, up to 250 MB. The budget for strangers' files is not used, since people set that to 0 and still want text.
+Measuring reads every unseen row, so it is done only when enough messages have come to reach the limit at the largest size.
 
-**Tests.** `a_file_that_its_sender_packed_wrongly_is_lost`, `a_sound_file_that_once_failed_to_unpack_is_not_thrown_away`, `a_file_that_cannot_be_unpacked_costs_only_itself` and `on_a_nearly_full_disk_strangers_text_waits_…`. `open_k42_…` is expected to fail.
+**What is left.** A wrongly packed file of over 1 MiB is delivered until it is first read.
+
+**Tests.** `a_file_that_its_sender_packed_wrongly_is_lost`, `a_sound_file_that_once_failed_to_unpack_is_not_thrown_away`, `a_file_that_cannot_be_unpacked_costs_only_itself`, `on_a_nearly_full_disk_strangers_text_waits_…` and `strangers_unseen_text_keeps_to_its_budget_…`.

@@ -123,6 +123,7 @@ fn what_is_gone() -> Fetch {
 }
 
 /// Finds out which held files have expired or been dropped, and when the rest will. They lie behind the cursor, so no other page says.
+/// It also asks whether the backlog of a group that the worker is out of has expired.
 #[derive(Default)]
 pub(crate) struct Lookout {
     /// Whether a fetch waits for a new round.
@@ -150,6 +151,22 @@ impl Lookout {
         }
         let due = self.exchanges.iter().filter(|(_, exchange)| exchange.is_due(now));
         for mailbox in Vec::from_iter(due.map(|(mailbox, _)| *mailbox)) {
+            if let Some(item) = tx.incoming().awaited_expiry(&mailbox)?
+                && !tx.incoming().holds_files(&mailbox)?
+            {
+                let (owner, request) =
+                    (Owner::Reader(mailbox), Request { mailbox, op: Op::Probe(vec![item]) });
+                let ask = Ask {
+                    owner,
+                    request,
+                    key: None,
+                    priority: Priority::Text,
+                    aim: Aim::Leader,
+                    spare: false,
+                };
+                self.exchanges.entry(mailbox).or_default().ask(network, now, ask);
+                continue;
+            }
             let Some(stored) = tx.incoming().mailbox(&mailbox)? else {
                 self.exchanges.remove(&mailbox);
                 tx.incoming().bar_files(&mailbox)?;
@@ -180,6 +197,10 @@ impl Lookout {
         let exchange = self.exchanges.entry(mailbox).or_default();
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Page(page) => tx.incoming().take_look(&mailbox, &page).map(|()| Heard::Last),
+            Reply::Probed(held) if held == [false] => {
+                tx.incoming().take_expiry(&mailbox).map(|()| Heard::Last)
+            }
+            Reply::Probed(_) => Ok(Heard::Last),
             Reply::Record(_) => tx.incoming().bar_files(&mailbox).map(|()| Heard::Last),
             _ => Ok(Heard::Wrong),
         })?;

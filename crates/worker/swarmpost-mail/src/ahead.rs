@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_store::{Body, Keys, Mailbox, Phase, Record};
-use swarmpost_wire::mail::{Cursor, Item, Page, Range};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, Page, Range};
 
 use crate::display::Timing;
 use crate::incoming::{Source, open_with_any};
@@ -140,21 +140,52 @@ impl Incoming<'_> {
     /// Delivers what was shown from mailboxes that are no longer read, since no cursor will pass it.
     pub fn deliver_stranded(&self) -> Result<()> {
         for name in self.0.db.ahead().stranded()? {
-            // A group is also not read while its record is fetched again. And whoever is out of one may be added again,
-            // and then gets what lies before its pages, until that has expired.
-            let is_paused = match self.0.db.mailboxes().find(&name)?.map(|mailbox| mailbox.keys) {
-                Some(Keys::Group(key)) => {
-                    let last = self.0.db.ahead().last::<Kept>(&name)?;
-                    last.is_some_and(|(_, expires_at)| self.0.wall() < expires_at)
-                        || self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in())
-                }
-                _ => false,
-            };
-            if !is_paused {
+            // A group is also not read while its record is fetched again.
+            if self.is_in_group(&name)? != Some(true) && self.awaited_expiry(&name)?.is_none() {
                 self.0.stop_awaiting(&name)?;
             }
         }
         Ok(())
+    }
+
+    /// Whoever is out of a group may be added again, and then gets what lies before its pages, until that has expired.
+    /// This is the first item of those pages: once the swarm no longer has it, it has none before it either.
+    pub fn awaited_expiry(&self, name: &MailboxId) -> Result<Option<ItemId>> {
+        let mut after = 0;
+        while self.is_in_group(name)? == Some(false)
+            && !self.0.db.mailboxes().is_reading(name)?
+            && let Some((page, _)) = self.0.db.ahead().next::<Kept>(name, after)?
+        {
+            if let Some(first) = page.items.first() {
+                return Ok(Some(first.item_id()));
+            }
+            after = page.next();
+        }
+        Ok(None)
+    }
+
+    /// Hears that the swarm no longer has that item.
+    pub fn take_expiry(&self, name: &MailboxId) -> Result<()> {
+        self.awaited_expiry(name)?.map_or(Ok(()), |_| self.0.stop_awaiting(name))
+    }
+
+    /// Each such group's mailbox, and when its first page should expire by the device's clock.
+    pub(crate) fn awaited_expiries(&self) -> Result<Vec<(MailboxId, WallTime)>> {
+        let mut awaited = Vec::new();
+        for name in self.0.db.ahead().stranded()? {
+            if self.awaited_expiry(&name)?.is_some() {
+                awaited.extend(self.0.db.ahead().next::<Kept>(&name, 0)?.map(|(_, at)| (name, at)));
+            }
+        }
+        Ok(awaited)
+    }
+
+    /// `None` unless the mailbox is a group's.
+    fn is_in_group(&self, name: &MailboxId) -> Result<Option<bool>> {
+        let Some(Keys::Group(key)) = self.0.db.mailboxes().find(name)?.map(|mailbox| mailbox.keys) else {
+            return Ok(None);
+        };
+        Ok(Some(self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in())))
     }
 
     /// Whether rows are set aside that no page vouches for. Only reading in order shows whether they still fit.

@@ -67,12 +67,16 @@ impl Incoming<'_> {
     }
 
     /// The mailboxes where a file that is held back may be gone by now: because its time is up, or, unless
-    /// `only_overdue`, because another device can drop it or the worker has left its group.
+    /// `only_overdue`, because another device can drop it or the worker has left its group. Those with an
+    /// [`Incoming::awaited_expiry`] count too.
     ///
     /// Every few hours it is all of them, since the retention may have been shortened, or the device's clock set right.
     pub fn doubtful_files(&self, only_overdue: bool) -> Result<Vec<MailboxId>> {
         let (mailboxes, mut doubtful, wall) = (self.0.db.mailboxes(), Vec::new(), self.0.wall());
-        let (holding, last) = (mailboxes.holding()?, self.0.setting::<WallTime>(LAST_LOOK)?);
+        let (holding, last) = (
+            [mailboxes.holding()?, self.awaited_expiries()?].concat(),
+            self.0.setting::<WallTime>(LAST_LOOK)?,
+        );
         if !holding.is_empty() && last.is_none_or(|last| !(last..last + LOOK_GAP_MAX).contains(&wall)) {
             self.0.set_setting(LAST_LOOK, &wall)?;
             return Ok(holding.into_iter().map(|(name, _)| name).collect());
@@ -83,6 +87,11 @@ impl Incoming<'_> {
             doubtful.extend((expires_at <= wall || !(is_open || only_overdue)).then_some(name));
         }
         Ok(doubtful)
+    }
+
+    /// Whether a mailbox has files that are held back.
+    pub fn holds_files(&self, name: &MailboxId) -> Result<bool> {
+        Ok(self.0.db.mailboxes().first_held(name)?.is_some())
     }
 
     /// What a fetch of no items is to span, so that it starts at a mailbox's first held file unless that is gone.

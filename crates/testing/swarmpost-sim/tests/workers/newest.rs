@@ -279,7 +279,9 @@ fn what_a_removed_member_was_shown_is_delivered_once_the_posts_before_it_have_ex
     let newest = world.look(member, |tx| tx.history(&group, None, 1)).remove(0);
     assert!(newest.id == posts[299] && !world.look(member, |tx| tx.is_ahead_of_backlog(newest.row)));
     world.set_online(member, false);
+    world.run(2 * MINUTE);
     world.leap(Duration::from_hours(15 * 24));
+    world.run(2 * MINUTE);
     world.crash_worker(member);
     world.sync(&[member]);
     let (shown, delivered) = (shown(&world, member), delivered(&world, member));
