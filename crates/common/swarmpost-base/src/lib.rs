@@ -4,6 +4,7 @@
 
 pub mod codec;
 pub mod crypto;
+pub mod durations;
 mod extras;
 pub mod hpke;
 mod ids;

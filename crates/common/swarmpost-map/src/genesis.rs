@@ -149,7 +149,7 @@ impl Genesis {
 
     /// The text of the network file.
     pub fn to_toml(&self) -> String {
-        let duration = humantime_serde::re::humantime::format_duration;
+        let duration = swarmpost_base::durations::format;
         let mut nodes = String::new();
         for (node, card) in self.numbered_nodes() {
             let NodeCard { role, host, contact, .. } = card;
@@ -263,9 +263,9 @@ struct NetworkFile {
     salt: String,
     shards: u32,
     pass_digest: String,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "swarmpost_base::durations")]
     retention: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "swarmpost_base::durations")]
     replace_after: Duration,
     mailbox_bytes_max: u64,
     copy_bytes_per_second: u64,

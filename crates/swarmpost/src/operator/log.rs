@@ -1,15 +1,11 @@
 //! `network log`.
 
-use std::time::{Duration, UNIX_EPOCH};
-
+use jiff::Timestamp;
 use serde_json::json;
 use swarmpost_directory::admin::{Change, ChangeLog, Request, Response};
 
 use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
-
-/// The last moment that has a date with four digits for the year.
-const MILLISECONDS_MAX: u64 = 253_402_300_799_000;
 
 pub async fn fetch(session: &mut Session) -> anyhow::Result<ChangeLog> {
     let answer =
@@ -24,9 +20,7 @@ pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
         output.note(format!("{} no longer fit.", words::count(log.forgotten as usize, "earlier change")));
     }
     log.changes.iter().try_for_each(|Change { at, version, what }| {
-        let at =
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(at.0.min(MILLISECONDS_MAX)))
-                .to_string();
+        let at = format!("{:.0}", Timestamp::from_second((at.0 / 1000) as i64).unwrap_or(Timestamp::MAX));
         output.result(
             "change",
             &json!({ "at": at, "version": version, "what": what }),

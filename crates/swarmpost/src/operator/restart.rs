@@ -18,7 +18,7 @@ pub struct Question {
     #[command(flatten)]
     selection: Selection,
     /// Wait this long for the answer to become yes, such as 5m
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = swarmpost_base::durations::parse)]
     wait: Option<Duration>,
 }
 

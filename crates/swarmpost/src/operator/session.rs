@@ -27,7 +27,7 @@ pub struct Folder {
     #[arg(long, global = true, env = "SWARMPOST_OPERATOR", default_value = ".", value_name = "FOLDER")]
     pub dir: PathBuf,
     /// How long to wait for each answer
-    #[arg(long, global = true, default_value = "20s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "20s", value_name = "TIME", value_parser = swarmpost_base::durations::parse)]
     pub timeout: Duration,
 }
 

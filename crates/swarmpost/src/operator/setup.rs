@@ -33,10 +33,10 @@ pub struct Init {
 #[derive(Args)]
 pub struct Settings {
     /// How long mail waits [at first: 14d]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = swarmpost_base::durations::parse)]
     retention: Option<Duration>,
     /// How long a node may be away before it is replaced [at first: 30m]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = swarmpost_base::durations::parse)]
     replace_after: Option<Duration>,
     /// The most bytes in one mailbox [at first: 4000000000]
     #[arg(long, value_name = "BYTES")]

@@ -35,7 +35,7 @@ pub fn bytes(count: u64) -> String {
 
 /// To the second.
 pub fn time(duration: Duration) -> String {
-    humantime::format_duration(Duration::from_secs(duration.as_secs())).to_string()
+    swarmpost_base::durations::format(Duration::from_secs(duration.as_secs()))
 }
 
 /// "1 node", "2 nodes".

@@ -28,7 +28,7 @@ fn old_cards_change_no_address_and_admit_says_what_it_did() {
         log.iter().map(|change| change["what"].as_str().unwrap().split(':').next().unwrap()).collect();
     let updates = ["updated n4", "updated n5", "updated n6", "updated n7"];
     assert_eq!(what, [&updates[..], &["admitted n15", "began to retire n10", "updated n7"]].concat());
-    let at = humantime::parse_rfc3339(log[0]["at"].as_str().unwrap()).unwrap();
+    let at = std::time::SystemTime::from(log[0]["at"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap());
     assert!(at.elapsed().unwrap().as_secs() < 600);
     let card: swarmpost_map::NodeCard = back.parse().unwrap();
     assert_eq!(site.json("node list")[6]["key"], data_encoding::HEXLOWER.encode(&card.contact.key.0));

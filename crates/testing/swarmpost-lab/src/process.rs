@@ -3,6 +3,7 @@
 use std::{ffi::OsString, fs, io, os::unix::process::CommandExt, path::Path, process::Stdio};
 
 use anyhow::{Context, Result, ensure};
+use procfs::process::{Process, Status};
 use rustix::process::{
     Pid, Resource, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
 };
@@ -67,19 +68,18 @@ pub fn raise_file_limit() -> io::Result<()> {
 
 /// User and system time, of a process that is running or not yet reaped.
 pub fn cpu_seconds(pid: Pid) -> f64 {
-    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).unwrap_or_default();
-    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    fields.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>()
-        / rustix::param::clock_ticks_per_second() as f64
+    let stat = Process::new(pid.as_raw_pid()).and_then(|process| process.stat());
+    stat.map_or(0.0, |stat| (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }
 
 /// Whether a thread of the process may still be changing its files.
 pub fn is_running(pid: Pid) -> bool {
-    let threads =
-        fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).into_iter().flatten().flatten();
+    let threads = Process::new(pid.as_raw_pid()).and_then(|process| process.tasks());
     threads
-        .filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
-        .any(|stat| !stat.rsplit(") ").next().is_some_and(|state| state.starts_with(['T', 'Z'])))
+        .into_iter()
+        .flatten()
+        .filter_map(|thread| thread.ok()?.stat().ok())
+        .any(|stat| !matches!(stat.state, 'T' | 'Z'))
 }
 
 /// How long the cores that this thread may use have been idle, on average, since the machine started.
@@ -97,17 +97,15 @@ pub fn idle_seconds() -> io::Result<f64> {
 
 /// The most memory that a running process has had resident.
 pub fn peak_memory_bytes(pid: Pid) -> u64 {
-    status_bytes(pid, "VmHWM:")
+    status_bytes(pid, |status| status.vmhwm)
 }
 
 /// The memory that it has resident now, the program's own pages included.
 pub fn memory_bytes(pid: Pid) -> u64 {
-    status_bytes(pid, "VmRSS:")
+    status_bytes(pid, |status| status.vmrss)
 }
 
-fn status_bytes(pid: Pid, label: &str) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();
-    let kilobytes =
-        status.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse().ok());
-    kilobytes.unwrap_or(0_u64) * 1024
+fn status_bytes(pid: Pid, kilobytes: fn(Status) -> Option<u64>) -> u64 {
+    let status = Process::new(pid.as_raw_pid()).and_then(|process| process.status());
+    status.ok().and_then(kilobytes).unwrap_or(0) * 1024
 }

@@ -34,7 +34,7 @@ impl FromStr for Span {
     fn from_str(text: &str) -> Result<Self, String> {
         let (low, high) = ends(text, |end| {
             let (sign, size) = end.strip_prefix('-').map_or((1.0, end), |size| (-1.0, size));
-            let size = humantime::parse_duration(size.trim_start_matches('+'))
+            let size = swarmpost_base::durations::parse(size.trim_start_matches('+'))
                 .map_err(|error| format!("{end:?} is not a duration such as \"250ms\": {error}"))?;
             Ok(sign * size.as_secs_f64())
         })?;

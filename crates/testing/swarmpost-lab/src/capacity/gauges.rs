@@ -1,7 +1,7 @@
 //! What can be read of a node from outside it.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Read, Write},
     net::TcpStream,
     os::unix::fs::MetadataExt,
@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use procfs::{Current, LoadAverage};
 use rustix::fs::{Advice, fadvise};
 use swarmpost_local::LocalNode;
 
@@ -23,7 +24,7 @@ pub fn megabytes(bytes: u64) -> f64 {
 
 /// The machine's load average over the last minute, which says how far to trust a timing.
 pub fn load_average() -> String {
-    fs::read_to_string("/proc/loadavg").unwrap_or_default().split(' ').take(1).collect()
+    LoadAverage::current().map(|load| format!("{:.2}", load.one)).unwrap_or_default()
 }
 
 /// One figure from its metrics page.

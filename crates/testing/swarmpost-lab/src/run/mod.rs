@@ -61,13 +61,13 @@ struct Spread {
     #[arg(long, value_name = "SECONDS", requires = "machines")]
     start: Option<u32>,
     /// The warm-up begins this long after the start, or once the backlogs are loaded if that is later
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "0s", value_name = "DURATION")]
+    #[arg(long, value_parser = swarmpost_base::durations::parse, default_value = "0s", value_name = "DURATION")]
     lead_in: Duration,
     /// The checker listens here, and nodes on the ports above
     #[arg(long, default_value_t = 9000)]
     port: u16,
     /// How long a silent machine is waited for
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "90s", value_name = "DURATION")]
+    #[arg(long, value_parser = swarmpost_base::durations::parse, default_value = "90s", value_name = "DURATION")]
     patience: Duration,
 }
 
