@@ -48,7 +48,8 @@ def op(*words, program=PROGRAM):
 class Machine:
     """One node on a host of its own, with a runtime folder of its own."""
 
-    def __init__(self, name, role, program=PROGRAM, host=None):
+    def __init__(self, name, role, program=PROGRAM, host=None, site=None):
+        self.site = site
         self.name, self.role, self.program, self.env = name, role, program, {}
         self.folder, self.runtime, self.process = ROOT / name, MEMORY / name, None
         port = next(_ports)
@@ -66,6 +67,7 @@ class Machine:
             self.address,
             "--metrics",
             self.metrics,
+            *(("--site", site) if site else ()),
             program=program,
         ).must()
         if (NET / "network.toml").exists():
@@ -127,10 +129,13 @@ def invite(program=PROGRAM):
     (NET / "invite").write_text(run("network", "invite", program=program).must().out)
 
 
-def found(storage=5, relays=6, directory=3, program=PROGRAM, settings=("--expect-nodes", 6)):
+def found(storage=5, relays=6, directory=3, program=PROGRAM, settings=("--expect-nodes", 6), sites=(None,)):
     """Returns the directory's nodes, the relays and the storage nodes of a network that serves."""
     roles = ("d", "directory", directory), ("r", "relay", relays), ("s", "storage", storage)
-    groups = [[Machine(f"{letter}{n}", role, program) for n in range(1, count + 1)] for letter, role, count in roles]
+    groups = [
+        [Machine(f"{letter}{n}", role, program, site=sites[n % len(sites)]) for n in range(1, count + 1)]
+        for letter, role, count in roles
+    ]
     machines = sum(groups, [])
     NET.mkdir()
     run("network", "init", *(machine.folder for machine in machines), *settings, program=program).must()

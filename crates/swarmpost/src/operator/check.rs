@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
+use swarmpost_base::limits::HEAD_BYTES_MAX;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, SwarmId, system_random};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
@@ -29,6 +30,8 @@ const ATTEMPTS: u32 = 5;
 const RETRY_STEP: Duration = Duration::from_millis(200);
 /// Other checks may be running, and still be looking for theirs.
 const CANARIES_KEPT: u64 = 16;
+const ONLY_LARGE_FAILED: &str =
+    "a small message passed and a large one did not; check the MTU between these nodes";
 
 pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
     let network = session.network().await?;
@@ -47,7 +50,9 @@ pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
     let mut failures = BTreeMap::<SwarmId, Arc<OnceLock<String>>>::new();
     let mut probes = JoinSet::new();
     for (shard, key) in canary_keys(&prober.map, &session.operator.key) {
-        let failure = failures.entry(prober.map.placement(shard).swarm).or_default().clone();
+        let swarm = prober.map.placement(shard).swarm;
+        let is_swarms_first = !failures.contains_key(&swarm);
+        let failure = failures.entry(swarm).or_default().clone();
         let (prober, turns) = (prober.clone(), turns.clone());
         probes.spawn(async move {
             let _turn = turns.acquire().await;
@@ -55,7 +60,17 @@ pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
             if failure.get().is_some() {
                 return None;
             }
-            prober.probe(&key).await.map_err(|error| failure.set(format!("{error:#} ({shard})"))).ok()
+            let probes = async {
+                let wait = prober.probe(&key, padded_len(1), CANARIES_KEPT).await?;
+                if is_swarms_first {
+                    prober
+                        .probe(&prober.new_mailbox_in(swarm), HEAD_BYTES_MAX, 0)
+                        .await
+                        .context(ONLY_LARGE_FAILED)?;
+                }
+                anyhow::Ok(wait)
+            };
+            probes.await.map_err(|error| failure.set(format!("{error:#} ({shard})"))).ok()
         });
     }
     let waits = probes.join_all().await.into_iter().flatten();
@@ -133,11 +148,21 @@ impl Prober {
         self.map.relays.extract_if(.., |node, _| !welcoming.contains(node)).map(|(node, _)| node).collect()
     }
 
+    /// A large canary needs one, or else it would make later fetches of small ones large.
+    fn new_mailbox_in(&self, swarm: SwarmId) -> SigningKey {
+        let mut random = system_random();
+        let is_there =
+            |key: &SigningKey| self.map.placement(self.map.shard_of(&MailboxId(key.public()))).swarm == swarm;
+        std::iter::repeat_with(|| SigningKey::generate(&mut random))
+            .find(is_there)
+            .expect("the swarm has a shard")
+    }
+
     /// How long the send took, connecting included.
-    async fn probe(&self, key: &SigningKey) -> anyhow::Result<Duration> {
+    async fn probe(&self, key: &SigningKey, bytes: usize, kept: u64) -> anyhow::Result<Duration> {
         let mailbox = MailboxId(key.public());
         let shard = self.map.shard_of(&mailbox);
-        let body: Vec<u8> = rand::random_iter().take(padded_len(1)).collect();
+        let body: Vec<u8> = rand::random_iter().take(bytes).collect();
         let canary =
             Item { id: MessageId(rand::random()), kind: ItemKind::Head { parts: 0 }, body: body.into() };
 
@@ -154,7 +179,7 @@ impl Prober {
             let tidy = replies.iter().find_map(|reply| match reply {
                 Reply::Page(page) => {
                     let place = page.items.iter().position(|item| *item == canary)? as u64;
-                    let through = (page.after + page.gone() + place).saturating_sub(CANARIES_KEPT);
+                    let through = (page.after + page.gone() + place).saturating_sub(kept);
                     Some(Op::Drop { through, cursor: page.cursor() })
                 }
                 _ => None,
@@ -185,27 +210,37 @@ impl Prober {
         let mut trouble = anyhow!("the swarm has no members");
         for (&member, attempt) in members.iter().cycle().zip(1..=ATTEMPTS) {
             tokio::time::sleep(RETRY_STEP * (attempt - 1).pow(2)).await;
-            let start = Instant::now();
-            let replies = tokio::time::timeout(self.patience, self.exchange(key, member, &request)).await;
+            let draw = |duty| {
+                self.map
+                    .relays_with(duty)
+                    .map(|(node, _)| node)
+                    .choose(&mut rand::rng())
+                    .with_context(|| format!("no {duty} answers"))
+            };
+            let (start, guard, middle) = (Instant::now(), draw(duty_of(&request.op))?, draw(Duty::Middle)?);
+            let replies =
+                tokio::time::timeout(self.patience, self.exchange(key, [guard, middle, member], &request))
+                    .await;
             match replies.unwrap_or_else(|_| Err(anyhow!("no answer"))).and_then(|replies| judge(&replies)) {
                 Ok(found) => return Ok((member, start.elapsed(), found)),
-                Err(error) => trouble = error.context(format!("attempt {attempt}, through {member}")),
+                Err(error) => {
+                    trouble =
+                        error.context(format!("attempt {attempt}, through {member}, by {guard} and {middle}"))
+                }
             }
         }
         Err(trouble)
     }
 
-    /// One onion, by a guard and a middle drawn at random.
+    /// One onion.
     async fn exchange(
         &self,
         key: &SigningKey,
-        member: NodeId,
+        [guard, middle, member]: [NodeId; 3],
         request: &Request,
     ) -> anyhow::Result<Vec<Reply>> {
         let (map, mut random) = (&self.map, system_random());
-        let mut draw =
-            |duty| map.relays_with(duty).choose(&mut random).with_context(|| format!("no {duty} answers"));
-        let ((_, guard), (middle, _)) = (draw(duty_of(&request.op))?, draw(Duty::Middle)?);
+        let guard = &map.relays[&guard];
         let hop = |node| Hop::from_map(map, node).with_context(|| format!("{node} has no onion key"));
         let owner = request.op.is_owner_only().then_some(key);
         let path = Path { middle: hop(middle)?, member: hop(member)? };

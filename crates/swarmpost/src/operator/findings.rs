@@ -467,6 +467,17 @@ mod tests {
     }
 
     #[test]
+    fn the_page_has_a_tile_for_each_swarm_and_keeps_what_nodes_say_as_text() {
+        let mut status = full_fleet();
+        status.nodes[1].disk_failure = Some("<img src=x>".to_owned());
+        status.shards[7].outlook = Outlook::Refusing;
+        let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
+        let tiles = |class| page.matches(&format!("class=\"{class}\" title")).count();
+        assert_eq!([tiles("healthy"), tiles("failing")], [299, 1]);
+        assert!(page.contains("&lt;img src=x&gt;") && page.len() < 50_000);
+    }
+
+    #[test]
     fn a_duty_on_two_hosts_is_said() {
         let mut status = full_fleet();
         let middles = status.nodes.iter_mut().filter(|node| node.duty == Some(Duty::Middle));

@@ -3,6 +3,7 @@
 mod admission;
 mod cards;
 mod check;
+mod dashboard;
 mod eviction;
 mod fact_file;
 mod facts;
@@ -125,7 +126,7 @@ pub enum NetworkCommand {
         #[arg(value_name = "NEW_FOLDER")]
         target: PathBuf,
     },
-    /// Serve Prometheus its targets, and the status as metrics, until stopped
+    /// Serve the status as a page and as metrics, and Prometheus's targets, until stopped
     Monitor {
         /// A private address
         #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7402")]

@@ -1,4 +1,4 @@
-//! `network monitor`: gives Prometheus its targets from the roster, and the status as metrics.
+//! `network monitor`: gives Prometheus its targets from the roster, and the status as metrics and as a page.
 //!
 //! A dead swarm has nobody left to report it, so the alert for one has to come from outside.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
-use axum::{Json, Router, routing::get};
+use axum::{Json, Router, response::Html, routing::get};
 use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::Status;
@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{going_back, overview, swarms};
+use super::{dashboard, going_back, overview, swarms};
 use crate::{exit::Exit, output::Output};
 
 /// The last list of targets. Prometheus keeps its own only in memory, and with none would miss that every node is down.
@@ -35,6 +35,7 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 #[derive(Default)]
 struct Pages {
     metrics: String,
+    dashboard: String,
     /// `None` until the directory has first answered this folder.
     targets: Option<Value>,
 }
@@ -65,9 +66,14 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let address = listener.local_addr()?;
     let (mut addresses, last_targets) = going_back::read(&session, TARGETS_FILE).unwrap_or_default();
-    let (pages, for_metrics) = watch::channel(Pages { metrics: metrics(None), targets: last_targets });
-    let for_targets = for_metrics.clone();
+    let (pages, for_metrics) = watch::channel(Pages {
+        metrics: metrics(None),
+        dashboard: dashboard::page(None),
+        targets: last_targets,
+    });
+    let (for_targets, for_dashboard) = (for_metrics.clone(), for_metrics.clone());
     let router = Router::new()
+        .route("/", get(async move || Html(for_dashboard.borrow().dashboard.clone())))
         .route(
             "/metrics",
             get(async move || {
@@ -81,7 +87,7 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
             }),
         );
     tokio::spawn(axum::serve(listener, router).into_future());
-    let text = format!("Serving /metrics and /targets on http://{address}");
+    let text = format!("Serving a page, /metrics and /targets on http://{address}");
     output.result("monitoring", &json!({ "address": address }), text)?;
 
     session.timeout = session.timeout.min(LOOK_WAIT);
@@ -100,10 +106,17 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 if let Ok(_lock) = files::lock_folder(&session.folder) {
                     going_back::write(&session, TARGETS_FILE, &(&addresses, &targets));
                 }
-                pages.send_replace(Pages { metrics: metrics(Some((&status, &findings))), targets });
+                let seen = Some((&status, &findings));
+                pages.send_replace(Pages {
+                    metrics: metrics(seen),
+                    dashboard: dashboard::page(seen),
+                    targets,
+                });
             }
             Err(error) => {
-                pages.send_modify(|pages| pages.metrics = metrics(None));
+                pages.send_modify(|pages| {
+                    (pages.metrics, pages.dashboard) = (metrics(None), dashboard::page(None))
+                });
                 if !std::mem::replace(&mut is_blind, true) {
                     output.note(format!("{error:#}"));
                 }
@@ -122,6 +135,7 @@ fn targets(status: &Status, addresses: &mut BTreeMap<NodeId, SocketAddr>) -> Val
         let labels = json!({
             "instance": node.node.to_string(),
             "host": node.host,
+            "site": status.site_of(node.node).unwrap_or_default(),
             "swarm": node.swarm.map(|swarm| swarm.to_string()).unwrap_or_default(),
             "duty": node.duty.map(|duty| duty.to_string()).unwrap_or_default(),
         });

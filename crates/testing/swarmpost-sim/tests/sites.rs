@@ -253,6 +253,8 @@ fn mail_flows_again_after_a_power_cut_from_which_most_of_the_directory_never_ret
 fn a_restored_directory_that_elects_without_one_node_undoes_nothing() {
     let (mut world, _) = fleet(1, 5);
     let directory = world.nodes(NodeRole::Directory);
+    // Long enough for the leader to have vouched for the others.
+    world.run(seconds(10));
     let backups: Vec<_> = directory.iter().map(|&node| world.backup(node)).collect();
     // Two of the directory, and most of the fleet, miss a version that the other three sign.
     let informed = [world.site(0), directory[1..3].to_vec()].concat();

@@ -1,0 +1,106 @@
+//! The page that `network monitor` serves: sites, swarms, room and repairs on one screen.
+
+use maud::{DOCTYPE, Html, html};
+use swarmpost_directory::admin::{NodeStatus, Status};
+use swarmpost_map::NodeRole;
+
+use super::findings::{Findings, Verdict};
+use super::swarms::{self, Swarm};
+use super::{sites, words};
+
+/// `None` while the directory does not answer.
+pub fn page(seen: Option<(&Status, &Findings)>) -> String {
+    let verdict = seen.map_or("No answer from the directory".to_owned(), |(_, Findings(findings))| {
+        format!("{:?}", findings.first().map_or(Verdict::Healthy, |worst| worst.verdict))
+    });
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            meta charset="utf-8";
+            meta name="viewport" content="width=device-width";
+            meta http-equiv="refresh" content="5";
+            title { "Swarmpost: " (verdict) }
+            style { (Html::from_already_escaped_const(include_str!("dashboard.css"))) }
+            @if let Some((status, Findings(findings))) = seen {
+                h1 class=(verdict.to_lowercase()) { (verdict) }
+                ul { @for finding in findings { li { (finding.message) } } }
+                (site_table(status))
+                (swarm_tiles(status))
+                (repairs(status))
+            } @else {
+                h1.failing { (verdict) }
+            }
+        }
+    };
+    page.into_string()
+}
+
+fn site_table(status: &Status) -> Html {
+    html! {
+        h2 { "Sites" }
+        section { table #sites {
+            tr { @for name in ["site", "nodes up", "stored", "fullest disk", "round trip", "its loss would"] { th { (name) } } }
+            @for site in &status.sites {
+                tr {
+                    td { (site.name) }
+                    (room(site.nodes.iter().filter_map(|&node| status.node(node))))
+                    td {
+                        @if let Some(time) = site.round_trip { (time.as_millis()) " ms " }
+                        @if site.slow { strong { "avoided" } }
+                    }
+                    td { (sites::consequence(site)) }
+                }
+            }
+            tr { th { "all" } (room(status.nodes.iter())) }
+        } }
+    }
+}
+
+/// Nodes may share a disk, so free space is not summed.
+fn room<'a>(nodes: impl Iterator<Item = &'a NodeStatus> + Clone) -> Html {
+    let up = nodes.clone().filter(|node| node.up);
+    let storing = up.clone().filter(|node| node.role == NodeRole::Storage);
+    let fullest = storing.filter_map(|node| Some((node.free_bytes?, node.node))).min();
+    html! {
+        td { (up.clone().count()) " of " (nodes.count()) }
+        td { (words::bytes(up.map(|node| node.stored_bytes).sum())) }
+        td { @if let Some((free, node)) = fullest { (words::bytes(free)) " free on " (node) } }
+    }
+}
+
+fn swarm_tiles(status: &Status) -> Html {
+    let class = |swarm: &Swarm<'_>| {
+        if swarm.waiting().next().is_some() || swarm.is_undiallable(status) {
+            "failing"
+        } else if swarm.spare_members().is_some_and(|spare| spare <= 0) {
+            "degraded"
+        } else if swarm.shards.iter().any(|shard| shard.moving.is_some()) {
+            "moving"
+        } else {
+            "healthy"
+        }
+    };
+    html! {
+        h2 { "Swarms" }
+        ul.tiles #swarms {
+            @for (id, swarm) in swarms::all(status) {
+                li class=(class(&swarm)) title={ (id) ": " (words::some(swarm.members)) } { (id.0) }
+            }
+        }
+        ul.tiles {
+            li.healthy { "serving" } li.moving { "moving" } li.degraded { "no member to spare" } li.failing { "refusing mail" }
+        }
+    }
+}
+
+fn repairs(status: &Status) -> Html {
+    let moves: Vec<_> = status.shards.iter().filter_map(|shard| shard.moving.as_ref()).collect();
+    let (all, left) = (status.shards.len(), moves.iter().map(|change| change.bytes_left).sum());
+    html! {
+        h2 { "Repairs and moves" }
+        p {
+            progress max=(all) value=(all - moves.len()) {}
+            " " (all - moves.len()) " of " (words::count(all, "shard")) " in place, " (words::bytes(left)) " to copy"
+        }
+    }
+}
