@@ -70,7 +70,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
         }
         None => (
             Home::create(&session.folder, identity, &invite, passphrase.as_deref())?,
-            "Restored. `swarmpost fetch` brings back your groups, and the mail that has not expired."
+            "Restored. `swarmpost fetch` brings back your contacts and groups, and the mail that has not expired."
                 .to_owned(),
         ),
     };

@@ -126,6 +126,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (before, was_new) = (client.call(ask::GetStatus {})?.progress, client.call(ask::Unprinted {})?);
     let unsent =
         [client.call(ask::Outbox { conversation: None })?, client.call(ask::UnreportedFailures {})?].concat();
+    client.call(ask::ReadList {})?;
     client.set_online(true);
     let work = async {
         client.sync().await?;

@@ -220,9 +220,11 @@ impl Job {
         )
     }
 
-    /// Whether the swarm has said why it cannot be done for now.
+    /// Whether the swarm has said why it cannot be done for now, or nobody need wait to hear.
     fn is_answered(&self) -> bool {
-        self.is_refused || self.urgency == Urgency::Stuck && self.answered_at.is_some()
+        self.is_refused
+            || self.urgency == Urgency::Optional && self.keeps_failing()
+            || self.urgency == Urgency::Stuck && self.answered_at.is_some()
     }
 
     fn keeps_failing(&self) -> bool {

@@ -4,15 +4,16 @@
 //! only one next record, so every device finds the same group. Nothing here touches a socket, a disk or a clock.
 //! `docs/protocol/groups.md` has the formats.
 
+pub mod account;
 mod bridge;
 mod change;
 mod charter;
 mod draft;
+mod entry;
 mod group;
 mod history;
 mod intent;
 mod leave_note;
-mod list;
 mod mark;
 mod merge;
 mod review;
@@ -24,10 +25,10 @@ mod tree;
 
 pub use change::Changed;
 pub use charter::{Charter, MembershipId};
+pub use entry::Entry;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
-pub use list::{Choice, Entry, List, Reserved};
 pub use merge::{Lost, Merge};
 pub use review::{Cause, Question};
 pub use roll::Authors;

@@ -6,9 +6,9 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Random, codec};
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Entry, Group, Intent, List, Lost, MEMBERS_MAX, MembershipId, Rejection, Shut, Wish};
+use swarmpost_group::{Group, Intent, Lost, MEMBERS_MAX, Rejection, Shut, Wish};
 use swarmpost_wire::held::{Held, RecordError};
-use swarmpost_wire::record::{Known, RecordId, Shelves, Slot};
+use swarmpost_wire::record::{Known, Shelves, Slot};
 
 fn person(number: usize) -> Identity {
     Identity::from_seed(blake3::hash(&number.to_le_bytes()).into())
@@ -338,30 +338,6 @@ fn an_admin_makes_again_what_a_fork_lost() {
     let group = world.open(4).unwrap();
     assert!(seen.readmitted(&group).is_empty() && group.state.name == "pumps");
     assert_eq!(BTreeSet::from_iter(group.state.listed), BTreeSet::from_iter(addresses([0, 1, 4, 8])));
-}
-
-#[test]
-fn two_devices_merge_their_lists_of_groups() {
-    let (list, mut swarm) = (List::of(&person(1)), Held::default());
-    let entry = |nonce, memberships: &[MembershipId], left: &[MembershipId]| Entry {
-        charter: swarmpost_group::Charter::new(&person(0), [nonce; 16]),
-        name: "wells".into(),
-        memberships: memberships.iter().copied().collect(),
-        left: left.iter().copied().collect(),
-    };
-    let membership = [MembershipId::FIRST];
-    for entries in
-        [vec![entry(1, &membership, &[]), entry(2, &membership, &[])], vec![entry(1, &[], &membership)]]
-    {
-        let (base, next) = (swarm.id().number, list.with(&swarm, &entries).unwrap());
-        put(&mut swarm, &list.mailbox(), &next, base).unwrap();
-    }
-    assert_eq!(
-        list.entries(&swarm),
-        [(0, entry(1, &membership, &membership)), (1, entry(2, &membership, &[]))]
-    );
-    assert!(list.with(&swarm, &[entry(2, &membership, &[])]).is_none());
-    assert!(List::of(&person(2)).entries(&swarm).is_empty() && swarm.descends_from(RecordId::default()));
 }
 
 #[test]

@@ -114,7 +114,10 @@ impl Tx<'_> {
                 .map(|(one, other)| one.max(other)),
             lost_notices: counts.missing(db, "notices")?,
             lost_events: counts.missing(db, "group_events")?,
-            lost_reserved_names: counts.missing(db, "reserved_names")?,
+            lost_reserved_names: counts
+                .missing(db, "reserved_names")?
+                .zip(counts.missing(db, "account")?)
+                .map(|(one, other)| one + other),
             lost_copies: counts.missing(db, "copies")?,
             ..Salvage::default()
         };

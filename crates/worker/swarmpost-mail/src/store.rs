@@ -89,6 +89,9 @@ impl Store {
         if !store.read(WallTime(0), |tx| tx.groups().has_decisions())? {
             store.write(WallTime(0), |tx| tx.groups().adopt_leaves())?;
         }
+        if !store.read(WallTime(0), |tx| tx.groups().has_account())? {
+            store.write(WallTime(0), |tx| tx.groups().adopt_account())?;
+        }
         Ok(store)
     }
 
@@ -270,6 +273,7 @@ impl Tx<'_> {
         self.db.create()?;
         self.set_setting(DERIVED, &())?;
         self.groups().adopt_leaves()?;
+        self.groups().start_account()?;
         self.start_afresh()
     }
 

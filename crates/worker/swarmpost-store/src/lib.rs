@@ -3,6 +3,7 @@
 //! It holds no protocol: it opens no envelope and decides nothing about mail. It is handed an open connection, so it
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
+mod account;
 mod ahead;
 mod answers;
 mod copies;
@@ -32,6 +33,7 @@ use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior};
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
+pub use account::Account;
 pub use ahead::Ahead;
 pub use answers::Answers;
 pub use copies::Copies;

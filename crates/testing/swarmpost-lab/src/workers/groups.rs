@@ -7,8 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey, system_random};
 use swarmpost_client::Client;
+use swarmpost_client::social::testing::name_hash;
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, MembershipId, Reserved, Wish};
+use swarmpost_group::account::{AccountRecord, AccountState, Claim, Fact, Use};
+use swarmpost_group::{Charter, Entry, Group, Intent, MembershipId, Wish};
 use swarmpost_wire::{
     held::Held,
     mail::{Op, Reply, Request},
@@ -74,19 +76,17 @@ impl Groups {
         &self.0[&group].group
     }
 
-    /// Puts each person's list of their groups, and its spare copy, in their swarms.
+    /// Puts each person's list of their groups in its swarm.
     pub async fn put_lists(
         &self,
         depot: &Depot,
         all: impl Iterator<Item = (Identity, &[usize])>,
     ) -> Result<()> {
         let put = |(member, groups): (Identity, &[usize])| {
-            let lists = self.lists(&member, groups);
+            let (list, records) = self.list(&member, groups);
             depot.run(move |courier| async move {
-                for (list, records) in lists {
-                    for (base, held) in (0..).zip(records) {
-                        upload(&courier, list.mailbox(), &held, base, list.key()).await?;
-                    }
+                for (base, held) in (0..).zip(records) {
+                    upload(&courier, list.mailbox(), &held, base, list.key()).await?;
                 }
                 Ok(())
             })
@@ -96,21 +96,14 @@ impl Groups {
 
     /// Gives a client its list and the keys of `groups`, by answering its requests as the swarms would.
     pub fn hand_over(&self, client: &Client, groups: &[usize]) -> Result<()> {
-        let lists = self.lists(client.identity(), groups);
-        if lists[0].1.is_empty() {
+        let (list, lists) = self.list(client.identity(), groups);
+        if lists.is_empty() {
             return Ok(());
         }
-        let listed = lists.iter().filter_map(|(list, records)| Some((list.mailbox(), records.last()?)));
+        let listed = lists.last().map(|held| (list.mailbox(), held));
         let records = groups.iter().map(|&group| self.get(group)).map(|group| (group.mailbox, &group.held));
         let records: HashMap<_, _> = records.chain(listed).collect();
         client.write(|tx| {
-            let founders = groups.iter().map(|group| (group, self.0[group].charter.founder));
-            for (group, founder) in founders.filter(|(_, founder)| *founder != tx.identity().address()) {
-                tx.add_contact(&format!("founder {group}"), &founder)?;
-            }
-            // A real device would have put its contacts' names on the list long before the measured time.
-            swarmpost_client::social::testing::forget_chosen_names(tx)?;
-            tx.groups().doubt_spare()?;
             tx.groups().read_list_again()?;
             while let names = tx.groups().tasks(0)?
                 && !names.is_empty()
@@ -136,24 +129,29 @@ impl Groups {
         })
     }
 
-    /// A member's list and its spare copy, each with its records in turn. They come out the same every time.
-    fn lists(&self, member: &Identity, groups: &[usize]) -> [(List, Vec<Held>); 2] {
+    /// A member's list, with its records in turn. They come out the same every time.
+    fn list(&self, member: &Identity, groups: &[usize]) -> (AccountRecord, Vec<Held>) {
         let entry = |group: &usize| {
             let Founded { charter, group, memberships } = &self.0[group];
             let (name, memberships) = (group.state.name.clone(), [memberships[&member.address()]].into());
             Entry { charter: *charter, name, memberships, left: BTreeSet::new() }
         };
-        let (list, entries) = (List::of(member), Vec::from_iter(groups.iter().map(entry)));
-        let choice = |Entry { charter, name, .. }: &Entry| {
-            (charter.conversation(), Choice { name: name.clone(), named_after: name.clone() })
+        let name = |text: String, owner, used: fn(String) -> Use| {
+            Fact::Name(Claim { name: name_hash(member, &text), owner, version: 1, used: used(text) })
         };
-        let choices = entries.iter().map(choice).collect();
-        let next = |held: &Held| list.with_names(held, &entries, &choices, &[Reserved::SEVERAL_DEVICES]);
+        let mut state = AccountState::default();
+        for (group, entry) in groups.iter().map(|group| (group, entry(group))) {
+            let founder = Some(entry.charter.founder).filter(|founder| *founder != member.address());
+            state.merge(founder.map(|founder| name(format!("founder {group}"), founder.0, Use::Contact)));
+            state.merge([
+                name(entry.name.clone(), entry.charter.conversation(), Use::Given),
+                Fact::Group { entry, named_in: 0 },
+            ]);
+        }
+        let list = AccountRecord::of(member);
+        let next = |held: &Held| list.with(held, &state);
         let records = std::iter::successors(next(&Held::default()), next).collect();
-        let spare = List::spare_of(member);
-        let next = |held: &Held| spare.with(held, &entries);
-        let spare_records = std::iter::successors(next(&Held::default()), next).collect();
-        [(list, records), (spare, spare_records)]
+        (list, records)
     }
 }
 

@@ -123,7 +123,8 @@ impl Story {
         // A device does an admin's chores, and answers invitations, only among contacts.
         for &device in &devices {
             let name = |tx: &Tx| {
-                (0..).zip(&people).try_for_each(|(number, one)| tx.add_contact(&format!("{number}"), one))
+                let mut others = (0..).zip(&people).filter(|(_, one)| **one != tx.identity().address());
+                others.try_for_each(|(number, one)| tx.add_contact(&format!("{number}"), one))
             };
             world.command(device, name).expect("a new worker can name people");
         }

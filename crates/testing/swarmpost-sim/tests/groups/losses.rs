@@ -330,38 +330,6 @@ fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId,
 }
 
 #[test]
-fn a_home_from_before_the_spare_list_writes_it_though_it_only_sends() {
-    let mut world = network(94);
-    let (group, [_, bob]) = team(&mut world, 0);
-    world.set_receive(bob, Receive::Manual);
-    go_offline(&mut world, &[bob]);
-    let forget = "DELETE FROM settings WHERE name = 'spare list of groups'";
-    assert_eq!(world.engine(bob).store().database().connection().execute(forget, []).unwrap(), 1);
-    let seen = world.events(bob).len();
-    post(&mut world, bob, group, "upgraded");
-    connect(&mut world, bob);
-    let written = BTreeMap::from_iter(writes(&world, bob, seen).into_iter().map(|(at, to)| (to, at)));
-    assert_eq!(written.len(), 2, "the group's mailbox, and the spare's");
-    assert_eq!(world.look(bob, |tx| tx.owed(None)), Vec::new());
-    assert_eq!(world.engine(bob).store().database().connection().execute(forget, []).unwrap(), 1);
-}
-
-#[test]
-fn a_restored_device_finds_its_group_though_the_shard_of_its_list_has_lost_everything() {
-    let mut world = network(94);
-    let (_, [_, bob]) = team(&mut world, 0);
-    go_offline(&mut world, &[bob]);
-    let mut swarm = BTreeMap::new();
-    world.command(bob, |tx| tx.groups().note_restored()).unwrap();
-    let list = serve_list(&mut world, bob, &mut swarm);
-    swarm.remove(&list);
-    let restored = world.restore_from_phrase(bob);
-    go_offline(&mut world, &[restored]);
-    serve_list(&mut world, restored, &mut swarm);
-    assert_eq!(summaries(&world, restored).len(), 1);
-}
-
-#[test]
 fn a_device_whose_lists_are_lost_says_so_though_its_own_mailbox_had_no_loss() {
     let mut world = network(94);
     let (_, [_, bob]) = team(&mut world, 0);
@@ -372,42 +340,7 @@ fn a_device_whose_lists_are_lost_says_so_though_its_own_mailbox_had_no_loss() {
 }
 
 #[test]
-fn groups_names_are_refused_until_joined_on_a_device_that_finds_only_the_spare_list() {
-    for seed in 94..98 {
-        let mut world = network(seed);
-        let (theirs, [admin, bob]) = team(&mut world, 0);
-        let own = world.command(bob, |tx| tx.create_group("team")).unwrap();
-        world.sync(&[bob]);
-        go_offline(&mut world, &[bob]);
-        let named = |world: &World, one| {
-            world.look(one, |tx| Ok(["team", "team-2"].map(|name| tx.resolve(name).ok())))
-        };
-        assert_eq!(named(&world, bob), [Some(own), Some(theirs)]);
-        let mut swarm = BTreeMap::new();
-        world.command(bob, |tx| tx.groups().note_restored()).unwrap();
-        let list = serve_list(&mut world, bob, &mut swarm);
-        swarm.remove(&list);
-
-        let (restored, friend) = (world.restore_from_phrase(bob), world.address(admin));
-        go_offline(&mut world, &[restored]);
-        world.command(restored, |tx| tx.add_contact("Jonas", &friend)).unwrap();
-        serve_list(&mut world, restored, &mut swarm);
-        assert_eq!(named(&world, restored), [None, None], "{seed}");
-
-        // The list that it has put back has no names either, like one by 0.3.0.
-        let next = world.restore_from_phrase(bob);
-        go_offline(&mut world, &[next]);
-        world.command(next, |tx| tx.add_contact("Jonas", &friend)).unwrap();
-        serve_list(&mut world, next, &mut swarm);
-        assert_eq!(named(&world, next), [None, None], "{seed}");
-
-        world.command(restored, |tx| tx.join_group(&own)).unwrap();
-        assert_eq!(Vec::from_iter(named(&world, restored).into_iter().flatten()), [own], "{seed}");
-    }
-}
-
-#[test]
-fn a_restored_device_takes_the_lists_names_while_only_the_spare_is_unread() {
+fn a_restored_device_takes_the_lists_names_as_soon_as_it_has_read_it() {
     let mut world = network(94);
     let (group, [_, bob]) = team(&mut world, 0);
     go_offline(&mut world, &[bob]);

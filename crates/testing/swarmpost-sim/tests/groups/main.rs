@@ -1,5 +1,6 @@
 //! Groups on real engines. `cargo run --release -p swarmpost-sim --example seeds -- groups FIRST END` runs more stories.
 
+mod account;
 mod intents;
 mod losses;
 mod members;

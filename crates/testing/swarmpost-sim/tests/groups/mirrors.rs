@@ -180,3 +180,23 @@ fn a_removal_is_not_done_until_a_mirror_has_it() {
         summaries(world, admin)[0].changes_waiting == 0
     });
 }
+
+#[test]
+fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_burnt() {
+    let mut world = network(305, 2);
+    let (theirs, [admin, bob]) = team(&mut world, 0);
+    let own = world.command(bob, |tx| tx.create_group("team")).unwrap();
+    world.sync(&[bob]);
+    super::standing::drop_mail(&mut world, bob);
+    let read = |tx: &Tx| {
+        tx.groups()
+            .read_list_again()
+            .and_then(|()| tx.groups().task(swarmpost_client::social::TaskName::List))
+    };
+    let list = world.command(bob, read).unwrap().unwrap().request.mailbox;
+    burn_home(&mut world, list);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    let named = ["team", "team-2", "founder"].map(|name| world.look(restored, |tx| tx.resolve(name)));
+    assert_eq!(named, [own, theirs, world.address(admin).0]);
+}

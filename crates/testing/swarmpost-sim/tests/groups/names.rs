@@ -37,15 +37,12 @@ fn a_name_that_the_worker_took_from_a_group_does_not_go_back_to_it() {
         world.command(trusting, |tx| tx.add_contact("Ann", &address)).unwrap();
         world.sync(&[second, restored, trusting]);
         world.sync(&[bob]);
-        for device in [bob, restored, trusting] {
-            let wanted = Some(meant).filter(|_| !is_for_person || device == bob);
+        for device in [bob, second, restored, trusting] {
             assert_eq!(
                 [named(&world, device, "team"), named(&world, device, "team-2")],
-                [wanted, Some(theirs)]
+                [Some(meant), Some(theirs)]
             );
         }
-        assert_eq!(named(&world, second, "team"), None);
-        assert!(named(&world, second, "team-2").is_none_or(|key| key == theirs));
     }
 }
 
@@ -62,9 +59,10 @@ fn a_contacts_name_goes_to_no_later_group_on_a_restored_device() {
 
     let restored = world.restore_from_phrase(bob);
     world.sync(&[restored]);
-    assert_eq!([named(&world, restored, "clinic"), named(&world, restored, "clinic-2")], [None, Some(group)]);
-    world.command(restored, |tx| tx.add_contact("clinic", &person)).unwrap();
-    assert_eq!(named(&world, restored, "clinic"), Some(person.0));
+    assert_eq!(
+        [named(&world, restored, "clinic"), named(&world, restored, "clinic-2")],
+        [Some(person.0), Some(group)]
+    );
 }
 
 #[test]

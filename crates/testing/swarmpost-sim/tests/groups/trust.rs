@@ -198,8 +198,8 @@ fn a_strangers_invitation_is_answered_only_once_the_worker_takes_it_up() {
         let inviter = world.address(stranger);
         world.sync(&[bob]);
         world.run(Duration::from_secs(10));
-        // The two mailboxes are those of his own list and its spare.
-        assert_eq!(mailboxes_written(&world, bob, 0), 2);
+        // It is that of his own list.
+        assert_eq!(mailboxes_written(&world, bob, 0), 1);
 
         world.command(bob, |tx| take_up(tx, &group, &inviter)).unwrap();
         world.sync(&[bob]);

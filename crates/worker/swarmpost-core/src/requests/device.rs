@@ -89,6 +89,11 @@ commands!(
         if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
     }
 
+    /// Has the worker's list fetched, even if this device has never had anything to put on it.
+    fn ReadList(tx: &Tx) -> Result<()> {
+        tx.groups().read_list_again()
+    }
+
     /// Notes that a person has been told of [`UntoldSalvage`].
     fn NoteSalvageTold(tx: &Tx) -> Result<()> {
         tx.set_untold_salvage(None)

@@ -233,10 +233,14 @@ fn queue(tx: &Tx, key: &PublicKey, change: GroupChange) -> Result<Option<Goal>> 
     Ok(Some(match change {
         GroupChange::Add(people) => Goal::Members(with(people, &|all| tx.add_members(key, all))?, true),
         GroupChange::Remove(people) => {
-            Goal::Members(with(people, &|all| tx.remove_members(key, all))?, false)
+            let people = tx.resolve_with_old_keys(&people, &tx.members(key, GROUP_MEMBERS_MAX)?)?;
+            tx.remove_members(key, &people).map(|()| Goal::Members(people, false))?
         }
         GroupChange::Promote(people) => Goal::Admins(with(people, &|all| tx.add_admins(key, all))?, true),
-        GroupChange::Demote(people) => Goal::Admins(with(people, &|all| tx.remove_admins(key, all))?, false),
+        GroupChange::Demote(people) => {
+            let people = tx.resolve_with_old_keys(&people, &tx.admins(key)?)?;
+            tx.remove_admins(key, &people).map(|()| Goal::Admins(people, false))?
+        }
         GroupChange::Rename(name) => tx.rename_group(key, &name).map(|()| Goal::Named(name))?,
         GroupChange::Join => {
             tx.join_group(key).and_then(|()| tx.check_group(key))?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-
+use swarmpost_group::account::{Claim, Use};
 use swarmpost_store::{Listed, To};
 
 use super::InputError;
@@ -48,7 +48,10 @@ pub enum Membership {
 impl Tx<'_> {
     /// Names a person, or renames them.
     pub fn add_contact(&self, name: &str, address: &Address) -> Result<()> {
-        let name = Some(self.free_name(name, &address.0)?);
+        self.check_other(address)?;
+        self.rivals_for(name, &address.0)?;
+        self.end_names_of(address)?;
+        let name = Some(self.free_name(name, &address.0, Use::Contact)?);
         let was_contact = self.is_contact(address)?;
         self.put_about(&address.0, &About { name, ..self.person(&address.0)? })?;
         if was_contact || !self.is_contact(address)? { Ok(()) } else { self.groups().trust(address) }
@@ -60,13 +63,40 @@ impl Tx<'_> {
         if about.name.is_none() {
             return Err(InputError::NotAContact.into());
         }
+        self.end_names_of(address)?;
         self.put_about(&address.0, &About { name: None, written_to: false, ..about })
     }
 
     /// From now on, passes over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
-        self.put_about(&address.0, &About { blocked, ..self.person(&address.0)? })?;
-        self.review_files_from(&address.0)
+        if blocked {
+            self.check_other(address)?;
+        }
+        self.apply_block(&address.0, blocked).and_then(|()| self.decide_block(address.0, blocked))
+    }
+
+    pub(super) fn apply_block(&self, person: &PublicKey, blocked: bool) -> Result<()> {
+        self.put_about(person, &About { blocked, ..self.person(person)? })?;
+        self.review_files_from(person)
+    }
+
+    fn check_other(&self, address: &Address) -> Result<()> {
+        if *address == self.identity().address() { Err(InputError::OwnAddress.into()) } else { Ok(()) }
+    }
+
+    /// Two devices may each have given a person one.
+    fn end_names_of(&self, person: &Address) -> Result<()> {
+        if self.person(&person.0)?.name.is_none() {
+            return Ok(());
+        }
+        let account = self.account()?;
+        let mut names = account.claims().filter(|claim| claim.owner == person.0).filter_map(Claim::text);
+        names.try_for_each(|name| self.decide_name(name, &person.0, Use::Ended))
+    }
+
+    pub(super) fn every_about(&self) -> Result<Vec<(PublicKey, About)>> {
+        let sql = "SELECT key, sealed FROM conversations";
+        self.rows(sql, [], |found| Ok((PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)))
     }
 
     /// Somebody whom the worker has written to is no stranger.

@@ -57,6 +57,16 @@ pub enum InputError {
         "you are renaming another group to \"{0}\", so the name leads to neither until that is made or given up"
     )]
     NameWanted(String),
+    /// Two of the worker's devices gave the name to different people or groups.
+    #[error(
+        "your devices have used \"{0}\" for different people or groups, so it leads to neither. Each now has that name with a number: see `swarmpost contact list` and `swarmpost group list`"
+    )]
+    NameDisputed(String),
+    /// The worker gave their own address for somebody else's.
+    #[error(
+        "that is your own address. Ask the other person for theirs, which `swarmpost address` shows on their device"
+    )]
+    OwnAddress,
     /// A group was named where a person is needed.
     #[error("that is a group, not a person")]
     NotAPerson,

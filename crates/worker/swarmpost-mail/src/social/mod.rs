@@ -2,6 +2,7 @@
 //!
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
 
+mod account;
 mod addresses;
 mod contacts;
 mod error;
@@ -51,7 +52,7 @@ impl Tx<'_> {
         let message = packed.message().clone();
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let about = self.about(conversation)?.unwrap_or_default();
-        if !about.written_to && about.group.is_some() {
+        if about.group.is_some() {
             self.groups().take_up(conversation)?;
         }
         if about.group.is_none() {

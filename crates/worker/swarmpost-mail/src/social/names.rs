@@ -1,20 +1,19 @@
-//! The names that stand for people and groups on one device.
+//! The names that stand for people and groups. [`swarmpost_group::account::Claims`] says whose each may be.
 //!
 //! Two names that look alike are the same name. One that the worker chose always wins over one that somebody else did,
 //! even after its contact is gone, so that mail for a typed name never goes to whoever claimed it.
 //! A stranger's group has a name, but nothing is sent by that name until the worker joins it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::{Address, AddressError, WrittenAddress};
-use swarmpost_group::Reserved;
+use swarmpost_envelope::{Address, AddressError, DeviceKeys, WrittenAddress};
+use swarmpost_group::account::{NOBODY, NameHash, Use};
 use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
 use super::{InputError, Membership};
 use crate::{Error, Result, Tx};
-
-/// What a name is reserved for that is to be no group's. It is of small order, so it is nobody's address.
-const NOBODY: PublicKey = PublicKey([0; 32]);
 
 const ALL_NAMED: &str = "name NOT NULL";
 const GROUPS_ONLY: &str = "key IN (SELECT conversation FROM groups)";
@@ -33,7 +32,7 @@ impl Tx<'_> {
             Some(Group {
                 membership: Membership::Left | Membership::Removed | Membership::Closed, ..
             }) => Ok(key),
-            Some(group) if super::is_request(self, &key)? && self.reservation(text)? != Some(Some(key.0)) => {
+            Some(group) if super::is_request(self, &key)? && !self.has_chosen(&key, text)? => {
                 if self.is_contact(&group.admin)? {
                     return Err(InputError::NameLost(tidy(text)).into());
                 }
@@ -44,7 +43,7 @@ impl Tx<'_> {
                 Err(InputError::NameWanted(tidy(text)).into())
             }
             // Only the worker's list can say whether the name was another's on the device before this one.
-            Some(_) if self.groups().is_list_unread()? && !self.has_chosen_name(&key)? => {
+            Some(_) if self.groups().is_list_unread()? && !self.has_chosen(&key, text)? => {
                 Err(InputError::KeysLost.into())
             }
             _ => Ok(key),
@@ -56,6 +55,7 @@ impl Tx<'_> {
         match (text.parse::<WrittenAddress>(), self.named(text)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
             (_, Some(key)) => Ok(key),
+            _ if self.claims(text)?.is_disputed() => Err(InputError::NameDisputed(tidy(text)).into()),
             (Err(AddressError::NotAnAddress), None) => Err(InputError::UnknownName(text.to_owned()).into()),
             (Err(error), None) => Err(InputError::Address(error).into()),
         }
@@ -78,19 +78,37 @@ impl Tx<'_> {
         (1..).zip(texts).map(resolve).collect()
     }
 
-    /// Reserves a name that the worker typed for `owner`, and returns it tidied. A group that had it only by somebody
+    /// [`Tx::resolve_people`], for putting people out of `among`. A name also stands for the keys that it had before,
+    /// unless they have names of their own: whoever has got a new key has lost the old one.
+    pub fn resolve_with_old_keys(&self, texts: &[String], among: &[Address]) -> Result<Vec<Address>> {
+        let (among, mut people) = (BTreeSet::from_iter(among), Vec::new());
+        for (text, person) in texts.iter().zip(self.resolve_people(texts)?) {
+            let mut old = Vec::new();
+            for key in self.claims(text)?.0.iter().map(|claim| Address(claim.owner)) {
+                if among.contains(&key) && self.name_of(&key)?.is_none() {
+                    old.push(key);
+                }
+            }
+            people
+                .extend((old.is_empty() || among.contains(&person)).then_some(person).into_iter().chain(old));
+        }
+        Ok(people)
+    }
+
+    /// Gives a name that the worker typed to `owner`, and returns it tidied. A group that had it only by somebody
     /// else's choice, or that the worker is out of, steps aside.
-    pub(crate) fn free_name(&self, name: &str, owner: &PublicKey) -> Result<String> {
+    pub(crate) fn free_name(&self, name: &str, owner: &PublicKey, used: fn(String) -> Use) -> Result<String> {
         let (name, rivals) = self.rivals_for(name, owner)?;
         for (holder, theirs) in rivals {
             if fold(&theirs) != fold(&name) {
                 // It is typed otherwise, so the worker's own name does not reserve it.
-                self.keep_former_name(&theirs, &holder)?;
+                self.share([self.unasked_claim(&theirs, &NOBODY, Use::Ended)])?;
             }
+            self.decide_name(&theirs, &holder, Use::Ended)?;
             self.step_aside(&holder, &theirs)?;
             self.groups().list_is_behind()?;
         }
-        self.reserve(&name, Some(owner))?;
+        self.decide_name(&name, owner, used(name.clone()))?;
         Ok(name)
     }
 
@@ -133,26 +151,15 @@ impl Tx<'_> {
 
     /// A name for `owner` like the one that `chooser` suggests. It is none that the worker has used for anything else.
     pub(crate) fn name_like(&self, suggestion: &str, owner: &PublicKey, chooser: &Address) -> Result<String> {
-        let name = tidy(&tidy(suggestion).chars().take(NAME_CHARACTERS_MAX).collect::<String>());
-        let name = if fold(&name).is_empty() { "group".to_owned() } else { name };
+        let name = stem(suggestion);
         let (about, is_contact) = (self.about(owner)?.unwrap_or_default(), self.is_contact(chooser)?);
         let is_chosen = is_contact || about.written_to;
-        if let Some(old) = about.name.filter(|_| is_chosen) {
-            self.keep_former_name(&old, owner)?;
-        }
-        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ? AND key != ?)";
         match self.named(&name)? {
             Some(holder) if holder == *owner => return Ok(name),
-            None if self.reservation(&name)? == Some(Some(owner.0)) => return Ok(name),
-            // Workers go on typing a group's old name, so only they may give it to another.
-            _ if self.value(sql, (self.former_hash(&name), owner.0))? => {
-                return self.numbered(&name);
-            }
+            None if self.holds_name(owner, &name)? => return Ok(name),
+            _ if !self.claims(&name)?.is_open_to(owner) => return self.numbered(&name, owner),
             None if is_chosen => {
-                self.execute(
-                    "DELETE FROM reserved_names WHERE name = ? AND key IS NULL",
-                    [self.name_hash(&name)],
-                )?;
+                self.execute("DELETE FROM reserved_names WHERE name = ?", [self.name_hash(&name)])?;
             }
             // A stranger does not get a name by being first: it goes to a group that is no request, or to nobody.
             Some(holder)
@@ -173,7 +180,7 @@ impl Tx<'_> {
             }
             is_free &= gives_way && is_chosen;
         }
-        if is_free { Ok(name) } else { self.numbered(&name) }
+        if is_free { Ok(name) } else { self.numbered(&name, owner) }
     }
 
     /// The others `among` the conversations whose names a person would take for this one, though they are typed otherwise.
@@ -189,52 +196,27 @@ impl Tx<'_> {
         Ok(named)
     }
 
-    /// Every name that is reserved for somebody.
-    pub(super) fn reserved_names(&self) -> Result<Vec<Reserved>> {
-        let sql =
-            "SELECT name, (SELECT conversation FROM groups WHERE conversation = key) FROM reserved_names
-                   WHERE key NOT NULL";
-        self.rows(sql, [], |found| {
-            Ok(Reserved { name: found.get(0)?, group: found.get::<_, Option<_>>(1)?.map(PublicKey) })
-        })
+    /// Whether a name leads to `owner` on all of the worker's devices.
+    pub(super) fn holds_name(&self, owner: &PublicKey, name: &str) -> Result<bool> {
+        Ok(self.claims(name)?.holder() == Some(*owner))
     }
 
-    /// Reserves a name that the worker used on another device, unless they have used it on this one.
-    pub(super) fn adopt_reserved(&self, reserved: &Reserved) -> Result<()> {
-        let sql =
-            "INSERT INTO reserved_names VALUES (?1, ?2) ON CONFLICT DO UPDATE SET key = coalesce(key, ?2)";
-        self.execute(sql, (reserved.name, reserved.group.unwrap_or(NOBODY).0)).map(drop)
+    fn has_chosen(&self, owner: &PublicKey, name: &str) -> Result<bool> {
+        Ok(self.claims(name)?.0.iter().any(|claim| claim.owner == *owner && claim.is_chosen()))
     }
 
-    /// Has a name lead nowhere, until the worker chooses it again.
-    pub(super) fn withhold_name(&self, name: &str) -> Result<()> {
-        self.reserve(name, Some(&NOBODY))
-    }
-
-    /// The group that has the name with this hash by somebody else's choice.
-    pub(super) fn unchosen_holder(&self, hash: &[u8; 32]) -> Result<Option<PublicKey>> {
-        match self.column("SELECT key FROM conversations WHERE name = ?", [hash])?.pop().map(PublicKey) {
-            Some(key) if self.group(&key)?.is_some() && !self.has_chosen_name(&key)? => Ok(Some(key)),
-            _ => Ok(None),
-        }
-    }
-
-    /// Whether the worker chose what a conversation is called.
-    pub(super) fn has_chosen_name(&self, key: &PublicKey) -> Result<bool> {
-        let sql =
-            "SELECT EXISTS (SELECT 1 FROM conversations JOIN reserved_names USING (name, key) WHERE key = ?)";
-        self.value(sql, [key.0])
-    }
-
-    pub(super) fn is_chosen_for_another(&self, name: &str, key: &PublicKey) -> Result<bool> {
-        Ok(self.reservation(name)?.flatten().is_some_and(|owner| owner != key.0 && owner != NOBODY.0))
+    /// Releases up to 0.4.0 kept the owners of names in `reserved_names`. Now it has only those that strangers share.
+    pub(super) fn take_released_reservations(&self) -> Result<BTreeMap<NameHash, PublicKey>> {
+        let sql = "SELECT name, key FROM reserved_names WHERE key NOT NULL";
+        let all = self.rows(sql, [], |found| Ok((found.get(0)?, PublicKey(found.get(1)?))))?;
+        self.execute("DELETE FROM reserved_names WHERE key NOT NULL", []).map(|_| all.into_iter().collect())
     }
 
     pub(super) fn name_hash(&self, name: &str) -> [u8; 32] {
-        self.identity().derive_secret("swarmpost 1 name", fold(name).as_bytes())
+        name_hash(self.identity(), name)
     }
 
-    /// What `reserved_names` knows a name by that a group once had.
+    /// What 0.4.0 knew a name by that a group once had.
     pub(super) fn former_hash(&self, name: &str) -> [u8; 32] {
         self.identity().derive_secret("swarmpost 3 former name", fold(name).as_bytes())
     }
@@ -270,32 +252,19 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// Keeps from other groups a name that this one has had on some device, unless another had it first.
-    pub(super) fn note_name_of(&self, name: &str, group: &PublicKey) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO reserved_names VALUES (?, ?)";
-        self.execute(sql, (self.former_hash(name), group.0)).map(drop)
+    pub(super) fn step_aside(&self, holder: &PublicKey, name: &str) -> Result<()> {
+        self.set_name(holder, Some(self.numbered(name, holder)?))
     }
 
-    /// Keeps from all groups a name that two of them have had.
-    pub(super) fn retire_name(&self, name: &str) -> Result<()> {
-        self.keep_former_name(name, &NOBODY)
+    pub(super) fn set_name(&self, key: &PublicKey, name: Option<String>) -> Result<()> {
+        self.put_about(key, &About { name, ..self.about(key)?.unwrap_or_default() })
     }
 
-    fn keep_former_name(&self, name: &str, owner: &PublicKey) -> Result<()> {
-        let sql = "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)";
-        self.execute(sql, (self.former_hash(name), owner.0)).map(drop)
-    }
-
-    fn step_aside(&self, holder: &PublicKey, name: &str) -> Result<()> {
-        let name = Some(self.numbered(name)?);
-        self.put_about(holder, &About { name, ..self.about(holder)?.unwrap_or_default() })
-    }
-
-    pub(super) fn numbered(&self, stem: &str) -> Result<String> {
+    pub(super) fn numbered(&self, stem: &str, owner: &PublicKey) -> Result<String> {
         let mut number = 2;
-        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
         while let name = format!("{stem}-{number}")
-            && (!self.is_unused(&name)? || self.value(sql, [self.former_hash(&name)])?)
+            && self.named(&name)? != Some(*owner)
+            && !(self.is_unused(&name)? && self.claims(&name)?.is_open_to(owner))
         {
             number += 1;
         }
@@ -303,17 +272,12 @@ impl Tx<'_> {
     }
 
     fn is_unused(&self, name: &str) -> Result<bool> {
-        Ok(self.reservation(name)?.is_none() && self.named(name)?.is_none())
+        let sql = "SELECT NOT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
+        Ok(self.value(sql, [self.name_hash(name)])? && self.named(name)?.is_none())
     }
 
     fn is_named_by_another(&self, holder: &PublicKey, name: &str) -> Result<bool> {
-        Ok(self.about(holder)?.is_some_and(|about| about.group.is_some())
-            && self.reservation(name)?.is_none())
-    }
-
-    /// If a name is reserved, the conversation that it is kept for, if any.
-    fn reservation(&self, name: &str) -> Result<Option<Option<[u8; 32]>>> {
-        Ok(self.column("SELECT key FROM reserved_names WHERE name = ?", [self.name_hash(name)])?.pop())
+        Ok(self.group(holder)?.is_some() && !self.has_chosen(holder, name)?)
     }
 
     fn reserve(&self, name: &str, owner: Option<&PublicKey>) -> Result<()> {
@@ -333,6 +297,10 @@ impl Tx<'_> {
     }
 }
 
+pub(super) fn name_hash(me: &DeviceKeys, name: &str) -> NameHash {
+    me.derive_secret("swarmpost 1 name", fold(name).as_bytes())
+}
+
 /// A name as it is kept: with single plain spaces, and without the marks that pasting adds. Joiners and variation
 /// selectors stay, since they shape Persian words and emoji.
 fn tidy(name: &str) -> String {
@@ -348,6 +316,19 @@ fn tidy(name: &str) -> String {
     visible.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
+/// The name for a group that its admins call `suggestion`, unless it must have a number.
+fn stem(suggestion: &str) -> String {
+    let name = tidy(&tidy(suggestion).chars().take(NAME_CHARACTERS_MAX).collect::<String>());
+    if fold(&name).is_empty() { "group".to_owned() } else { name }
+}
+
+/// Whether `name` is that, with or without numbers.
+pub(super) fn is_numbered_from(name: &str, suggestion: &str) -> bool {
+    let are_numbers =
+        |rest: &str| rest.starts_with('-') && rest.chars().all(|c| c == '-' || c.is_ascii_digit());
+    fold(name).strip_prefix(&fold(&stem(suggestion))).is_some_and(|rest| rest.is_empty() || are_numbers(rest))
+}
+
 /// What is the same for all names that look alike.
 fn fold(name: &str) -> String {
     let is_shaping = |c: char| matches!(c, '\u{34f}' | '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}');
@@ -357,7 +338,7 @@ fn fold(name: &str) -> String {
 /// How a name looks, whatever its alphabet. Some letters look alike only as capitals, and some only when small.
 ///
 /// Stored names are hashed by [`fold`], so that cannot take this over.
-fn shapes(name: &str) -> [String; 2] {
+pub(super) fn shapes(name: &str) -> [String; 2] {
     let is_blank = |c: char| {
         matches!(c, '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}' | '\u{180b}'..='\u{180f}' | '\u{2800}')
             || matches!(c, '\u{3164}' | '\u{ffa0}' | '\u{1d159}' | '\u{e0000}'..='\u{e0fff}')
@@ -395,6 +376,7 @@ mod tests {
                 )?;
             }
             tx.index_names_again()?;
+            tx.groups().adopt_account()?;
             for (seed, name) in [(1, "bob-3"), (2, "bob"), (3, "bob-2"), (4, "zo\u{eb}")] {
                 assert_eq!(tx.resolve_person(name)?, person(seed).address());
                 assert!(tx.add_contact(name, &person(9).address()).is_err());

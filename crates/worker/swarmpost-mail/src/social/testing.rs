@@ -67,9 +67,9 @@ fn post_with(
     ))
 }
 
-/// Forgets which names the worker chose, so that a list of groups that was made without them is complete.
-pub fn forget_chosen_names(tx: &Tx) -> Result<()> {
-    tx.execute("DELETE FROM reserved_names", []).map(drop)
+/// What the account's facts know a name by.
+pub fn name_hash(me: &swarmpost_envelope::DeviceKeys, name: &str) -> [u8; 32] {
+    super::names::name_hash(me, name)
 }
 
 /// What a group's ID is made from, with its founder's address.

@@ -6,6 +6,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::{Address, Destination};
+use swarmpost_group::account::Use;
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{ADMINS_MAX, Cause, Charter, LISTED_MAX, Rejection, Wish};
 use swarmpost_store::Keys;
@@ -91,15 +92,11 @@ impl Tx<'_> {
     /// Gives a group another name, for all its members. It keeps the old one until that is in force.
     pub fn rename_group(&self, key: &PublicKey, name: &str) -> Result<()> {
         let (kept, (name, rivals)) = (self.administered(key)?, self.rivals_for(name, key)?);
-        let is_its_own = kept.tracker.entry.name == name;
-        if is_its_own || rivals.is_empty() {
-            self.free_name(&name, key)?;
-        } else {
-            self.groups().want_name(key, &name)?;
-        }
-        if is_its_own {
-            // Only this device has been calling it something else.
-            self.put_about(key, &About { name: Some(name.clone()), ..self.about(key)?.unwrap_or_default() })?;
+        if kept.tracker.entry.name == name {
+            // Only the worker's devices have been calling it something else.
+            self.set_name(key, Some(self.free_name(&name, key, Use::Chosen)?))?;
+        } else if rivals.is_empty() {
+            self.free_name(&name, key, Use::Chosen)?;
         }
         self.queue_change(kept, Wish::Rename(name))
     }
@@ -379,7 +376,8 @@ impl Tx<'_> {
         self.check_room_for_group()?;
         let (me, charter) =
             (self.identity().address(), Charter::new(self.identity(), self.random(|random| random.random())));
-        let (key, name) = (charter.conversation(), self.free_name(name, &charter.conversation())?);
+        let (key, name) =
+            (charter.conversation(), self.free_name(name, &charter.conversation(), Use::Chosen)?);
         let mut tracker = Tracker::new(charter, &name, Standing::Member, self.wall());
         tracker.found(announce);
         self.put_about(&key, &About { name: Some(name), ..About::default() })?;

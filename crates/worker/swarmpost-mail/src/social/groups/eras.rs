@@ -27,9 +27,6 @@ impl Groups<'_> {
                 }
             }
         }
-        if !self.all()?.is_empty() {
-            self.doubt_spare()?;
-        }
         self.check_list()
     }
 

@@ -1,83 +1,94 @@
-//! Keeping the worker's list of groups in its swarm, and taking from it what other devices have put there.
+//! Keeping the account's record, the worker's **list**, in step with this device.
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
+use swarmpost_group::Entry;
+use swarmpost_group::account::{AccountRecord, AccountState, Fact, Subject};
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Entry, List, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Fetch, LossMark, Op};
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
 
-use super::{Groups, Kept, Task, TaskName};
+use super::{Groups, Kept, Task, TaskName, Urgency};
 use crate::Result;
 
-const STATE: &str = "list of groups";
-const UNCONFIRMED: &str = "restored, and yet to sync";
-const UNFETCHED: &str = "restored, and yet to fetch";
-/// Whether a restored device has yet to ask, should it find no group, if the shard of its list has had a loss.
-const MUST_ASK: &str = "restored, and yet to ask of a loss";
-const SHARD_HAS_LOST: &str = "the list's shard has had a loss";
+const STATE: &str = "state of the list";
 const RECORD: &str = "record of the list of groups";
 
 #[derive(Default, Serialize, Deserialize)]
-struct ListState {
+pub(super) struct ListState {
     /// It is fetched until an answer comes to a request that was made after the last doubt.
-    doubts: u32,
-    doubts_answered: u32,
-    /// Whether the device may know something that the list does not.
-    is_behind: bool,
+    pub doubts: u32,
+    pub doubts_answered: u32,
+    /// Whether the device may know something of a group that the list does not.
+    pub is_behind: bool,
+    /// The same for contacts, names and blocks, which are never owed.
+    pub has_news: bool,
     /// Absent while the worker is known to have no list.
-    renewed_at: Option<WallTime>,
+    pub renewed_at: Option<WallTime>,
+    pub search: Search,
+    /// Whether the search found that the list's shard has had a loss.
+    pub shard_has_lost: bool,
+    /// Whether a sync, and a fetch, have yet to ask how the search went.
+    pub untold: [bool; 2],
+}
+
+/// What a restored device has yet to ask for.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Search {
+    #[default]
+    Over,
+    List,
+    /// The second copy that 0.4.0 kept, since the list is gone.
+    Spare,
+    /// Whether the list's shard has had a loss, since no group was found.
+    Loss,
+}
+
+impl ListState {
+    fn is_in_doubt(&self) -> bool {
+        self.doubts != self.doubts_answered
+    }
 }
 
 impl Groups<'_> {
     /// Whether this device was restored after a loss and has found no group, so that some may be missing. It says so once.
     pub fn take_lost_list(self) -> Result<bool> {
-        self.take_loss_under(UNCONFIRMED)
+        self.take_loss(0)
     }
 
     /// The same for a fetch, which only warns, and so must leave it for a sync too.
     pub fn take_lost_list_in_fetch(self) -> Result<bool> {
-        self.take_loss_under(UNFETCHED)
+        self.take_loss(1)
     }
 
     /// Whether that has yet to be asked. Other fetches need not write.
     pub fn awaits_first_fetch(self) -> Result<bool> {
-        Ok(self.0.setting(UNFETCHED)? == Some(true))
+        Ok(self.list_state()?.untold[1])
     }
 
-    fn take_loss_under(self, untold: &str) -> Result<bool> {
-        if self.0.setting(untold)? != Some(true) || self.is_list_owed()? {
+    fn take_loss(self, asker: usize) -> Result<bool> {
+        let state = self.list_state()?;
+        if !state.untold[asker] || self.is_list_owed()? {
             return Ok(false);
         }
-        self.0.set_setting(untold, &false)?;
+        self.change_list(|state| state.untold[asker] = false)?;
         let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
-        let has_lost = own.is_some_and(|own| own.losses > 0)
-            || self.history()? > 0
-            || self.0.setting(SHARD_HAS_LOST)? == Some(true);
+        let has_lost = own.is_some_and(|own| own.losses > 0) || self.history()? > 0 || state.shard_has_lost;
         Ok(has_lost && self.all()?.is_empty())
     }
 
-    /// Has both copies of the list fetched.
-    pub(super) fn find_groups(self) -> Result<()> {
-        [UNCONFIRMED, UNFETCHED, MUST_ASK]
-            .into_iter()
-            .try_for_each(|untold| self.0.set_setting(untold, &true))?;
-        self.doubt_spare().and_then(|()| self.read_list_again())
-    }
-
-    /// Whether the device has been restored, and has yet to read both copies.
-    pub(super) fn is_finding_groups(self) -> Result<bool> {
-        Ok(self.0.setting(MUST_ASK)? == Some(true))
+    /// Has the list read by a device that knows nothing of it.
+    pub(super) fn search_for_list(self) -> Result<()> {
+        self.change_list(|state| state.search = Search::List).and_then(|()| self.read_list_again())
     }
 
     /// Hears the mark on the list's mailbox. No answer about a record has one.
     pub(super) fn take_list_mark(self, loss: Option<LossMark>) -> Result<()> {
-        self.0.set_setting(SHARD_HAS_LOST, &loss.is_some())?;
-        self.0.set_setting(MUST_ASK, &false)
+        self.change_list(|state| (state.shard_has_lost, state.search) = (loss.is_some(), Search::Over))
     }
 
-    /// Has the list fetched, as a device must that has just been restored.
+    /// Has the list fetched.
     pub fn read_list_again(self) -> Result<()> {
         self.change_list(|state| state.doubts = state.doubts.wrapping_add(1))
     }
@@ -89,92 +100,74 @@ impl Groups<'_> {
         if state.renewed_at.is_some() || state.doubts > 0 { self.read_list_again() } else { Ok(()) }
     }
 
-    /// Has the list count as unread, as on a restored device.
-    pub(super) fn forget_list(self) -> Result<()> {
-        self.change_list(|state| *state = ListState::default())
-    }
-
     pub(in crate::social) fn list_is_behind(self) -> Result<()> {
         self.change_list(|state| state.is_behind = true)
     }
 
-    /// Whether the device has been restored, and has yet to hear what the list says, or its spare if it is gone.
+    pub(in crate::social) fn list_has_news(self) -> Result<()> {
+        self.change_list(|state| state.has_news = true)
+    }
+
+    /// Whether the device has been restored, and has yet to hear what the list says.
     pub(in crate::social) fn is_list_unread(self) -> Result<bool> {
-        let state = self.list_state()?;
-        Ok(state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none()
-            || self.is_finding_groups()?
-                && self.spare()?.is_in_doubt
-                && self.list_record()?.record().is_none())
+        Ok(matches!(self.list_state()?.search, Search::List | Search::Spare))
     }
 
     pub(super) fn is_list_in_doubt(self) -> Result<bool> {
-        self.list_state().map(|state| state.doubts != state.doubts_answered)
+        self.list_state().map(|state| state.is_in_doubt())
     }
 
-    /// Whether the list is to be fetched, or may lack something.
+    /// Whether the list is to be fetched or written for the sake of a group.
     pub(super) fn is_list_owed(self) -> Result<bool> {
         let state = self.list_state()?;
-        // Releases up to 0.3.0 wrote no spare.
-        let lacks_spare = state.renewed_at.is_some() && !self.has_spare()?;
         Ok(state.is_behind
-            || lacks_spare
-            || self.is_finding_groups()?
-            || self.is_list_in_doubt()?
-            || self.spare()?.is_in_doubt)
+            || state.search != Search::Over
+            || state.is_in_doubt() && !self.0.group_conversations()?.is_empty())
+    }
+
+    /// A worker who has only contacts never waits for another swarm than their mail's.
+    pub(super) fn list_urgency(self, task: &Task) -> Result<Urgency> {
+        Ok(match task.request.op.is_read() {
+            _ if !self.is_list_owed()? => Urgency::Optional,
+            // It may name groups that this device has never heard of.
+            true => Urgency::Reading,
+            false => Urgency::Plain,
+        })
     }
 
     /// The next request, until the list and the device agree.
     pub(super) fn list_task(self) -> Result<Option<Task>> {
         let state = self.list_state()?;
         let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
-        let spare = self.spare()?;
-        if !is_time && !spare.is_due(self.0.wall()) && !self.is_list_owed()? {
+        if !is_time && !state.has_news && !state.is_in_doubt() && !self.is_list_owed()? {
             return Ok(None);
         }
-        let (list, held) = (List::of(self.0.identity()), self.list_record()?);
-        let task = |op, key| {
-            Some(Task { doubts: state.doubts, ..Task::new(TaskName::List, list.mailbox(), op, key) })
+        let (list, held) = (AccountRecord::of(self.0.identity()), self.list_record()?);
+        let task = |list: &AccountRecord, op: Op| {
+            let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
+            Ok(Some(Task { doubts: state.doubts, ..Task::new(TaskName::List, list.mailbox(), op, key) }))
         };
-        if state.doubts != state.doubts_answered {
-            return Ok(task(Op::GetRecord(Known { id: held.id(), shelves: Shelves::ALL }), None));
-        }
-        if spare.is_in_doubt {
-            return Ok(Some(self.read_spare()));
-        }
-        let mut all = self.all()?;
-        if self.is_finding_groups()? {
-            if all.is_empty() {
-                let fetch = Fetch { limit: Some(0), ..Fetch::default() };
-                return Ok(task(Op::Fetch(fetch), Some(list.key().clone())));
+        let get = |id| Op::GetRecord(Known { id, shelves: Shelves::ALL });
+        match state.search {
+            _ if state.is_in_doubt() => return task(&list, get(held.id())),
+            Search::Spare => {
+                return task(&AccountRecord::spare_of(self.0.identity()), get(Default::default()));
             }
-            self.0.set_setting(MUST_ASK, &false)?;
+            Search::Loss => return task(&list, Op::Fetch(Fetch { limit: Some(0), ..Fetch::default() })),
+            _ => {}
         }
-        all.retain(|kept| !kept.tracker.entry.memberships.is_empty());
-        let choices = self.choices_to_write(&all, list.choices(&held))?;
-        let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
-        let is_whole = held.lacking() == Shelves::default();
-        let mut reserved = self.0.reserved_names()?;
-        if reserved.is_empty() {
-            reserved.push(Reserved::NO_NAMES);
-        }
-        let next = match is_whole {
-            true => list.with_names(&held, &entries, &choices, &reserved),
-            // A device that knows of no group has nothing to put in its place.
-            false => (!entries.is_empty()).then(|| list.mended(&held)),
-        };
-        if let Some(next) = &next {
-            self.note_maker_of(&held)?;
-            self.note_made_here(next)?;
-        }
-        let next = next.or_else(|| (is_time && is_whole).then(|| held.clone()));
+        self.0.merge_facts(self.group_facts()?)?;
+        let mut account = self.0.account()?;
+        account.merge(self.names_to_list()?);
+        let is_empty = account.facts().all(|fact| matches!(fact, Fact::Device(_)));
+        let next = list.with(&held, &account).filter(|_| !is_empty);
+        let next = next.or_else(|| (is_time && held.lacking() == Shelves::default()).then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
-            Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
-            None if let Some(task) = self.write_spare(&entries)? => Ok(Some(task)),
+            Some(put) => task(&list, Op::PutRecord(put.into())),
             None => {
-                self.note_spare_done()?;
                 let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
-                self.0.db.set_setting(STATE, &ListState { is_behind: false, renewed_at, ..state })?;
-                Ok(None)
+                let state = ListState { is_behind: false, has_news: false, renewed_at, ..state };
+                Ok(self.0.db.set_setting(STATE, &state).map(|()| None)?)
             }
         }
     }
@@ -185,39 +178,81 @@ impl Groups<'_> {
             return self.read_list_again();
         }
         self.0.db.set_setting(RECORD, &next)?;
+        let written = Held::default().followed_by(put.record.clone(), put.slots.clone());
+        self.0.merge_facts(AccountRecord::of(self.0.identity()).state(&written).facts().cloned())?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
     }
 
     /// The swarm's list stands, even if it is older than the one held: whatever it lacks is then written again.
-    pub(super) fn take_list(self, known: Known, doubts: u32, pages: Vec<RecordPage>) -> Result<()> {
-        let (list, held) = (List::of(self.0.identity()), self.list_record()?);
+    pub(super) fn take_list(self, task: &Task, known: Known, pages: Vec<RecordPage>) -> Result<()> {
+        let (tx, mailbox) = (self.0, task.request.mailbox);
+        let (list, held) = (AccountRecord::of(tx.identity()), self.list_record()?);
+        let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
+        let after = |base: Held| {
+            let record = pages.first()?.record.clone()?;
+            Some(base.followed_by(record, pages.into_iter().flat_map(|page| page.slots)))
+                .filter(|next| next.is_signed(&mailbox))
+        };
+        if mailbox != list.mailbox() {
+            self.take_facts_of(
+                &AccountRecord::spare_of(tx.identity()),
+                &after(Held::default()).unwrap_or_default(),
+            )?;
+            return self.end_search();
+        }
         if known.id != held.id() {
             return Ok(());
         }
-        let record = pages.first().and_then(|page| page.record.clone());
-        let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
-        let next = record
-            .map(|record| held.clone().followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
         // A damaged list is fetched from the start, so that the device holds just what is left of it.
         let is_all = |next: &Held| {
             if is_damaged { known.id.number == 0 } else { next.lacking() == Shelves::default() }
         };
-        let next = next.filter(|next| is_all(next) && next.is_signed(&list.mailbox()));
+        let next = after(held.clone()).filter(is_all);
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
-        self.0.db.set_setting(RECORD, &next)?;
-        let entries = list.entries(&next);
-        self.note_nameless(&entries)?;
-        entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
-        [&held, &next].into_iter().try_for_each(|record| self.note_maker_of(record))?;
-        self.take_names(&list, &held, &next)?;
+        if next != held {
+            tx.db.set_setting(RECORD, &next)?;
+            let is_by_old_device = is_answered && AccountRecord::has_released_news(&next, held.id().number);
+            tx.merge_facts(is_by_old_device.then_some(Fact::RELEASED_DEVICES))?;
+            self.take_facts_of(&list, &next)?;
+            if self.all()?.is_empty() { self.list_has_news() } else { self.list_is_behind() }?;
+        }
+        if !is_answered {
+            return Ok(());
+        }
         self.change_list(|state| {
-            (state.is_behind, state.renewed_at) =
-                (true, state.renewed_at.or(next.record().map(|_| WallTime(0))));
-            if is_answered {
-                state.doubts_answered = doubts;
+            state.renewed_at = state.renewed_at.or(next.record().map(|_| WallTime(0)));
+            state.doubts_answered = task.doubts;
+        })?;
+        match self.list_state()?.search {
+            Search::List if is_damaged || next.record().is_none() => {
+                self.change_list(|state| state.search = Search::Spare)
             }
-        })
+            Search::List => self.end_search(),
+            _ => Ok(()),
+        }
+    }
+
+    fn end_search(self) -> Result<()> {
+        let search = if self.all()?.is_empty() { Search::Loss } else { Search::Over };
+        self.change_list(|state| state.search = search)
+    }
+
+    fn take_facts_of(self, list: &AccountRecord, held: &Held) -> Result<()> {
+        let news = self.merge_list(list, held)?;
+        news.entries().try_for_each(|entry| self.take_entry(entry))?;
+        self.follow_account(&news)?;
+        if self.is_list_unread()? {
+            self.note_nameless(news.entries().map(|entry| entry.charter.conversation()))?;
+        }
+        Ok(())
+    }
+
+    /// Merges in what any release has written in `held`, and returns what has changed.
+    pub(super) fn merge_list(self, list: &AccountRecord, held: &Held) -> Result<AccountState> {
+        let mut state = list.state(held);
+        state.merge(list.released_facts(held, |name| self.0.name_hash(name)));
+        self.0.merge_facts(state.facts().cloned())
     }
 
     pub(super) fn take_entry(self, entry: &Entry) -> Result<()> {
@@ -240,15 +275,32 @@ impl Groups<'_> {
         self.put(&mut kept)
     }
 
-    fn list_state(self) -> Result<ListState> {
+    fn group_facts(self) -> Result<Vec<Fact>> {
+        let fact = |Kept { tracker, .. }| {
+            let named_in = match self.0.fact(&Subject::Group(tracker.entry.charter.conversation()))? {
+                // Only a rename is worth a write.
+                Some(Fact::Group { entry, .. }) if entry.name == tracker.entry.name => 0,
+                _ => tracker.view.as_ref().map_or(0, |view| view.known.id.number),
+            };
+            Ok(Fact::Group { entry: tracker.entry, named_in })
+        };
+        self.all()?.into_iter().filter(|kept| !kept.tracker.entry.memberships.is_empty()).map(fact).collect()
+    }
+
+    pub(super) fn list_state(self) -> Result<ListState> {
         Ok(self.0.db.setting(STATE)?.unwrap_or_default())
+    }
+
+    /// Whether the store has the account's facts, as none had up to 0.4.0.
+    pub(crate) fn has_account(self) -> Result<bool> {
+        Ok(self.0.db.setting::<ListState>(STATE)?.is_some())
     }
 
     pub(in crate::social) fn list_record(self) -> Result<Held> {
         Ok(self.0.db.setting(RECORD)?.unwrap_or_default())
     }
 
-    fn change_list(self, change: impl FnOnce(&mut ListState)) -> Result<()> {
+    pub(super) fn change_list(self, change: impl FnOnce(&mut ListState)) -> Result<()> {
         let mut state = self.list_state()?;
         change(&mut state);
         self.0.changes.borrow_mut().groups = true;

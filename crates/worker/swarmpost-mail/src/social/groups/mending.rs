@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use data_encoding::HEXLOWER;
 use swarmpost_base::PublicKey;
 use swarmpost_group::tracker::{Standing, Tracker};
-use swarmpost_group::{Charter, Entry, List};
+use swarmpost_group::{Charter, Entry};
 use swarmpost_store::{Keys, To};
 
 use super::{Groups, Kept};
@@ -31,9 +31,11 @@ impl Groups<'_> {
     /// Has every record fetched again. Returns the names of the groups that may have lost their keys, and of those that
     /// may have lost changes that were waiting.
     pub(crate) fn mend(self, whole: Whole) -> Result<(Vec<String>, Vec<String>)> {
-        let (tx, list, held) = (self.0, List::of(self.0.identity()), self.list_record()?);
+        let tx = self.0;
         self.adopt_released()?;
-        let listed = list.entries(&held).into_iter().map(|(_, entry)| (entry.charter.conversation(), entry));
+        self.adopt_facts()?;
+        let account = tx.account()?;
+        let listed = account.entries().map(|entry| (entry.charter.conversation(), entry.clone()));
         let listed = BTreeMap::from_iter(listed);
         let nameless = if whole.names { BTreeSet::new() } else { self.name_again(&listed)? };
         for mut kept in self.all()? {
@@ -84,8 +86,11 @@ impl Groups<'_> {
         if !lost.is_empty() {
             tx.set_setting(LOST, &lost)?;
         }
-        if !whole.names && held.record().is_none() {
-            self.forget_list()?;
+        listed.values().try_for_each(|entry| self.take_entry(entry))?;
+        self.follow_account(&account)?;
+        self.note_nameless(nameless)?;
+        if !whole.names && self.list_record()?.record().is_none() {
+            self.search_for_list()?;
         }
         self.read_list_again().map(|()| (without_keys, without_changes))
     }
@@ -120,34 +125,23 @@ impl Groups<'_> {
         Ok(self.0.setting(LOST)?.unwrap_or_default())
     }
 
-    /// Gives the groups that have lost their conversations the names that the list has for them, and returns them.
-    /// Namesakes that it lacks get names that no group can have had, since the worker goes on typing the old ones.
+    /// Gives conversations to the groups that have lost theirs, and returns those.
     fn name_again(self, listed: &BTreeMap<PublicKey, Entry>) -> Result<BTreeSet<PublicKey>> {
         let (tx, mut known) = (self.0, listed.clone());
         known.retain(|_, entry| entry.left != entry.memberships);
         known.extend(self.all()?.into_iter().map(|kept| (kept.key(), kept.tracker.entry)));
-        let choices = List::of(tx.identity()).choices(&self.list_record()?);
-        let (mut nameless, mut names) = (BTreeSet::new(), Vec::new());
-        let stem = |name: &str| tx.name_hash(name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-'));
-        let stems = Vec::from_iter(known.values().map(|entry| stem(&entry.name)));
+        let mut nameless = BTreeSet::new();
         for (key, Entry { charter, name, .. }) in known {
             if tx.about(&key)?.is_some() {
                 continue;
             }
             let (admin, nonce, membership) = (charter.founder, charter.nonce, Membership::Active);
             let group = Some(Group { admin, nonce, membership, member_count: 1 });
-            let choice = choices.get(&key);
-            tx.put_about(&key, &About { group, written_to: choice.is_some(), ..About::default() })?;
-            let has_namesake = stems.iter().filter(|other| **other == stem(&name)).count() > 1;
-            let name = match choice {
-                Some(choice) => choice.name.clone(),
-                None if has_namesake => format!("{} {name}", HEXLOWER.encode(&key.0[..2])),
-                None => name,
-            };
-            names.push((key, name));
+            let name = Some(tx.name_like(&name, &key, &admin)?);
+            tx.put_about(&key, &About { name, group, ..About::default() })?;
             nameless.insert(key);
         }
-        self.give_names(names).map(|()| nameless)
+        Ok(nameless)
     }
 
     /// The groups of which anything is left.

@@ -3,23 +3,22 @@
 //! `docs/protocol/groups.md` explains the protocol, and `swarmpost-group` holds its rules.
 
 mod authors;
-mod choices;
 mod commands;
-mod devices;
+mod copies;
 mod eras;
 mod events;
 mod leaves;
 mod list;
 mod mending;
+mod naming;
 mod notices;
 mod owed;
 mod pages;
 mod questions;
 mod released;
-mod renames;
+mod released_list;
 mod room;
 mod route;
-mod spare;
 mod stored;
 mod strangers;
 mod tasks;
@@ -130,7 +129,7 @@ impl Groups<'_> {
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
-            (self.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
+            (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
@@ -151,7 +150,7 @@ impl Groups<'_> {
         {
             effects.push(kept.tracker.hold_forgotten_removal(&mut decisions));
         }
-        self.settle_names(kept, &archive, &decisions)?;
+        self.settle_rename(kept, &before.0, &before.1)?;
         if decisions != before.1 {
             self.put_decisions(&key, decisions)?;
         }

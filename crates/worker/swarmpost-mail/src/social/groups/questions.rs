@@ -41,11 +41,6 @@ impl Tx<'_> {
         let (leaves, changes): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|one| one.cause == Cause::WouldClose);
         for Question { wish, .. } in changes {
-            if let Wish::Rename(name) = &wish
-                && self.rivals_for(name, key).is_ok_and(|(_, rivals)| !rivals.is_empty())
-            {
-                self.groups().want_name(key, name)?;
-            }
             // A leave waits for this answer.
             let leaver = self.groups().get(key)?.filter(|kept| kept.tracker.standing() == Standing::Leaving);
             self.queue_change(leaver.map_or_else(|| self.administered(key), Ok)?, wish)?;

@@ -57,8 +57,11 @@ impl Groups<'_> {
 
     /// Hears that the worker has joined a group, posted to it or changed it.
     pub(crate) fn take_up(self, key: &PublicKey) -> Result<()> {
-        let was_request = is_request(self.0, key)?;
-        self.0.put_about(key, &About { written_to: true, ..self.0.about(key)?.unwrap_or_default() })?;
+        let (was_request, about) = (is_request(self.0, key)?, self.0.about(key)?.unwrap_or_default());
+        about.name.iter().try_for_each(|name| self.note_name_used(key, name))?;
+        if !about.written_to {
+            self.0.put_about(key, &About { written_to: true, ..about })?;
+        }
         if was_request { self.catch_up(key) } else { Ok(()) }
     }
 

@@ -15,7 +15,7 @@ use crate::Result;
 pub enum TaskName {
     /// Following or changing a group's record.
     Group(PublicKey),
-    /// The worker's list of groups.
+    /// The worker's list of groups, contacts and blocks.
     List,
     /// Looking for answers to invitations.
     Answers,
@@ -28,6 +28,8 @@ pub enum TaskName {
 pub enum Urgency {
     /// Nobody: only other people can move it on.
     Stuck,
+    /// A sync and a fetch, both for as long as its swarm answers.
+    Optional,
     /// A sync, and a fetch for as long as its swarm answers.
     #[default]
     Plain,
@@ -119,9 +121,9 @@ impl Groups<'_> {
                 tasks.push((TaskName::Group(kept.key()), Urgency::Stuck));
             }
         }
-        // The list may name groups that this device has never heard of.
-        let urgency = |task: Task| if task.request.op.is_read() { Urgency::Reading } else { Urgency::Plain };
-        tasks.extend(list.map(|task| (TaskName::List, urgency(task))));
+        if let Some(task) = list {
+            tasks.push((TaskName::List, self.list_urgency(&task)?));
+        }
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
@@ -164,8 +166,7 @@ impl Groups<'_> {
                     return Ok(Answered::Again);
                 }
             }
-            (TaskName::List, Some((_, pages))) if self.is_for_spare(task) => self.take_spare(pages)?,
-            (TaskName::List, Some((known, pages))) => self.take_list(known, task.doubts, pages)?,
+            (TaskName::List, Some((known, pages))) => self.take_list(task, known, pages)?,
             _ => {}
         }
         Ok(Answered::Done)
@@ -229,10 +230,7 @@ impl Groups<'_> {
                 self.step_in(&key, |tracker, cx| tracker.put_too_large(cx, put))?;
             }
             (TaskName::List, Op::PutRecord(put), _) if is_done || is_outdated => {
-                match self.is_for_spare(task) {
-                    true => self.spare_put_answered(put, is_done)?,
-                    false => self.list_put_answered(put, is_done)?,
-                }
+                self.list_put_answered(put, is_done)?
             }
             (TaskName::List, Op::Fetch(_), Reply::Page(page)) => self.take_list_mark(page.loss)?,
             (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,

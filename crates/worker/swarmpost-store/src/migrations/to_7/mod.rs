@@ -2,6 +2,7 @@
 //!
 //! A store counts the steps that it has taken, so a new step goes last, and one that is here keeps its tables.
 
+mod account;
 mod deliveries;
 mod feed;
 
@@ -12,6 +13,7 @@ pub(crate) const STEPS: &[Step] = &[
     // One on each line.
     deliveries::STEP,
     feed::STEP,
+    account::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

@@ -1,25 +1,22 @@
-//! Whether this is the only device that the worker has had. Any other may know of changes that this one never saw.
+//! A home that was restored or copied. The original may know of changes that it never saw.
 
 use std::collections::BTreeSet;
 
-use swarmpost_group::{Cause, IntentId, Reserved};
-use swarmpost_wire::held::Held;
-use swarmpost_wire::record::RecordId;
+use rand::RngExt;
+use swarmpost_group::account::Fact;
+use swarmpost_group::{Cause, IntentId};
 
 use super::Groups;
 use crate::Result;
 
-/// Releases up to 0.3.0 kept no such note, so a home of theirs cannot tell that it is the only one.
-const MADE_HERE: &str = "records of the list that were made here";
-/// A swarm that goes further back than this seems to hold another device's.
-const MADE_HERE_MAX: usize = 256;
 const INHERITED: &str = "intents from before the copy";
 const BIRTH: &str = "birth of the file";
 
 impl Groups<'_> {
     /// Hears that this device was made from the recovery phrase.
     pub fn note_restored(self) -> Result<()> {
-        self.note_other_device().and_then(|()| self.find_groups())
+        self.change_list(|state| state.untold = [true; 2])?;
+        self.note_other_device().and_then(|()| self.search_for_list())
     }
 
     /// Looks whether the store is still in the file in which it last dealt with a group.
@@ -52,32 +49,7 @@ impl Groups<'_> {
         Ok(self.0.setting(INHERITED)?.unwrap_or_default())
     }
 
-    pub(super) fn has_other_devices(self) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
-        self.0.value(sql, [Reserved::SEVERAL_DEVICES.name])
-    }
-
-    /// Hears of a record of the worker's list before it is sent, since the answer may be lost.
-    pub(super) fn note_made_here(self, list: &Held) -> Result<()> {
-        let mut made = self.made_here()?;
-        if made.contains(&list.id()) {
-            return Ok(());
-        }
-        made.push(list.id());
-        self.0.set_setting(MADE_HERE, &made[made.len().saturating_sub(MADE_HERE_MAX)..])
-    }
-
-    /// Hears of one that has been in force.
-    pub(super) fn note_maker_of(self, list: &Held) -> Result<()> {
-        let is_anothers = list.record().is_some() && !self.made_here()?.contains(&list.id());
-        if is_anothers { self.note_other_device() } else { Ok(()) }
-    }
-
     fn note_other_device(self) -> Result<()> {
-        self.0.adopt_reserved(&Reserved::SEVERAL_DEVICES)
-    }
-
-    fn made_here(self) -> Result<Vec<RecordId>> {
-        Ok(self.0.setting(MADE_HERE)?.unwrap_or_default())
+        self.0.share([Fact::Device(self.0.random(|random| random.random()))])
     }
 }

@@ -1,0 +1,111 @@
+//! A worker's devices share their contacts, names and blocks.
+
+use rand::RngExt;
+
+use super::standing::go_offline;
+use super::*;
+
+fn person(number: u8) -> Address {
+    Identity::from_seed([number; 32]).address()
+}
+
+fn named(world: &World, worker: Worker, name: &str) -> Option<Address> {
+    world.look(worker, |tx| Ok(tx.resolve(name).ok().map(Address)))
+}
+
+fn known(world: &World, worker: Worker) -> Vec<(String, Option<String>, bool)> {
+    let all = world.look(worker, |tx| tx.all_conversations()).into_iter();
+    let mut all = Vec::from_iter(
+        all.filter(|one| one.name.is_some() || one.blocked).map(|one| (one.key, one.name, one.blocked)),
+    );
+    all.sort();
+    all
+}
+
+fn two_devices(world: &mut World) -> [Worker; 2] {
+    let laptop = world.add_worker();
+    world.command(laptop, |tx| tx.add_contact("Ann", &person(1))).unwrap();
+    world.command(laptop, |tx| tx.set_blocked(&person(2), true)).unwrap();
+    world.sync(&[laptop]);
+    let phone = world.restore_from_phrase(laptop);
+    world.sync(&[phone]);
+    [laptop, phone]
+}
+
+fn exchange(world: &mut World, devices: &[Worker]) {
+    devices.repeat(3).into_iter().for_each(|device| world.sync(&[device]));
+}
+
+#[test]
+fn contacts_and_blocks_reach_a_restored_device_and_its_changes_come_back() {
+    let mut world = world(310);
+    let [laptop, phone] = two_devices(&mut world);
+    assert!(known(&world, phone).len() == 2 && known(&world, phone) == known(&world, laptop));
+    let backup = world.back_up_home(laptop);
+    world.command(phone, |tx| tx.remove_contact(&person(1))).unwrap();
+    world.command(phone, |tx| tx.set_blocked(&person(2), false)).unwrap();
+    world.command(phone, |tx| tx.add_contact("Ann", &person(3))).unwrap();
+    let old = world.restore_home(&backup);
+    exchange(&mut world, &[phone, old, laptop]);
+    for device in [phone, old, laptop] {
+        assert_eq!((named(&world, device, "Ann"), known(&world, device).len()), (Some(person(3)), 1));
+    }
+}
+
+#[test]
+fn a_name_that_two_devices_gave_to_different_people_is_refused_until_it_is_chosen_again() {
+    let mut world = world(311);
+    let devices @ [laptop, phone] = two_devices(&mut world);
+    go_offline(&mut world, &devices);
+    world.command(laptop, |tx| tx.add_contact("Mum", &person(3))).unwrap();
+    world.command(phone, |tx| tx.add_contact("Mum", &person(4))).unwrap();
+    exchange(&mut world, &devices);
+    for device in devices {
+        let refusal = world.look(device, |tx| Ok(tx.resolve("Mum")));
+        assert!(matches!(refusal, Err(Error::Input(InputError::NameDisputed(_)))));
+        assert!(known(&world, device).len() == 4 && known(&world, device) == known(&world, laptop));
+    }
+    world.command(phone, |tx| tx.add_contact("Mum", &person(3))).unwrap();
+    exchange(&mut world, &devices);
+    assert_eq!((named(&world, laptop, "Mum"), known(&world, laptop).len()), (Some(person(3)), 4));
+}
+
+#[test]
+fn three_devices_end_alike_and_a_name_leads_only_to_somebody_it_was_chosen_for() {
+    const NAMES: [&str; 4] = ["team", "team-2", "Ann", "Bea"];
+    for seed in 320..340 {
+        let mut world = world(seed);
+        let (group, [admin, first]) = team(&mut world, 0);
+        let devices = [first, world.restore_from_phrase(first), world.restore_from_phrase(first)];
+        let mut chosen = Vec::new();
+        for _ in 0..40 {
+            go_offline(&mut world, &devices);
+            let random = world.random();
+            let (device, name) = (devices[random.random_range(0..3)], NAMES[random.random_range(0..4)]);
+            let (who, is_blocked) = (person(random.random_range(1..4)), random.random());
+            match random.random_range(0..8) {
+                0..3 => chosen
+                    .extend(world.command(device, |tx| tx.add_contact(name, &who)).map(|()| (name, who))),
+                3 => _ = world.command(device, |tx| tx.remove_contact(&who)),
+                4 => world.command(device, |tx| tx.set_blocked(&who, is_blocked)).unwrap(),
+                5 => world
+                    .command(admin, |tx| tx.rename_group(&group, name))
+                    .map(|()| world.sync(&[admin]))
+                    .unwrap(),
+                _ => world.sync(&[device]),
+            }
+        }
+        exchange(&mut world, &devices);
+        for device in devices {
+            assert_eq!(known(&world, device), known(&world, first), "{seed}");
+        }
+        for name in
+            ["team", "Ann", "Bea"].into_iter().filter(|name| chosen.iter().any(|(one, _)| one == name))
+        {
+            assert!(
+                named(&world, first, name).is_none_or(|who| chosen.contains(&(name, who))),
+                "{seed}: {name}"
+            );
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! All that a worker's devices share: their groups, contacts, names and blocks.
+//!
+//! It is a set of [`Fact`]s. Two about one subject merge into one, whatever their order and however often each comes.
+
+mod names;
+mod record;
+mod released;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, codec};
+
+pub use names::{Claim, Claims, NOBODY, NameHash, Use};
+pub use record::AccountRecord;
+
+use crate::Entry;
+
+/// One thing that a worker's devices know. New variants go at the end: a device leaves alone those that it cannot read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A group that the worker is in, or has been.
+    Group {
+        /// How to find it.
+        entry: Entry,
+        /// The number of a record in which it had the entry's name, or 0.
+        named_in: u32,
+    },
+    /// What a name stands for, or once did.
+    Name(Claim),
+    /// Whether somebody's mail is passed over.
+    Block {
+        /// Who.
+        person: PublicKey,
+        /// The higher wins.
+        version: u64,
+        /// Of equal versions, the block wins.
+        is_blocked: bool,
+    },
+    /// A device besides the first.
+    Device([u8; 16]),
+}
+
+/// What a [`Fact`] is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Subject {
+    /// A group's conversation.
+    Group(PublicKey),
+    /// A name, and a person or group.
+    Name(NameHash, PublicKey),
+    /// A person.
+    Block(PublicKey),
+    /// A device.
+    Device([u8; 16]),
+}
+
+impl Fact {
+    /// Stands for the other devices of releases up to 0.4.0, which had no IDs.
+    pub const RELEASED_DEVICES: Self = Self::Device([0; 16]);
+
+    /// What it is about.
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::Group { entry, .. } => Subject::Group(entry.charter.conversation()),
+            Self::Name(claim) => Subject::Name(claim.name, claim.owner),
+            Self::Block { person, .. } => Subject::Block(*person),
+            Self::Device(id) => Subject::Device(*id),
+        }
+    }
+
+    /// What it says together with `other`, which has the same subject.
+    pub fn merged(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Group { entry, named_in }, Self::Group { entry: theirs, named_in: number }) => {
+                let mut both = [(*named_in, entry), (*number, theirs)];
+                both.sort_by_key(|&(number, entry)| (number, &entry.name, codec::encode(&entry.charter)));
+                let (named_in, mut entry) = (both[1].0, both[1].1.clone());
+                entry.merge(both[0].1);
+                Self::Group { entry, named_in }
+            }
+            (Self::Name(own), Self::Name(theirs)) => Self::Name(own.max(theirs).clone()),
+            (
+                Self::Block { version, is_blocked, .. },
+                Self::Block { version: theirs, is_blocked: blocks, .. },
+            ) if (theirs, blocks) > (version, is_blocked) => other.clone(),
+            _ => self.clone(),
+        }
+    }
+}
+
+/// One fact for each subject.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AccountState(BTreeMap<Subject, Fact>);
+
+impl AccountState {
+    /// Takes in what another device knows.
+    pub fn merge(&mut self, facts: impl IntoIterator<Item = Fact>) {
+        for fact in facts {
+            self.0.entry(fact.subject()).and_modify(|own| *own = own.merged(&fact)).or_insert(fact);
+        }
+    }
+
+    /// What it says of one subject.
+    pub fn get(&self, subject: &Subject) -> Option<&Fact> {
+        self.0.get(subject)
+    }
+
+    /// All that it says.
+    pub fn facts(&self) -> impl DoubleEndedIterator<Item = &Fact> {
+        self.0.values()
+    }
+
+    /// What it says of names.
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.facts().filter_map(|fact| if let Fact::Name(claim) = fact { Some(claim) } else { None })
+    }
+
+    /// What it says of groups.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.facts().filter_map(|fact| if let Fact::Group { entry, .. } = fact { Some(entry) } else { None })
+    }
+}
+
+impl FromIterator<Fact> for AccountState {
+    fn from_iter<I: IntoIterator<Item = Fact>>(facts: I) -> Self {
+        let mut state = Self::default();
+        state.merge(facts);
+        state
+    }
+}

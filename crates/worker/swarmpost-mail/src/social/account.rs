@@ -1,0 +1,82 @@
+//! This device's copy of the state that the worker's devices share. Conversations are named after it.
+
+use swarmpost_base::{PublicKey, codec};
+use swarmpost_group::account::{AccountState, Claim, Claims, Fact, Subject, Use};
+
+use crate::{Result, Tx};
+
+/// Facts are stored by topic, and each name is one.
+const DEVICES: [u8; 32] = [0; 32];
+const OTHERS: [u8; 32] = [1; 32];
+
+impl Tx<'_> {
+    pub(super) fn account(&self) -> Result<AccountState> {
+        Ok(self.db.account().all()?.into_iter().collect())
+    }
+
+    pub(super) fn fact(&self, subject: &Subject) -> Result<Option<Fact>> {
+        let (topic, subject) = self.place_of(subject);
+        Ok(self.db.account().get(&topic, &subject)?)
+    }
+
+    /// Merges facts in, and returns what has changed.
+    pub(super) fn merge_facts(&self, facts: impl IntoIterator<Item = Fact>) -> Result<AccountState> {
+        let mut news = AccountState::default();
+        for fact in facts {
+            let (topic, subject) = self.place_of(&fact.subject());
+            let old = self.db.account().get::<Fact>(&topic, &subject)?;
+            let new = old.as_ref().unwrap_or(&fact).merged(&fact);
+            if old.as_ref() != Some(&new) {
+                self.db.account().put(&topic, &subject, &new)?;
+                news.merge([new]);
+            }
+        }
+        Ok(news)
+    }
+
+    /// Merges in what has happened on this device, and has the others told.
+    pub(super) fn share(&self, facts: impl IntoIterator<Item = Fact>) -> Result<()> {
+        if self.merge_facts(facts)?.facts().next().is_some() { self.groups().list_has_news() } else { Ok(()) }
+    }
+
+    /// Whether the worker is known to have had more than one device.
+    pub(super) fn has_other_devices(&self) -> Result<bool> {
+        Ok(!self.db.account().on::<Fact>(&DEVICES)?.is_empty())
+    }
+
+    pub(super) fn claims(&self, name: &str) -> Result<Claims> {
+        let mut facts = self.db.account().on(&self.name_hash(name))?;
+        facts.extend(self.db.account().on(&self.former_hash(name))?);
+        let claim = |fact| if let Fact::Name(claim) = fact { Some(claim) } else { None };
+        Ok(Claims(facts.into_iter().filter_map(claim).collect()))
+    }
+
+    /// Records what the worker has decided of a name.
+    pub(super) fn decide_name(&self, name: &str, owner: &PublicKey, used: Use) -> Result<()> {
+        let choice = self.claims(name)?.choice(self.name_hash(name), *owner, used, self.wall().0);
+        self.share(choice.into_iter().map(Fact::Name))
+    }
+
+    /// A claim that outweighs no decision of the worker's.
+    pub(super) fn unasked_claim(&self, name: &str, owner: &PublicKey, used: Use) -> Fact {
+        Fact::Name(Claim { name: self.name_hash(name), owner: *owner, version: 0, used })
+    }
+
+    pub(super) fn decide_block(&self, person: PublicKey, is_blocked: bool) -> Result<()> {
+        let last = match self.fact(&Subject::Block(person))? {
+            Some(Fact::Block { version, .. }) => version,
+            _ => 0,
+        };
+        self.share([Fact::Block { person, version: self.wall().0.max(last.saturating_add(1)), is_blocked }])
+    }
+
+    fn place_of(&self, subject: &Subject) -> ([u8; 32], [u8; 16]) {
+        let topic = match subject {
+            Subject::Name(name, _) => *name,
+            Subject::Device(_) => DEVICES,
+            _ => OTHERS,
+        };
+        let hash = self.identity().derive_secret("swarmpost 5 subject", &codec::encode(subject));
+        (topic, *hash.first_chunk().expect("a secret has 32 bytes"))
+    }
+}

@@ -1,0 +1,224 @@
+//! Bringing conversations into line with the account's state, and the other way round.
+//!
+//! A name that this device has given a group unasked is its own affair until the list has taken it, or the worker has
+//! used it. So a device that hears of a group before it reads the list starts no dispute.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
+use swarmpost_group::Wish;
+use swarmpost_group::account::{AccountState, Claim, Fact, Use};
+use swarmpost_group::tracker::{Archive, Decisions};
+
+use super::{Groups, Kept};
+use crate::Result;
+use crate::social::contacts::About;
+use crate::social::is_request;
+use crate::social::names::{is_numbered_from, shapes};
+
+const NAMELESS: &str = "groups that only the spare list had";
+
+/// Each owner's claims that have not ended, the latest first.
+type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;
+
+impl Groups<'_> {
+    /// Acts on what has changed in the account's state.
+    pub(super) fn follow_account(self, news: &AccountState) -> Result<()> {
+        let (tx, mut owners) = (self.0, BTreeSet::new());
+        for fact in news.facts() {
+            match fact {
+                Fact::Block { person, is_blocked, .. } if tx.is_blocked(person)? != *is_blocked => {
+                    tx.unless_rejected(|| tx.apply_block(person, *is_blocked))?;
+                }
+                Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
+                _ => {}
+            }
+        }
+        let changed = BTreeSet::from_iter(news.claims().map(|claim| claim.name));
+        if changed.is_empty() && owners.is_empty() {
+            return Ok(());
+        }
+        let (account, mut names) = (tx.account()?, Names::new());
+        for claim in account.claims() {
+            owners.extend(changed.contains(&claim.name).then_some(claim.owner));
+            names.entry(claim.owner).or_default().extend(claim.text().map(|text| (claim, text)));
+        }
+        names
+            .values_mut()
+            .for_each(|claims| claims.sort_by_key(|(claim, _)| std::cmp::Reverse(claim.version)));
+
+        // Every name is taken away before any is given, since two owners may have swapped.
+        let people = self.unname_people(&owners, &names)?;
+        let taken = people.iter().filter_map(|(_, name, _)| name.map(shapes));
+        let groups = self.unname_groups(
+            &owners,
+            &names,
+            &taken.flat_map(|all| all.into_iter().enumerate()).collect(),
+        )?;
+        let inviters = BTreeSet::from_iter(self.all()?.into_iter().map(|kept| kept.inviter.0));
+        for (person, name, _) in &people {
+            let Some(mut name) = name.map(str::to_owned) else { continue };
+            // They stay a contact while their name is disputed.
+            if !tx.holds_name(person, &name)? {
+                name = tx.numbered(&name, person)?;
+                tx.decide_name(&name, person, Use::Contact(name.clone()))?;
+            }
+            tx.set_name(person, Some(name))?;
+        }
+        for (key, name, inviter) in groups {
+            let name = if tx.holds_name(&key, &name)? { name } else { tx.name_like(&name, &key, &inviter)? };
+            tx.set_name(&key, Some(name))?;
+        }
+        let mut new = people
+            .iter()
+            .filter(|(person, name, had_one)| name.is_some() && !had_one && inviters.contains(person));
+        new.try_for_each(|(person, ..)| self.trust(&Address(*person)))?;
+        for (key, about) in tx.group_conversations()? {
+            // Only a group that is no request has a name on the list.
+            if owners.contains(&key)
+                && tx.holds_name(&key, &about.name.unwrap_or_default())?
+                && is_request(tx, &key)?
+            {
+                self.take_up(&key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each of the `owners` who is a person with the wrong name: the right one, and whether they had one.
+    fn unname_people<'a>(
+        self,
+        owners: &BTreeSet<PublicKey>,
+        names: &Names<'a>,
+    ) -> Result<Vec<(PublicKey, Option<&'a str>, bool)>> {
+        let (tx, mut people) = (self.0, Vec::new());
+        for person in owners {
+            let claims = names
+                .get(person)
+                .into_iter()
+                .flatten()
+                .filter(|(claim, _)| matches!(claim.used, Use::Contact(_)));
+            let texts = Vec::from_iter(claims.map(|(_, text)| *text));
+            let name = self.first_held(person, &texts)?.or(texts.first().copied());
+            let about = tx.about(person)?.unwrap_or_default();
+            let is_right =
+                about.name.as_deref() == name && name.map_or(Ok(true), |name| tx.holds_name(person, name))?;
+            if about.group.is_none() && !is_right {
+                people.push((*person, name, about.name.is_some()));
+                tx.put_about(
+                    person,
+                    &About { name: None, written_to: about.written_to && name.is_some(), ..about },
+                )?;
+            }
+        }
+        Ok(people)
+    }
+
+    /// The same for groups, each with a name to start from, and its inviter. `taken` has the shapes of new contacts' names.
+    fn unname_groups(
+        self,
+        owners: &BTreeSet<PublicKey>,
+        names: &Names,
+        taken: &BTreeSet<(usize, String)>,
+    ) -> Result<Vec<(PublicKey, String, Address)>> {
+        let (tx, mut groups) = (self.0, Vec::new());
+        for (key, about) in tx.group_conversations()? {
+            let (Some(name), Some(group)) = (about.name, about.group) else { continue };
+            let stem = self.get(&key)?.map_or(name.clone(), |kept| kept.named_after);
+            let claims = names.get(&key).filter(|_| owners.contains(&key)).into_iter().flatten();
+            let mut texts =
+                Vec::from_iter(claims.map(|(_, text)| *text).filter(|text| is_numbered_from(text, &stem)));
+            texts.sort_by_key(|text| (text.len(), *text));
+            let is_alike = shapes(&name).into_iter().enumerate().any(|shape| taken.contains(&shape));
+            let wanted = match self.first_held(&key, &texts)? {
+                Some(held) => (held != name).then(|| held.to_owned()),
+                None => (is_alike && !tx.holds_name(&key, &name)? || !tx.claims(&name)?.is_open_to(&key))
+                    .then_some(stem),
+            };
+            if let Some(wanted) = wanted {
+                tx.set_name(&key, None)?;
+                groups.push((key, wanted, group.admin));
+            }
+        }
+        Ok(groups)
+    }
+
+    fn first_held<'a>(self, owner: &PublicKey, names: &[&'a str]) -> Result<Option<&'a str>> {
+        for name in names {
+            if self.0.holds_name(owner, name)? {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The names of the groups that are no requests.
+    pub(super) fn names_to_list(self) -> Result<Vec<Fact>> {
+        let mut facts = Vec::new();
+        for (key, about) in self.0.group_conversations()? {
+            if !self.0.is_request(&key, &about)? {
+                facts.extend(
+                    about.name.map(|name| self.0.unasked_claim(&name, &key, Use::Given(name.clone()))),
+                );
+            }
+        }
+        Ok(facts)
+    }
+
+    /// Hears that the worker has used a group's name, which from now on goes to no other unasked.
+    pub(super) fn note_name_used(self, key: &PublicKey, name: &str) -> Result<()> {
+        let claim = self.0.unasked_claim(name, key, Use::Given(name.to_owned()));
+        self.0.share((!self.is_list_unread()?).then_some(claim))
+    }
+
+    /// Hears of groups that were found again. The worker may have known by another name any that the list has none for.
+    pub(super) fn note_nameless(self, found: impl IntoIterator<Item = PublicKey>) -> Result<()> {
+        let mut nameless = self.nameless()?;
+        for key in found {
+            let name = self.0.about(&key)?.and_then(|about| about.name).unwrap_or_default();
+            nameless.extend((!self.0.holds_name(&key, &name)?).then_some(key));
+        }
+        self.0.set_setting(NAMELESS, &nameless)
+    }
+
+    /// Whether a group is one of those. It is then a request, whoever made it.
+    pub(in crate::social) fn is_nameless(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.nameless()?.contains(key))
+    }
+
+    fn nameless(self) -> Result<BTreeSet<PublicKey>> {
+        Ok(self.0.setting(NAMELESS)?.unwrap_or_default())
+    }
+
+    /// Whether the worker may mean another group than `holder` by its `name`, since they are renaming one to that.
+    pub(in crate::social) fn is_wanted_for_another(self, name: &str, holder: &PublicKey) -> Result<bool> {
+        let mut asked = self.all_decisions()?;
+        for kept in self.all()?.iter().filter(|kept| kept.key() != *holder) {
+            // The archive of a large group is too much to open for every post.
+            let archive =
+                if kept.tracker.is_changing() { self.archive(&kept.key())? } else { Archive::default() };
+            let decisions = asked.remove(&kept.key()).unwrap_or_default();
+            if renames(&archive, &decisions).any(|wanted| self.0.name_hash(wanted) == self.0.name_hash(name))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Frees the name that a group has just taken, if that was among the worker's wishes before.
+    pub(super) fn settle_rename(self, kept: &Kept, archive: &Archive, decisions: &Decisions) -> Result<()> {
+        let name = &kept.tracker.entry.name;
+        if *name != kept.named_after && renames(archive, decisions).any(|wanted| wanted == name) {
+            // The worker may have given it to something else meanwhile.
+            self.0.unless_rejected(|| self.0.free_name(name, &kept.key(), Use::Chosen))?;
+        }
+        Ok(())
+    }
+}
+
+fn renames<'a>(archive: &'a Archive, decisions: &'a Decisions) -> impl Iterator<Item = &'a String> {
+    let wishes = archive.wishes().chain(decisions.questions.iter().map(|question| &question.wish));
+    wishes.filter_map(|wish| if let Wish::Rename(name) = wish { Some(name) } else { None })
+}

@@ -1,0 +1,19 @@
+"""`group remove NAME` puts out the key that had that name before. Promise: G4. Control: the name keeps its key."""
+
+from local_network import CONTROL, Worker, need, up, verdict
+from teams import change, sync
+
+up()
+admin, lost, new = Worker(), Worker(), Worker()
+admin("contact", "add", "Amina", lost.address).must()
+for name in "north", "south":
+    change(admin, "create", name, "Amina")
+sync(lost)
+if not CONTROL:
+    admin("contact", "remove", "Amina").must()
+    admin("contact", "add", "Amina", new.address).must()
+    change(admin, "add", "south", "Amina")
+codes = [admin("group", "remove", name, "Amina", "--wait").code for name in ("north", "south")]
+need(all(admin.send(name, f"for {name}") for name in ("north", "south")), "a post was not saved")
+read = lost.fetch() + new.fetch()
+verdict(codes == [0, 0] and not read, f"the removals exit {codes}; Amina's keys read {read}")
