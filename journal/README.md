@@ -43,6 +43,8 @@ One file for each decision: the problem, the options that were tried with their 
 - [A group's one state](groups.md)
 - [Changing the key of a group of 20,000](group-keys.md)
 - [Records: where a shard keeps them](records.md)
+- [Mirrors: a record that outlives its swarm](mirrors.md)
+- [One state for a worker's devices](account-state.md)
 - [A change that waited assumes nothing](intents.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)

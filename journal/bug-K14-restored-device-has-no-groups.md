@@ -21,7 +21,8 @@ write for each change of seats, and a second read after a restore. Somebody who 
 **Two gaps in that.** Only `sync` gave the warning; the first `fetch` now gives it too, as a `note` (`remembering::a_device_that_finds_no_group_…`). And a home from 0.3.0 that only sent
 wrote no spare, though a `fetch` or a `sync` did. The list is now owed until it has one (`losses::a_home_from_before_the_spare_list_…`). Both tests were seen to fail without the fix.
 
-**Left.** If both copies' shards have a loss and the group's has none, an admin must still add the worker again. A device that finds some groups is not told that others
-may be missing, beyond the general warning of a loss.
+**Mirrors** have since replaced the spare and its tests. The spare's mailbox was in the list's own swarm for half of the workers in a network of two. [Mirrors](mirrors.md) never are, and they keep the names too:
+`mirrors::a_restored_device_has_its_groups_and_names_…`.
 
-`losses::open_k14_…` and `standing::open_k14_…` show what is left, and are expected to fail.
+**Left.** The list's swarm and both mirrors' can be lost together with the worker's last device. Nothing that the phrase can find then names the group, and an admin must invite them again.
+`standing::open_k14_…` shows that, and is expected to fail.

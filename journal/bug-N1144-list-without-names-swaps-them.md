@@ -1,6 +1,6 @@
 # N1144: a device that was restored from a list by 0.3.0 swapped two groups' names
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the client (a model).
 
@@ -13,6 +13,7 @@ Status: partly fixed
 Nor has a list by 0.3.0 any trace of a contact who took a group's name. So no name is taken from a list that reserves none, and a worker of this release who has no name to reserve says so on the list.
 **Cost:** a device that is restored before any of its owner's has synced with this release needs `group join` for every group.
 
-**Left.** The first restored device reserves names of its own. A second one then trusts what 0.3.0 wrote, and gives a group back a name that a contact had taken.
+**The rest.** The first restored device reserved names of its own. A second one then trusted what 0.3.0 wrote, and gave a group back a name that a contact had taken.
+The [account's state](account-state.md) now records who chose each name, and nothing is added to the old shelves.
 
-**Test.** On real processes: `groups/restore_of_last_release_swaps_names` and `groups/restore_of_last_release_gives_name_back`, both seen to fail without the fix. `groups/second_restore_of_last_release_gives_name_back` shows what is left, and is expected to fail.
+**Test.** On real processes: `groups/restore_of_last_release_swaps_names` and `groups/restore_of_last_release_gives_name_back`, both seen to fail without the fix. `groups/second_restore_of_last_release_gives_name_back` shows the rest.
