@@ -78,3 +78,16 @@ fn a_card_keeps_its_site() {
         assert!(NodeCard { site: Some(bad.to_owned()), ..plain.clone() }.check().is_err());
     }
 }
+
+#[test]
+fn leaders_in_one_site_share_its_budget_for_copies_to_another() {
+    let mut test = TestNetwork::new(3, 4, 5, 4);
+    let network = test.change(|_, roster| {
+        (1..=20).for_each(|host| roster.set_site(HostId(host), if host <= 15 { "near" } else { "far" }));
+        for (shard, newcomer) in [(0, 16), (1, 17), (2, 1)] {
+            roster.shards[shard].target.push(NodeId(newcomer));
+        }
+    });
+    let paces = [1, 6, 11, 16].map(|leader| network.copy_pace(NodeId(leader)) / 1_000_000);
+    assert_eq!(paces, [25, 25, 100, 100]);
+}

@@ -23,11 +23,14 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 pub enum Group {
     Directory,
     Swarm(SwarmId),
+    AllSwarms,
 }
 
 pub fn group(text: &str) -> Result<Group, String> {
     if text.eq_ignore_ascii_case("directory") {
         Ok(Group::Directory)
+    } else if text.eq_ignore_ascii_case("all") {
+        Ok(Group::AllSwarms)
     } else {
         words::swarm(text).map(Group::Swarm)
     }
@@ -42,6 +45,7 @@ pub async fn accept(
 ) -> anyhow::Result<()> {
     match group {
         Group::Directory => in_directory(session, confirmed, output).await,
+        Group::AllSwarms => in_all_swarms(session, confirmed, switched_off, output).await,
         Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, switched_off, output).await,
     }
 }
@@ -192,6 +196,45 @@ async fn in_swarm(
     let text = format!("Accepted. {risk}. {outlook}");
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)?;
     check_none_is_left(swarm.shards.iter().copied())
+}
+
+/// Shards that damage has blocked still save mail, so those are given up only by their swarm's name.
+async fn in_all_swarms(
+    mut session: Session,
+    confirmed: bool,
+    switched_off: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    let status = status_once_decided(&mut session, |_| true).await?;
+    let stranded =
+        |swarm: &Swarm<'_>| Vec::from_iter(swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard));
+    let mut swarms = swarms::all(&status);
+    swarms.retain(|_, swarm| !stranded(swarm).is_empty());
+    let shards: Vec<_> = swarms.values().flat_map(stranded).collect();
+    let doubt =
+        swarms.values().find_map(|swarm| why_it_may_still_serve(swarm, &status)).filter(|_| !switched_off);
+    if shards.is_empty() {
+        return Err(Exit::Refused.because("no swarm is stranded; name one to learn why not"));
+    } else if !confirmed {
+        return Err(Exit::Refused.because(format!(
+            "saved mail in {} (about {:.1}% of all mailboxes) is lost for good unless a running member holds it.\n\
+             Bring the lost nodes or their disks back if you can. To accept the loss, add --yes.{}",
+            words::some(swarms.keys()),
+            100.0 * shards.len() as f64 / status.shards.len() as f64,
+            doubt.map(|doubt| format!("\nAlso, {doubt}")).unwrap_or_default()
+        )));
+    } else if let Some(doubt) = doubt {
+        return Err(Exit::Refused.because(doubt));
+    }
+    let outlook = revive_shards(&mut session, &shards).await?;
+    for (id, swarm) in &swarms {
+        let text = format!(
+            "Accepted the loss in {} of {id}. {outlook}",
+            words::count(stranded(swarm).len(), "shard")
+        );
+        output.result("loss_accepted", &json!({ "swarm": id, "shards": stranded(swarm) }), text)?;
+    }
+    check_none_is_left(status.shards.iter())
 }
 
 /// Enough silent members, with a middle that hears of no loss, would go on saving mail in the history that is given up.

@@ -134,7 +134,7 @@ pub enum NetworkCommand {
     },
     /// Let a swarm, or the directory, with too many bad disks go on, at the risk of losing what it saved
     AcceptLoss {
-        /// A swarm, such as swarm3, or the word directory
+        /// A swarm, such as swarm3; all, for every stranded swarm; or directory
         #[arg(value_parser = loss::group)]
         group: loss::Group,
         /// Go ahead. Without this, it only says what may be lost
