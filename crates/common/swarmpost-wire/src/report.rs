@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Endorsement, Epochs, OnionKey, Policy, Renumbering, SiteId};
+use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId};
 
 pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
@@ -91,6 +91,8 @@ pub enum Control {
     RoundTrips(RoundTrips),
     /// From a storage node to the directory: the epochs of shards that it leads, where its map has others.
     Epochs(BTreeMap<ShardId, Epochs>),
+    /// After `Progress` or `Record`: the epoch in which each shard had got that far.
+    ReachedIn(BTreeMap<ShardId, (Reached, EpochName)>),
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

@@ -251,6 +251,9 @@ impl<R: Role> Agent<R> {
             Control::Record(progress, times) if self.my_role == Some(NodeRole::Directory) => {
                 self.progress.hear(now.wall, &self.network, from, progress, &times)
             }
+            Control::ReachedIn(names) if self.my_role == Some(NodeRole::Directory) => {
+                self.progress.hear_epochs(&self.network, from, names)
+            }
             Control::Compare(question, entries) if from_directory => {
                 let answer = self.role.as_ref().map(|role| (role.lacking(&entries), role.progress()));
                 let (lacking, led) = answer.unwrap_or_default();
@@ -466,11 +469,14 @@ impl<R: Role> Agent<R> {
         let (Some(role), Some(to)) = (&self.role, self.liaison.leader()) else { return };
         let progress =
             Progress { history_start: self.network.map.about.history_start(), shards: role.progress() };
+        let epochs = role.unpublished_epochs(&self.network.map);
         if !progress.shards.is_empty() && (even_if_unchanged || progress != self.progress_told) {
             send(out, to, &Control::Progress(progress.clone()));
+            progress::reached_in(&progress, &epochs, &self.network)
+                .iter()
+                .for_each(|names| send(out, to, names));
             self.progress_told = progress;
         }
-        let epochs = role.unpublished_epochs(&self.network.map);
         if !epochs.is_empty() {
             send(out, to, &Control::Epochs(epochs));
         }
@@ -546,10 +552,8 @@ impl<R: Role> Service for Agent<R> {
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
                 self.pass_addresses_on(peer, out);
-                if self.is_directory(peer)
-                    && let Some(record) = self.progress.all()
-                {
-                    send(out, peer, &record);
+                if self.is_directory(peer) {
+                    self.progress.all().iter().for_each(|frame| send(out, peer, frame));
                 }
                 self.pass_to_role(now, event, out);
             }

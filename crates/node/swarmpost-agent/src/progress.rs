@@ -7,14 +7,18 @@ use std::{collections::BTreeMap, io, mem, time::Duration};
 use bytes::Bytes;
 use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, WallTime, codec};
 use swarmpost_log::{with_checksum, without_checksum};
-use swarmpost_map::{History, Network, NodeRole};
+use swarmpost_map::{EpochName, Epochs, History, Network, NodeRole};
 use swarmpost_service::{Action, Disks, JobId};
 use swarmpost_wire::report::{Control, Progress, Reached};
 
 use crate::{NEVER, send};
 
 const FILE: &str = "progress";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Release 0.4.0 kept no epochs.
+const NAMELESS_VERSION: u8 = 2;
+/// The feature level from which shards have them.
+const EPOCHS_LEVEL: u32 = 2;
 /// Builds between 0.3.0 and 0.4.0 kept no times.
 const TIMELESS_VERSION: u8 = 1;
 const WRITE_GAP: Duration = Duration::from_secs(1);
@@ -24,6 +28,8 @@ pub(crate) struct ProgressRecord {
     known: Progress,
     /// When each shard's record last advanced.
     heard_at: BTreeMap<ShardId, WallTime>,
+    /// The epoch of each shard's record, if that has been told since its term began.
+    epochs: BTreeMap<ShardId, EpochName>,
     /// What has come from storage nodes since the last flush, for the other directory nodes.
     news: Progress,
     is_stale: bool,
@@ -43,15 +49,22 @@ impl ProgressRecord {
     }
 
     fn decode(bytes: &[u8]) -> Option<(NetworkId, Self)> {
-        let (id, known, heard_at) = match codec::decode_versioned(TIMELESS_VERSION, bytes) {
-            Ok((id, known)) => (id, known, BTreeMap::new()),
-            Err(_) => codec::decode_versioned(VERSION, bytes).ok()?,
-        };
-        Some((id, Self { known, heard_at, ..Self::default() }))
+        let (mut record, id) = (Self::default(), &mut NetworkId::default());
+        let Self { known, heard_at, epochs, .. } = &mut record;
+        match *bytes.first()? {
+            TIMELESS_VERSION => (*id, *known) = codec::decode_versioned(TIMELESS_VERSION, bytes).ok()?,
+            NAMELESS_VERSION => {
+                (*id, *known, *heard_at) = codec::decode_versioned(NAMELESS_VERSION, bytes).ok()?
+            }
+            _ => (*id, *known, *heard_at, *epochs) = codec::decode_versioned(VERSION, bytes).ok()?,
+        }
+        Some((*id, record))
     }
 
     /// Whether `later` gives up a shard's history that went on after that. The directory has been restored since, and the shard
     /// has saved what that map would throw away. A history's number is the time at which it began.
+    ///
+    /// A clock may have been fast. But a restored shard begins an epoch, so an epoch that `later` lists came before its loss.
     pub fn has_outlived(&self, held: &Network, later: &Network) -> bool {
         let went_on = |(shard, reached): (&ShardId, &Reached)| {
             let history = |network: &Network| {
@@ -59,20 +72,31 @@ impl ProgressRecord {
             };
             let heard =
                 self.heard_at.get(shard).map_or(0, |wall| History::log_number(History::start_at(*wall)));
-            history(held) == reached.history && (reached.history + 1..heard).contains(&history(later))
+            let is_listed =
+                self.epochs.get(shard).is_some_and(|name| later.map.epochs(*shard).after(*name).is_some());
+            !is_listed
+                && history(held) == reached.history
+                && (reached.history + 1..heard).contains(&history(later))
         };
         later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
     }
 
     /// All of it, for another directory node.
-    pub fn all(&self) -> Option<Control> {
-        (!self.known.shards.is_empty()).then(|| self.with_times(self.known.clone()))
+    pub fn all(&self) -> Vec<Control> {
+        self.frames(self.known.clone())
     }
 
-    fn with_times(&self, progress: Progress) -> Control {
+    fn frames(&self, progress: Progress) -> Vec<Control> {
+        if progress.shards.is_empty() {
+            return Vec::new();
+        }
+        let named =
+            |(shard, reached): (&ShardId, &Reached)| Some((*shard, (*reached, *self.epochs.get(shard)?)));
+        let names: BTreeMap<_, _> = progress.shards.iter().filter_map(named).collect();
+        let names = (!names.is_empty()).then_some(Control::ReachedIn(names));
         let times =
             progress.shards.keys().filter_map(|shard| Some((*shard, *self.heard_at.get(shard)?))).collect();
-        Control::Record(progress, times)
+        [Control::Record(progress, times)].into_iter().chain(names).collect()
     }
 
     /// Of the shards that `node` may have a copy of.
@@ -105,16 +129,33 @@ impl ProgressRecord {
         {
             *kept = Progress { history_start, shards: BTreeMap::new() };
         }
-        let is_relayed = network.roster.nodes.get(&from).is_some_and(|node| node.role == NodeRole::Directory);
+        let is_relayed = is_directory(network, from);
         for (shard, reached) in shards {
-            let Some(plan) = network.roster.shards.get(shard.0 as usize) else { continue };
-            let is_believed =
-                is_relayed || (plan.history == reached.history && plan.members().any(|node| node == from));
-            if is_believed && self.known.shards.get(&shard) < Some(&reached) {
-                self.known.shards.insert(shard, reached);
+            if is_believed(network, from, shard, reached) && self.known.shards.get(&shard) < Some(&reached) {
+                let last = self.known.shards.insert(shard, reached);
+                if last.is_none_or(|last| (last.history, last.term) != (reached.history, reached.term)) {
+                    self.epochs.remove(&shard);
+                }
                 let time = if is_relayed { times.get(&shard).map(|time| now.min(*time)) } else { Some(now) };
                 self.heard_at.extend(time.max(self.heard_at.get(&shard).copied()).map(|time| (shard, time)));
                 self.news.shards.extend((!is_relayed).then_some((shard, reached)));
+                self.is_stale = true;
+            }
+        }
+    }
+
+    pub fn hear_epochs(
+        &mut self,
+        network: &Network,
+        from: NodeId,
+        names: BTreeMap<ShardId, (Reached, EpochName)>,
+    ) {
+        for (shard, (reached, name)) in names {
+            if is_believed(network, from, shard, reached)
+                && self.known.shards.get(&shard) == Some(&reached)
+                && self.epochs.insert(shard, name) != Some(name)
+            {
+                self.news.shards.extend((!is_directory(network, from)).then_some((shard, reached)));
                 self.is_stale = true;
             }
         }
@@ -149,8 +190,12 @@ impl ProgressRecord {
     ) -> Moment {
         if !self.news.shards.is_empty() {
             let news = Progress { shards: mem::take(&mut self.news.shards), ..self.news };
-            let news = self.with_times(news);
-            network.signing_nodes().filter(|node| Some(*node) != me).for_each(|node| send(out, node, &news));
+            for frame in self.frames(news) {
+                network
+                    .signing_nodes()
+                    .filter(|node| Some(*node) != me)
+                    .for_each(|node| send(out, node, &frame));
+            }
         }
         if !self.is_stale || self.writing.is_some() {
             return NEVER;
@@ -160,7 +205,7 @@ impl ProgressRecord {
         }
         let bytes = with_checksum(codec::encode_versioned(
             VERSION,
-            &(network.map.network_id(), &self.known, &self.heard_at),
+            &(network.map.network_id(), &self.known, &self.heard_at, &self.epochs),
         ));
         let disk = disks.data.clone();
         last_job.0 += 1;
@@ -168,6 +213,38 @@ impl ProgressRecord {
         (self.writing, self.is_stale, self.next_write) = (Some(*last_job), false, now + WRITE_GAP);
         NEVER
     }
+}
+
+/// What a storage node sends after its `progress`. `unpublished` are the epochs that its map lacks.
+pub(crate) fn reached_in(
+    progress: &Progress,
+    unpublished: &BTreeMap<ShardId, Epochs>,
+    network: &Network,
+) -> Option<Control> {
+    let name =
+        |shard| unpublished.get(&shard).map_or_else(|| network.map.epochs(shard).current(), Epochs::current);
+    let named = progress.shards.iter().map(|(&shard, &reached)| (shard, (reached, name(shard))));
+    (network.roster.policy.feature_level >= EPOCHS_LEVEL).then(|| Control::ReachedIn(named.collect()))
+}
+
+fn is_directory(network: &Network, node: NodeId) -> bool {
+    network.roster.nodes.get(&node).is_some_and(|record| record.role == NodeRole::Directory)
+}
+
+fn is_believed(network: &Network, from: NodeId, shard: ShardId, reached: Reached) -> bool {
+    network.roster.shards.get(shard.0 as usize).is_some_and(|plan| {
+        is_directory(network, from)
+            || plan.history == reached.history && plan.members().any(|node| node == from)
+    })
+}
+
+#[test]
+fn a_record_without_epochs_is_read_whole() {
+    let shards = BTreeMap::from([(ShardId(3), Reached { history: 0, term: 7, index: 90 })]);
+    let (known, times) = (Progress { history_start: 5, shards }, BTreeMap::from([(ShardId(3), WallTime(9))]));
+    let bytes = codec::encode_versioned(NAMELESS_VERSION, &(NetworkId::default(), &known, &times));
+    let (_, record) = ProgressRecord::decode(&bytes).unwrap();
+    assert_eq!((record.known, record.heard_at), (known, times));
 }
 
 #[test]

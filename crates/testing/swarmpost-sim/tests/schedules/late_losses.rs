@@ -49,8 +49,7 @@ fn directory_backups_of_different_ages_take_the_map_of_a_later_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the fleet's map is ignored")]
-fn open_n952_a_directory_backup_with_times_from_a_fast_clock_takes_the_map_once_the_dead_are_declared_lost() {
+fn a_directory_backup_with_times_from_a_fast_clock_takes_the_map_once_the_dead_are_declared_lost() {
     let (mut world, mailbox, _) = swarm::<5>();
     let directory = world.nodes(NodeRole::Directory);
     directory.iter().for_each(|node| world.set_clock_error(*node, 200_000));
