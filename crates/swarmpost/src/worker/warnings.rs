@@ -57,7 +57,7 @@ impl Warnings {
         let number = client.call(ask::GetStatus {})?.crowded_out;
         if !std::mem::replace(&mut self.is_crowded, number > 0) && number > 0 {
             let text = format!(
-                "warning: the disk is nearly full, so {} from strangers will wait in the swarm; make room before they expire",
+                "warning: the disk is nearly full or too much of their mail is unread, so {} from strangers will wait in the swarm; make room or read it before they expire",
                 count(number, "message")
             );
             self.output.notice("crowded", &json!({ "count": number }), text);

@@ -170,21 +170,20 @@ fn what_the_page_left_goes_first_is_listed_and_is_not_deleted_unasked() {
 #[test]
 fn a_repair_brings_back_what_the_page_left_or_counts_it_as_lost() {
     let world = World::stopped();
-    for (setting, kept, lost) in [("unqueued", vec!["first", "second"], 0), ("unqueued 1", vec!["second"], 1)]
-    {
-        let [me, amina] = ["me", "amina"].map(|name| world.worker(&format!("{name} {setting}")));
+    for (table, kept, lost) in [("packing", vec!["first", "second"], 0), ("originals", vec!["second"], 1)] {
+        let [me, amina] = ["me", "amina"].map(|name| world.worker(&format!("{name} {table}")));
         leave_unqueued(&me, &amina, &["first", "second"]);
         let store = Home::unlock(&me.home, None).unwrap().store(StoreMode::Shared).unwrap();
-        let sql = "SELECT sealed FROM settings WHERE name = ?";
+        let sql = format!("SELECT sealed FROM {table} WHERE place = 1");
         let sealed: Vec<u8> =
-            store.database().connection().query_row(sql, [setting], |found| found.get(0)).unwrap();
+            store.database().connection().query_row(&sql, [], |found| found.get(0)).unwrap();
         store.move_log();
         drop(store);
         let mut bytes = std::fs::read(me.home.join("mail.db")).unwrap();
         let at = bytes.windows(sealed.len()).position(|found| found == sealed).unwrap();
         bytes[at + 30] ^= 1;
         std::fs::write(me.home.join("mail.db"), bytes).unwrap();
-        assert_eq!(me.run(&["--json", "repair"]).lines()[0]["lost_unsent"], lost, "{setting}");
+        assert_eq!(me.run(&["--json", "repair"]).lines()[0]["lost_unsent"], lost, "{table}");
         assert_eq!(texts(&me.json(&["outbox"])[..kept.len()]), kept);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, PublicKey, Random};
-use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_mail::{Error, Result, Setting, Tx};
 use swarmpost_map::{Duty, Relay};
 use swarmpost_wire::link::{LinkId, Target};
 
@@ -15,9 +15,9 @@ use crate::link::Link;
 use crate::map_cache::MapCache;
 use crate::timing::{COPIES_FROM, MEMORY, ROUND_TRIP_GUESS};
 
-const GUARDS: &str = "guards";
-const ROUND_TRIP: &str = "round trip";
-const USED_TCP: &str = "used tcp";
+const GUARDS: Setting<Vec<NodeId>> = Setting::new("guards");
+const ROUND_TRIP: Setting<Duration> = Setting::new("round trip");
+const USED_TCP: Setting<bool> = Setting::new("used tcp");
 
 /// `None` for whoever answers at the invite's name.
 pub(crate) type RelayKey = Option<PublicKey>;

@@ -10,13 +10,13 @@ use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
 use swarmpost_wire::link::LinkId;
 
 use crate::Settings;
-use swarmpost_mail::{Result, Tx};
+use swarmpost_mail::{Result, Setting, Tx};
 
 const MEMO_MAPS: usize = 16;
 /// The setting that holds the start of an update whose link was cut.
-const UPDATE_START: &str = "map update start";
+const UPDATE_START: Setting<Bytes> = Setting::new("map update start");
 /// The setting that holds [`MapCache::lag`].
-const LAG: &str = "map lag";
+const LAG: Setting<(u64, u8)> = Setting::new("map lag");
 /// A guard is left once the same map has been found wanting this often: on as many links, or this far apart on one.
 /// That gives a whole map time to cross a slow link.
 const LAG_SIGHTINGS_MAX: u8 = 3;

@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Manifest;
+use swarmpost_store::Setting;
 
 use crate::{Disk, Error, Result, Row, Tx, social, stored};
 
-const BUDGET: &str = "disk budget";
-const LOW_DATA: &str = "low data";
+const BUDGET: Setting<(u64, u64)> = Setting::new("disk budget");
+const LOW_DATA: Setting<bool> = Setting::new("low data");
 
 /// What files leave free on the disk: room for some 20,000 texts, and for the store's log.
 pub const FREE_BYTES_MIN: u64 = 32 << 20;

@@ -9,12 +9,12 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, limits::HEAD_BYTES_MAX};
 use swarmpost_envelope::{Content, Opened};
-use swarmpost_store::{Keys, Left, Mailbox};
+use swarmpost_store::{Keys, Left, Mailbox, Setting};
 
 use crate::take::Arrival;
 use crate::{FREE_BYTES_MIN, Result, Tx, social};
 
-const CROWDING: &str = "crowding";
+const CROWDING: Setting<Crowding> = Setting::new("crowding");
 /// What strangers may take of the [`FREE_BYTES_MIN`] that files leave for text.
 const SHARE_BYTES: u64 = FREE_BYTES_MIN / 4;
 /// What a message takes besides its head, in rows and indexes.
@@ -24,7 +24,7 @@ pub(crate) const UNSEEN_BYTES_MAX: u64 = if cfg!(test) { 12 << 20 } else { 250_0
 /// More heads than a page has.
 const PAGE_HEADS: u64 = 1024;
 /// How many messages the store had when those bytes were last measured, and what they came to.
-const UNSEEN: &str = "strangers' unseen bytes";
+const UNSEEN: Setting<(u64, u64)> = Setting::new("strangers' unseen bytes");
 
 #[derive(Default, Serialize, Deserialize)]
 struct Crowding {
@@ -65,7 +65,7 @@ impl Tx<'_> {
     pub(crate) fn is_crowded(&self) -> Result<bool> {
         Ok(self.free_bytes() < FREE_BYTES_MIN
             || self.unseen_bound(PAGE_HEADS)? > UNSEEN_BYTES_MAX
-            || self.setting::<Crowding>(CROWDING)?.is_some())
+            || self.setting(CROWDING)?.is_some())
     }
 
     /// Whether a head counts towards the strangers' share.
@@ -175,7 +175,7 @@ impl Tx<'_> {
     }
 
     fn is_too_much_unseen(&self) -> Result<bool> {
-        let (count, bytes): (u64, u64) = self.setting(UNSEEN)?.unwrap_or_default();
+        let (count, bytes) = self.setting(UNSEEN)?.unwrap_or_default();
         // Measuring reads every unseen message, so it waits until the answer could have changed.
         let may_differ = self.unseen_bound(0)? > UNSEEN_BYTES_MAX && count != self.db.messages().count()?;
         Ok(bytes > UNSEEN_BYTES_MAX || may_differ && self.measure_unseen()? > UNSEEN_BYTES_MAX)
@@ -183,7 +183,7 @@ impl Tx<'_> {
 
     /// The most that strangers' unseen messages could take, after `more` have come.
     fn unseen_bound(&self, more: u64) -> Result<u64> {
-        let (count, bytes): (u64, u64) = self.setting(UNSEEN)?.unwrap_or_default();
+        let (count, bytes) = self.setting(UNSEEN)?.unwrap_or_default();
         Ok(bytes
             + (self.db.messages().count()?.abs_diff(count) + more) * (HEAD_BYTES_MAX as u64 + OVERHEAD_BYTES))
     }
@@ -204,7 +204,7 @@ impl Tx<'_> {
 
     fn put_crowding(&self, crowding: &Crowding) -> Result<()> {
         match crowding.bytes == 0 && crowding.left.is_empty() && crowding.owed.is_empty() {
-            true => self.execute("DELETE FROM settings WHERE name = ?", [CROWDING]).map(drop),
+            true => Ok(self.db.remove_setting(CROWDING)?),
             false => self.set_setting(CROWDING, crowding),
         }
     }

@@ -35,6 +35,11 @@ impl Tx<'_> {
             Err(Error::Damaged(_) | Error::NoMessage) => {}
             Err(error) => return Err(error),
         }
+        self.erase(row)
+    }
+
+    /// The one way in which a message leaves the store.
+    pub(crate) fn erase(&self, row: Row) -> Result<()> {
         self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;
         self.leave_outbox(row)?;

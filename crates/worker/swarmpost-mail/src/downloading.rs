@@ -2,12 +2,12 @@
 
 use swarmpost_base::{MailboxId, MessageId, WallTime};
 use swarmpost_envelope::{Manifest, Message};
-use swarmpost_store::{Listed, Loss, Phase, Record};
+use swarmpost_store::{Listed, Loss, Phase, Record, Setting};
 
 use crate::{Error, Result, Row, Tx, stored};
 
 /// The files that a person has asked for, the last first.
-const REQUESTED: &str = "requested files";
+const REQUESTED: Setting<Vec<Row>> = Setting::new("requested files");
 const REQUESTED_MAX: usize = 16;
 /// A file up to this size is unpacked before it is delivered. That holds the store, for 0.2 s at most.
 const TRIED_BYTES_MAX: u32 = 1 << 20;
@@ -63,9 +63,9 @@ impl Downloading<'_> {
 
     /// It only sets an order, so it is not worth an error.
     fn requested(&self) -> Result<Vec<Row>> {
-        match self.0.setting::<Vec<i64>>(REQUESTED) {
+        match self.0.setting(REQUESTED) {
             Err(Error::Damaged(_)) => Ok(Vec::new()),
-            rows => Ok(rows?.into_iter().flatten().map(Row).collect()),
+            rows => Ok(rows?.unwrap_or_default()),
         }
     }
 
@@ -73,7 +73,7 @@ impl Downloading<'_> {
     pub(crate) fn hurry(&self, row: Row) -> Result<()> {
         let earlier = self.requested()?.into_iter().filter(|other| *other != row);
         let rows = [row].into_iter().chain(earlier).take(REQUESTED_MAX);
-        self.0.set_setting(REQUESTED, &Vec::from_iter(rows.map(|row| row.0)))
+        self.0.set_setting(REQUESTED, &rows.collect())
     }
 
     fn is_wanted(&self, row: Row) -> Result<bool> {

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, WallTime};
-use swarmpost_store::{Keys, Loss, Phase};
+use swarmpost_store::{Keys, Loss, Phase, Setting};
 use swarmpost_wire::mail::{Cursor, Page, Span};
 
 use crate::incoming::cursor_of;
 use crate::{Incoming, Result, Row, Tx, UNOPENED_HEADS_MAX};
 
-const LAST_DROP: &str = "last drop";
+const LAST_DROP: Setting<Dropped> = Setting::new("last drop");
 /// When all held files were last asked after, by the device's clock.
-const LAST_LOOK: &str = "last look at held files";
+const LAST_LOOK: Setting<WallTime> = Setting::new("last look at held files");
 const LOOK_GAP_MAX: Duration = Duration::from_hours(6);
 
 /// How much of a mailbox can be dropped with nothing lost.
@@ -73,10 +73,8 @@ impl Incoming<'_> {
     /// Every few hours it is all of them, since the retention may have been shortened, or the device's clock set right.
     pub fn doubtful_files(&self, only_overdue: bool) -> Result<Vec<MailboxId>> {
         let (mailboxes, mut doubtful, wall) = (self.0.db.mailboxes(), Vec::new(), self.0.wall());
-        let (holding, last) = (
-            [mailboxes.holding()?, self.awaited_expiries()?].concat(),
-            self.0.setting::<WallTime>(LAST_LOOK)?,
-        );
+        let (holding, last) =
+            ([mailboxes.holding()?, self.awaited_expiries()?].concat(), self.0.setting(LAST_LOOK)?);
         if !holding.is_empty() && last.is_none_or(|last| !(last..last + LOOK_GAP_MAX).contains(&wall)) {
             self.0.set_setting(LAST_LOOK, &wall)?;
             return Ok(holding.into_iter().map(|(name, _)| name).collect());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, SigningKey, WallTime};
 use swarmpost_envelope::{Content, DeviceKeys, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
-use swarmpost_store::{Keys, Left, Mailbox, Place, Unopened};
+use swarmpost_store::{Keys, Left, Mailbox, Place, Setting, Unopened};
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Page, Tag};
 use swarmpost_wire::record::Known;
 
@@ -18,10 +18,10 @@ use crate::{Event, Result, Tx, stored};
 pub const UNOPENED_HEADS_MAX: u32 = 4096;
 
 /// The formats that were known when the kept heads were last tried.
-pub(crate) const FORMATS_TRIED: &str = "formats tried";
+pub(crate) const FORMATS_TRIED: Setting<[u8; 2]> = Setting::new("formats tried");
 
 /// The start of the last history of maps that the device knew.
-pub(crate) const HISTORY: &str = "history of maps";
+pub(crate) const HISTORY: Setting<u64> = Setting::new("history of maps");
 
 /// The digest of each head in a page, if it could be opened.
 pub type Digests = Vec<Option<[u8; 32]>>;

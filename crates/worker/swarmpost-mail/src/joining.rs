@@ -5,16 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use swarmpost_base::WallTime;
-use swarmpost_store::{Keys, Mailbox};
+use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_store::{Keys, Mailbox, Setting};
 use swarmpost_wire::mail::Page;
 
 use crate::{Result, Tx};
 
 /// When the invitation expires to each group that has not been read yet, by the device's clock.
-const INVITED: &str = "invited until";
+const INVITED: Setting<Invited> = Setting::new("invited until");
 
-type Invited = BTreeMap<[u8; 32], WallTime>;
+type Invited = BTreeMap<PublicKey, WallTime>;
 
 impl Tx<'_> {
     /// Runs `take` for a notice in `mailbox`, which may be the first word of a group.
@@ -24,7 +24,7 @@ impl Tx<'_> {
         expires_at: WallTime,
         take: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let groups = || self.column::<[u8; 32]>("SELECT conversation FROM groups", []);
+        let groups = || self.db.groups().keys();
         let known = groups()?;
         take()?;
         let Some(group) = groups()?.into_iter().find(|group| !known.contains(group)) else { return Ok(()) };
@@ -52,7 +52,7 @@ impl Tx<'_> {
     pub(crate) fn has_just_joined(&self, mailbox: &Mailbox) -> Result<bool> {
         let (Keys::Group(group), 0) = (mailbox.keys, mailbox.cursor.number) else { return Ok(false) };
         let mut invited: Invited = self.setting(INVITED)?.unwrap_or_default();
-        let Some(until) = invited.remove(&group.0) else { return Ok(false) };
+        let Some(until) = invited.remove(&group) else { return Ok(false) };
         self.set_setting(INVITED, &invited).map(|()| self.wall() < until)
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_store::{Body, Cell, Listed, Loss, Phase};
+use swarmpost_store::{Body, Cell, Listed, Loss, Phase, Setting};
 
 use crate::social::Whole;
 use crate::{Result, Row, State, Tx, stored};
@@ -12,7 +12,7 @@ use crate::{Result, Row, State, Tx, stored};
 /// The swarm's word on when parts expire was lost with them.
 const RETENTION_USUAL: Duration = Duration::from_hours(14 * 24);
 
-const UNTOLD: &str = "salvage untold";
+const UNTOLD: Setting<Option<Salvage>> = Setting::new("salvage untold");
 
 /// What a repair kept and lost. A count of losses is `None` if the store's own count was lost too.
 ///
@@ -122,7 +122,7 @@ impl Tx<'_> {
             ..Salvage::default()
         };
         self.start_afresh()?;
-        let unqueued = self.mend_unqueued()?;
+        let unqueued = db.packing().mend()?.max(counts.missing(db, "originals")?.unwrap_or(0));
         for count in [&mut salvage.lost_messages, &mut salvage.lost_unsent] {
             *count = count.map(|count| count + unqueued);
         }
@@ -151,7 +151,7 @@ impl Tx<'_> {
 
     /// Keeps one, or notes that it has been told.
     pub fn set_untold_salvage(&self, salvage: Option<&Salvage>) -> Result<()> {
-        self.set_setting(UNTOLD, &salvage)
+        self.set_setting(UNTOLD, &salvage.cloned())
     }
 
     fn mend_outbox(&self, doubt_all: bool, salvage: &mut Salvage) -> Result<()> {

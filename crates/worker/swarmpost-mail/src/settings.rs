@@ -4,15 +4,15 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
 use swarmpost_map::Invite;
-use swarmpost_store::Mailbox;
+use swarmpost_store::{Mailbox, Setting};
 
 use crate::sent::echoes_of;
 use crate::{Error, Result, Tx};
 
-const DEVICE: &str = "device";
-const INVITE: &str = "invite";
-const USAGE: &str = "usage";
-const LAST_SYNC: &str = "last sync";
+const DEVICE: Setting<u32> = Setting::new("device");
+const INVITE: Setting<Invite> = Setting::new("invite");
+const USAGE: Setting<Usage> = Setting::new("usage");
+const LAST_SYNC: Setting<WallTime> = Setting::new("last sync");
 
 /// Bytes that have crossed the device's link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,16 +145,16 @@ impl Tx<'_> {
     }
 
     /// A value that the engine keeps between runs.
-    pub fn setting<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    pub fn setting<T: DeserializeOwned>(&self, name: Setting<T>) -> Result<Option<T>> {
         Ok(self.db.setting(name)?)
     }
 
-    fn required_setting<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        self.setting(name)?.ok_or_else(|| Error::Damaged(format!("the {name} is missing")))
+    fn required_setting<T: Clone + DeserializeOwned>(&self, name: Setting<T>) -> Result<T> {
+        self.setting(name.clone())?.ok_or_else(|| Error::Damaged(format!("the {name} is missing")))
     }
 
     /// Keeps one.
-    pub fn set_setting<T: Serialize + ?Sized>(&self, name: &str, value: &T) -> Result<()> {
-        Ok(self.db.set_setting(name, value)?)
+    pub fn set_setting<T: Serialize>(&self, name: impl Into<Setting<T>>, value: &T) -> Result<()> {
+        Ok(self.db.set_setting(name.into(), value)?)
     }
 }

@@ -2,17 +2,16 @@
 
 use std::cell::RefCell;
 
-use rusqlite::{Connection, Params, config::DbConfig, types::FromSql};
-use serde::{Serialize, de::DeserializeOwned};
+use rusqlite::{Connection, config::DbConfig};
 use swarmpost_base::{MailboxId, Random, WallTime};
 use swarmpost_envelope::Identity;
 use swarmpost_map::Invite;
-use swarmpost_store::{Database, Transaction, Vault};
+use swarmpost_store::{Database, Setting, Transaction, Vault};
 
 use crate::{Error, Event, Result};
 
 /// Set unless [`Tx::derive`] has yet to run.
-const DERIVED: &str = "derived";
+const DERIVED: Setting<()> = Setting::new("derived");
 
 /// Where a store lies. It is kept for as long as the store is open.
 pub trait Disk: Send {
@@ -83,7 +82,7 @@ impl Store {
     ) -> Result<Self> {
         let store = Self { disk: Some(disk), ..Self::around(connection, identity, random)? };
         store.database.migrate()?;
-        if store.read(WallTime(0), |tx| tx.setting::<()>(DERIVED))?.is_none() {
+        if store.read(WallTime(0), |tx| tx.setting(DERIVED))?.is_none() {
             store.write(WallTime(0), |tx| tx.derive())?;
         }
         if !store.read(WallTime(0), |tx| tx.groups().has_decisions())? {
@@ -308,37 +307,5 @@ impl Tx<'_> {
 
     pub(crate) fn emit(&self, event: Event) {
         self.changes.borrow_mut().events.push(event);
-    }
-}
-
-/// [`Transaction`]'s plain SQL, for the tables of contacts and groups.
-impl Tx<'_> {
-    pub(crate) fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
-        Ok(self.db.execute(sql, params)?)
-    }
-
-    pub(crate) fn rows<T>(
-        &self,
-        sql: &str,
-        params: impl Params,
-        read: impl FnMut(&rusqlite::Row) -> Result<T>,
-    ) -> Result<Vec<T>> {
-        self.db.sql().prepare_cached(sql)?.query_and_then(params, read)?.collect()
-    }
-
-    pub(crate) fn column<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<Vec<T>> {
-        Ok(self.db.column(sql, params)?)
-    }
-
-    pub(crate) fn value<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<T> {
-        Ok(self.db.value(sql, params)?)
-    }
-
-    pub(crate) fn seal<T: Serialize + ?Sized>(&self, value: &T) -> Vec<u8> {
-        self.db.seal(value)
-    }
-
-    pub(crate) fn unseal<T: DeserializeOwned>(&self, sealed: Vec<u8>) -> Result<T> {
-        Ok(self.db.unseal(sealed)?)
     }
 }

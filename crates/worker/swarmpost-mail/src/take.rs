@@ -239,17 +239,12 @@ impl Tx<'_> {
     /// Runs what a message calls for. If that fails for any reason but the store itself, it is undone and the page
     /// goes on, since the same failure would otherwise block the mailbox for good.
     pub(crate) fn unless_rejected<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-        self.execute("SAVEPOINT message", [])?;
-        let outcome = match work() {
-            Ok(value) => Some(value),
-            Err(error @ (Error::Store(_) | Error::Damaged(_))) => return Err(error),
-            Err(error) => {
-                tracing::warn!(%error, "passing over a message that cannot be acted on");
-                self.execute("ROLLBACK TO message", [])?;
-                None
-            }
-        };
-        self.execute("RELEASE message", []).map(|_| outcome)
+        self.db.undo_if_none(|| match work() {
+            Err(error @ (Error::Store(_) | Error::Damaged(_))) => Err(error),
+            done => Ok(done
+                .inspect_err(|error| tracing::warn!(%error, "passing over a message that cannot be acted on"))
+                .ok()),
+        })
     }
 
     /// The safeguard behind "once": whether this ID is new to this mailbox.

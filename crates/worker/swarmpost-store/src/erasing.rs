@@ -5,10 +5,10 @@
 
 use rusqlite::{OptionalExtension, ffi};
 
-use crate::{Database, Error, Result, Transaction};
+use crate::{Database, Error, Result, Setting, Transaction};
 
-/// A setting. Each sealing of it differs, which tells one deletion from the next.
-const MARK: &str = "erasing";
+/// Each sealing of it differs, which tells one deletion from the next.
+const MARK: Setting<()> = Setting::new("erasing");
 /// Others' usual transactions fit into this.
 const READER_WAIT_MS: u32 = 500;
 
@@ -31,7 +31,7 @@ impl Database {
         let sql = "DELETE FROM settings WHERE name = ? AND sealed = ?";
         self.with_patience(0, || {
             self.empty_log()?;
-            self.write_counted(has_spent_log, |tx| tx.run(sql, (MARK, mark)))
+            self.write_counted(has_spent_log, |tx| tx.run(sql, (MARK.to_string(), mark)))
         })
     }
 
@@ -77,6 +77,6 @@ impl Database {
 
     fn erasing_mark(&self) -> Result<Option<Vec<u8>>> {
         let mut query = self.connection.prepare_cached("SELECT sealed FROM settings WHERE name = ?")?;
-        Ok(query.query_row([MARK], |found| found.get(0)).optional()?)
+        Ok(query.query_row([MARK.to_string()], |found| found.get(0)).optional()?)
     }
 }

@@ -78,6 +78,11 @@ impl Groups<'_> {
         self.0.run("INSERT OR REPLACE INTO group_archives VALUES (?, ?)", (key.0, self.0.seal(archive)))
     }
 
+    /// The key of each group.
+    pub fn keys(&self) -> Result<Vec<PublicKey>> {
+        Ok(self.0.column("SELECT conversation FROM groups", [])?.into_iter().map(PublicKey).collect())
+    }
+
     /// The pages that have come of a mailbox's record, in order.
     pub fn pages<T: DeserializeOwned>(&self, mailbox: &MailboxId) -> Result<Vec<T>> {
         let sql = format!("SELECT sealed FROM settings WHERE {PAGES} ORDER BY name");
@@ -199,7 +204,8 @@ impl Groups<'_> {
 
     /// Counts a refusal, and keeps its reason.
     pub fn refuse_notice(&self, place: i64, why: &impl Serialize) -> Result<()> {
-        self.0.set_setting(&format!("{REFUSAL}{place}"), why)?;
+        self.0
+            .run("INSERT OR REPLACE INTO settings VALUES (? || ?, ?)", (REFUSAL, place, self.0.seal(why)))?;
         self.0.run("UPDATE notices SET refused = refused + 1 WHERE place = ?", [place])
     }
 

@@ -4,14 +4,17 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod account;
+mod addresses;
 mod ahead;
 mod answers;
+mod conversations;
 mod copies;
 mod deliveries;
 mod display;
 mod erasing;
 mod feed;
 mod files;
+mod first_groups;
 mod groups;
 mod layout;
 mod logs;
@@ -19,37 +22,44 @@ mod mailboxes;
 mod messages;
 mod migrations;
 mod outbox;
+mod packing;
 mod record;
 mod salvage;
 mod seen;
 mod sent;
+mod settings;
 mod vault;
 
 use std::cell::RefCell;
 
 use rand::SeedableRng;
 use rusqlite::types::FromSql;
-use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior};
-use serde::{Serialize, de::DeserializeOwned};
+use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior, TransactionState};
+use serde::de::DeserializeOwned;
 use swarmpost_base::Random;
 
 pub use account::Account;
+pub use addresses::PlainAddresses;
 pub use ahead::Ahead;
 pub use answers::Answers;
+pub use conversations::{Among, Conversations};
 pub use copies::Copies;
 pub use deliveries::Deliveries;
 pub use display::{Display, Time};
 pub use feed::{Fed, Feed, Subject};
 pub use files::{Download, Files};
+pub use first_groups::FirstGroups;
 pub use groups::Groups;
 pub use logs::Age;
 pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
 pub use messages::{Listed, Loss, Messages, Phase, Row};
 pub use outbox::{Outbox, Queued, Stage, Upload};
+pub use packing::{Original, Packing, Preparation, Problem, Unqueued};
 pub use record::{Body, Parts, Record, SharedKeys, To};
 pub use salvage::{Cell, Counts};
 pub use seen::Seen;
 pub use sent::{Meaning, Sent};
+pub use settings::Setting;
 pub use vault::Vault;
 
 const STATEMENTS_CACHED: usize = 96;
@@ -212,14 +222,22 @@ impl Transaction<'_> {
         Seen(self)
     }
 
-    /// One setting.
-    pub fn setting<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        self.unseal_first("SELECT sealed FROM settings WHERE name = ?", [name])
+    /// Whether it has taken the store's write lock.
+    pub fn is_writing(&self) -> Result<bool> {
+        Ok(self.sql().transaction_state(None::<&str>)? == TransactionState::Write)
     }
 
-    /// Sets one.
-    pub fn set_setting<T: Serialize + ?Sized>(&self, name: &str, value: &T) -> Result<()> {
-        self.run("INSERT OR REPLACE INTO settings VALUES (?, ?)", (name, self.seal(value)))
+    /// Runs `work`, and undoes what it changed if it gives `None`.
+    pub fn undo_if_none<T, E: From<Error>>(
+        &self,
+        work: impl FnOnce() -> Result<Option<T>, E>,
+    ) -> Result<Option<T>, E> {
+        self.run("SAVEPOINT work", [])?;
+        let outcome = work()?;
+        if outcome.is_none() {
+            self.run("ROLLBACK TO work", [])?;
+        }
+        Ok(self.run("RELEASE work", []).map(|()| outcome)?)
     }
 
     /// Lends the store's random generator.
@@ -238,7 +256,7 @@ impl Transaction<'_> {
     }
 
     /// Runs a query, and passes each row through `read`.
-    pub fn rows<T>(
+    fn rows<T>(
         &self,
         sql: &str,
         params: impl Params,

@@ -107,6 +107,9 @@ impl Device<'_> {
                 if tx.outgoing().way(&mailbox)? != Way::Open {
                     continue;
                 }
+                for question in tx.outgoing().questions(&mailbox)? {
+                    tx.outgoing().take_answer(&question, None)?;
+                }
                 for upload in tx.outgoing().unsaved_parts(&mailbox, 1000)? {
                     let parcel = tx.outgoing().part_parcel(upload.place, upload.index)?.unwrap();
                     self.swarm.1.borrow_mut().push(parcel.item.clone());

@@ -3,20 +3,17 @@
 //! An address has two forms, with and without a check of its network. Programs compare addresses as text, so a device
 //! shows each in the form in which it first met it.
 
-use rusqlite::TransactionState;
 use swarmpost_base::NetworkId;
 use swarmpost_envelope::{Address, WrittenAddress};
 use swarmpost_map::{Invite, WorkerMap};
+use swarmpost_store::Setting;
 
 use super::InputError;
 use crate::{Error, Result, Tx};
 
-const MAP: &str = "map";
+const MAP: Setting<Vec<u8>> = Setting::new("map");
 /// For a device whose invite does not name its network. Reading the whole map for each address would be slow.
-const NETWORK: &str = "network";
-/// Whether the person `?1` has neither written nor been named or written to.
-const IS_NEW: &str = "NOT EXISTS (SELECT 1 FROM conversations WHERE key = ?1)
-                      AND NOT EXISTS (SELECT 1 FROM senders WHERE key = blind(?1))";
+const NETWORK: Setting<Option<NetworkId>> = Setting::new("network");
 
 impl Tx<'_> {
     /// The stored map's bytes. Any relay can replace a damaged map, so that counts as none.
@@ -67,7 +64,7 @@ impl Tx<'_> {
 
     /// A look-up that only reads must not wait for the store's write lock.
     pub(super) fn is_writing(&self) -> Result<bool> {
-        Ok(self.db.sql().transaction_state(None::<&str>)? == TransactionState::Write)
+        Ok(self.db.is_writing()?)
     }
 
     pub(crate) fn is_written_with_check(&self, address: &Address) -> Result<bool> {
@@ -75,23 +72,17 @@ impl Tx<'_> {
     }
 
     pub(crate) fn write_plainly_if_new(&self, address: &Address) -> Result<()> {
-        let sql = format!("INSERT OR IGNORE INTO plain_addresses SELECT blind(?1) WHERE {IS_NEW}");
-        self.execute(&sql, [address.as_bytes()]).map(drop)
+        Ok(self.db.plain_addresses().add_if_new(&address.0)?)
     }
 
     /// A home whose invite names no network has shown only plain addresses so far, its own among them.
     pub(crate) fn keep_known_addresses_plain(&self) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO plain_addresses SELECT blind(?1) UNION SELECT blind(key) FROM conversations
-                   UNION SELECT key FROM senders UNION SELECT blind(address) FROM members";
-        self.execute(sql, [self.identity().address().as_bytes()]).map(drop)
+        Ok(self.db.plain_addresses().add_all_known(&self.identity().address().0)?)
     }
 
     /// Someone who is known only from a group's list is taken to write theirs as this worker does.
     fn network_to_write(&self, address: &Address) -> Result<Option<NetworkId>> {
-        let sql = format!(
-            "SELECT EXISTS (SELECT 1 FROM plain_addresses WHERE key IN (blind(iif({IS_NEW}, ?2, ?1)), blind(?1)))"
-        );
-        let is_plain = self.value(&sql, [address.as_bytes(), self.identity().address().as_bytes()])?;
+        let is_plain = self.db.plain_addresses().contains(&address.0, &self.identity().address().0)?;
         if is_plain { Ok(None) } else { self.network() }
     }
 

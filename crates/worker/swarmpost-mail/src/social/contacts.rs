@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::account::{Claim, Use};
-use swarmpost_store::{Listed, To};
+use swarmpost_store::{Among, Listed, To};
 
 use super::InputError;
 use crate::{Result, Tx};
@@ -95,8 +95,7 @@ impl Tx<'_> {
     }
 
     pub(super) fn every_about(&self) -> Result<Vec<(PublicKey, About)>> {
-        let sql = "SELECT key, sealed FROM conversations";
-        self.rows(sql, [], |found| Ok((PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)))
+        Ok(self.db.conversations().list(Among::All)?)
     }
 
     /// Somebody whom the worker has written to is no stranger.
@@ -113,9 +112,7 @@ impl Tx<'_> {
 
     /// After a repair: mail is listed only under a conversation, so people whose name was lost get one without.
     pub(crate) fn list_nameless_people(&self) -> Result<()> {
-        let sql = "SELECT max(row), max(outgoing) FROM messages
-                   WHERE conversation NOT IN (SELECT key FROM conversations) GROUP BY conversation";
-        for (row, written_to) in self.rows(sql, [], |found| Ok((crate::Row(found.get(0)?), found.get(1)?)))? {
+        for (row, written_to) in self.db.conversations().unlisted()? {
             let Listed { conversation, record, .. } = self.listed(row)?;
             if matches!(record.to, Some(To::Person)) || record.to.is_none() && record.from == conversation {
                 self.put_about(&conversation, &About { written_to, ..About::default() })?;
@@ -125,17 +122,11 @@ impl Tx<'_> {
     }
 
     pub(super) fn about(&self, key: &PublicKey) -> Result<Option<About>> {
-        let sealed = self.column("SELECT sealed FROM conversations WHERE key = ?", [key.0])?.pop();
-        sealed.map(|sealed| self.unseal(sealed)).transpose()
+        Ok(self.db.conversations().get(key)?)
     }
 
     pub(super) fn put_about(&self, key: &PublicKey, about: &About) -> Result<()> {
-        self.execute(
-            "INSERT INTO conversations (key, name, sealed) VALUES (?1, ?2, ?3)
-             ON CONFLICT (key) DO UPDATE SET name = ?2, sealed = ?3",
-            (key.0, about.name.as_deref().map(|name| self.name_hash(name)), self.seal(about)),
-        )
-        .map(drop)
+        Ok(self.db.conversations().put(key, about.name.as_deref().map(|name| self.name_hash(name)), about)?)
     }
 
     /// Whether a conversation was started by a stranger, and the worker has not taken it up.

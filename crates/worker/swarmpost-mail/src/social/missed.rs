@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use swarmpost_store::Setting;
 
 use crate::sent::echoes_of;
 use crate::{Loss, Result, Row, Tx};
 
-const TOLD: &str = "missed mail told";
+const TOLD: Setting<Totals> = Setting::new("missed mail told");
 
 /// What has been missed since the last [`Tx::take_missed`]. The counts are those of [`crate::Summary`].
 #[derive(Clone, Debug, Default)]

@@ -14,7 +14,6 @@ mod progress;
 pub mod testing;
 #[cfg(test)]
 mod tests;
-mod unqueued;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -31,7 +30,7 @@ pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, 
 pub use missed::Missed;
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
-pub use unqueued::{Preparation, Problem, Unqueued};
+pub use swarmpost_store::{Preparation, Problem, Unqueued};
 
 use crate::{Draft, Result, Row, State, Tx};
 
@@ -87,7 +86,7 @@ pub(crate) fn is_stranger(tx: &Tx, person: &Address) -> Result<bool> {
 /// Forgets a conversation whose messages are deleted, unless it has a name or a block.
 pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()> {
     if tx.about(conversation)?.is_some_and(|about| about.name.is_none() && !about.blocked) {
-        tx.execute("DELETE FROM conversations WHERE key = ?", [conversation.0])?;
+        tx.db.conversations().remove(conversation)?;
     }
     Ok(())
 }

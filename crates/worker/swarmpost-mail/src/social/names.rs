@@ -9,14 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError, DeviceKeys, WrittenAddress};
 use swarmpost_group::account::{NOBODY, NameHash, Use};
+use swarmpost_store::Among;
 use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
 use super::{InputError, Membership};
 use crate::{Error, Result, Tx};
-
-const ALL_NAMED: &str = "name NOT NULL";
-const GROUPS_ONLY: &str = "key IN (SELECT conversation FROM groups)";
 
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
@@ -132,7 +130,7 @@ impl Tx<'_> {
             Some(_) => return Err(InputError::NameTaken(name).into()),
             None => {}
         }
-        for (holder, theirs) in self.look_alikes(&name, owner, GROUPS_ONLY)? {
+        for (holder, theirs) in self.look_alikes(&name, owner, Among::Groups)? {
             if self.is_named_by_another(&holder, &theirs)? {
                 rivals.push((holder, theirs));
             }
@@ -159,7 +157,7 @@ impl Tx<'_> {
             None if self.holds_name(owner, &name)? => return Ok(name),
             _ if !self.claims(&name)?.is_open_to(owner) => return self.numbered(&name, owner),
             None if is_chosen => {
-                self.execute("DELETE FROM reserved_names WHERE name = ?", [self.name_hash(&name)])?;
+                self.db.conversations().release(self.name_hash(&name))?;
             }
             // A stranger does not get a name by being first: it goes to a group that is no request, or to nobody.
             Some(holder)
@@ -173,7 +171,7 @@ impl Tx<'_> {
             _ => {}
         }
         let mut is_free = self.is_unused(&name)?;
-        for (holder, theirs) in self.look_alikes(&name, owner, ALL_NAMED)? {
+        for (holder, theirs) in self.look_alikes(&name, owner, Among::Named)? {
             let gives_way = self.is_named_by_another(&holder, &theirs)? && super::is_request(self, &holder)?;
             if gives_way {
                 self.step_aside(&holder, &theirs)?;
@@ -184,11 +182,10 @@ impl Tx<'_> {
     }
 
     /// The others `among` the conversations whose names a person would take for this one, though they are typed otherwise.
-    fn look_alikes(&self, name: &str, owner: &PublicKey, among: &str) -> Result<Vec<(PublicKey, String)>> {
-        let sql = format!("SELECT key, sealed FROM conversations WHERE {among} AND key != ?");
-        let mut named = self.rows(&sql, [owner.0], |found| {
-            Ok((PublicKey(found.get(0)?), self.unseal::<About>(found.get(1)?)?.name.unwrap_or_default()))
-        })?;
+    fn look_alikes(&self, name: &str, owner: &PublicKey, among: Among) -> Result<Vec<(PublicKey, String)>> {
+        let others =
+            self.db.conversations().list::<About>(among)?.into_iter().filter(|(key, _)| key != owner);
+        let mut named = Vec::from_iter(others.map(|(key, about)| (key, about.name.unwrap_or_default())));
         let (ours, folded) = (shapes(name), fold(name));
         named.retain(|(_, theirs)| {
             shapes(theirs).iter().zip(&ours).any(|(theirs, ours)| theirs == ours) && fold(theirs) != folded
@@ -207,9 +204,7 @@ impl Tx<'_> {
 
     /// Releases up to 0.4.0 kept the owners of names in `reserved_names`. Now it has only those that strangers share.
     pub(super) fn take_released_reservations(&self) -> Result<BTreeMap<NameHash, PublicKey>> {
-        let sql = "SELECT name, key FROM reserved_names WHERE key NOT NULL";
-        let all = self.rows(sql, [], |found| Ok((found.get(0)?, PublicKey(found.get(1)?))))?;
-        self.execute("DELETE FROM reserved_names WHERE key NOT NULL", []).map(|_| all.into_iter().collect())
+        Ok(self.db.conversations().take_owned_names()?.into_iter().collect())
     }
 
     pub(super) fn name_hash(&self, name: &str) -> [u8; 32] {
@@ -224,13 +219,10 @@ impl Tx<'_> {
     /// Version 0.1.0 told names apart that look alike, and did not record who chose them. The worker's own go first,
     /// and among them those that need no tidying; any other that is now the same name gets a number.
     pub(crate) fn index_names_again(&self) -> Result<()> {
-        let mut named =
-            self.rows("SELECT key, sealed FROM conversations WHERE name NOT NULL", [], |found| {
-                Ok((PublicKey(found.get(0)?), self.unseal::<About>(found.get(1)?)?))
-            })?;
+        let mut named = self.db.conversations().list::<About>(Among::Named)?;
         let is_own = |about: &About| about.group.is_none_or(|group| group.admin == self.identity().address());
         named.sort_by_key(|(_, about)| (!is_own(about), about.name != about.name.as_deref().map(tidy)));
-        self.execute("UPDATE conversations SET name = NULL", [])?;
+        self.db.conversations().clear_names()?;
         let mut alike = Vec::new();
         for (key, about) in named {
             let name = about.name.clone().unwrap_or_default();
@@ -272,8 +264,7 @@ impl Tx<'_> {
     }
 
     fn is_unused(&self, name: &str) -> Result<bool> {
-        let sql = "SELECT NOT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
-        Ok(self.value(sql, [self.name_hash(name)])? && self.named(name)?.is_none())
+        Ok(!self.db.conversations().is_reserved(self.name_hash(name))? && self.named(name)?.is_none())
     }
 
     fn is_named_by_another(&self, holder: &PublicKey, name: &str) -> Result<bool> {
@@ -281,13 +272,11 @@ impl Tx<'_> {
     }
 
     fn reserve(&self, name: &str, owner: Option<&PublicKey>) -> Result<()> {
-        let sql = "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)";
-        self.execute(sql, (self.name_hash(name), owner.map(|owner| owner.0))).map(drop)
+        Ok(self.db.conversations().reserve(self.name_hash(name), owner)?)
     }
 
     fn named(&self, name: &str) -> Result<Option<PublicKey>> {
-        let sql = "SELECT key FROM conversations WHERE name = ?";
-        match self.column(sql, [self.name_hash(name)])?.pop().map(PublicKey) {
+        match self.db.conversations().named(self.name_hash(name))? {
             // The key comes from an index. With a bit flipped there, mail would be saved for nobody.
             Some(key) if self.about(&key)?.is_none() => {
                 Err(Error::Damaged("a name has lost its address".into()))
@@ -369,11 +358,8 @@ mod tests {
             for (seed, name) in [(1, "\u{feff}Bob"), (2, "Bob"), (3, "Bob-2"), (4, "Zoe\u{308}")] {
                 let released_hash =
                     tx.identity().derive_secret("swarmpost 1 name", name.to_lowercase().as_bytes());
-                let about = tx.seal(&About { name: Some(name.into()), ..About::default() });
-                tx.execute(
-                    "INSERT INTO conversations VALUES (?, ?, ?)",
-                    (person(seed).address().0.0, released_hash, about),
-                )?;
+                let about = About { name: Some(name.into()), ..About::default() };
+                tx.db.conversations().put(&person(seed).address().0, Some(released_hash), &about)?;
             }
             tx.index_names_again()?;
             tx.groups().adopt_account()?;

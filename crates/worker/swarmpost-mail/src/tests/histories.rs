@@ -17,7 +17,7 @@ impl Device {
     /// Stands in for an upgrade, by undoing what [`later`] did to the kept heads.
     fn upgrade(&self) {
         self.with(|tx| {
-            tx.execute("UPDATE unopened SET head = unhex('21' || substr(hex(head), 3))", [])?;
+            tx.db.execute("UPDATE unopened SET head = unhex('21' || substr(hex(head), 3))", [])?;
             tx.set_setting(FORMATS_TRIED, &[0x11u8, 2])?;
             tx.incoming().open_kept()
         });

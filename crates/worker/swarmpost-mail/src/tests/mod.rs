@@ -399,7 +399,9 @@ fn text_overtakes_an_attachment_but_an_attachment_overtakes_nothing() {
 fn a_head_damaged_on_the_device_fails_alone_and_is_never_sent() {
     let device = Device::new();
     let [first, second] = ["a", "b"].map(|text| device.queue(Message::text(text)));
-    device.with(|tx| tx.execute("UPDATE outbox SET sealed = substr(sealed, 2) WHERE row = ?", [first.0]));
+    device.with(|tx| {
+        Ok(tx.db.execute("UPDATE outbox SET sealed = substr(sealed, 2) WHERE row = ?", [first.0])?)
+    });
     assert_eq!(device.ready().iter().map(|parcel| parcel.row).collect::<Vec<_>>(), [second]);
     assert_eq!(device.state(first), State::Failed);
 }

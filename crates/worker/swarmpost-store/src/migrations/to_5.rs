@@ -22,7 +22,7 @@ mod tests {
 
     use crate::mailboxes::mailbox_id;
     use crate::migrations::MIGRATIONS;
-    use crate::{Body, Database, Record, Row, Stage, To, Vault};
+    use crate::{Body, Database, Record, Row, Setting, Stage, To, Vault};
 
     #[test]
     fn queued_mail_and_settings_outlive_the_upgrade() {
@@ -52,7 +52,7 @@ mod tests {
         tx.run("INSERT INTO messages VALUES (7, ?, 1, x'', 0, NULL, 0, 0, 0, ?, 0)", values.clone()).unwrap();
         tx.run("INSERT INTO outbox VALUES (1, 7, ?1, 0, 0, 1, NULL, 0, 0, 0, ?2, ?1, 0)", values).unwrap();
         assert_eq!(tx.version().unwrap(), version);
-        tx.set_setting("name", "Ada").and_then(|()| tx.commit()).unwrap();
+        tx.set_setting(Setting::new("name"), &"Ada").and_then(|()| tx.commit()).unwrap();
 
         database.migrate().unwrap();
 
@@ -63,6 +63,6 @@ mod tests {
         assert_eq!(tx.outbox().get(Row(7)).unwrap().unwrap().stage, Stage::Unknown);
         assert_eq!(tx.messages().next_row().unwrap(), Row(8));
         assert_eq!([7, 8].map(|row| tx.copies().is_unlisted(Row(row)).unwrap()), [version == 4, false]);
-        assert_eq!(tx.setting::<String>("name").unwrap().as_deref(), Some("Ada"));
+        assert_eq!(tx.setting::<String>(Setting::new("name")).unwrap().as_deref(), Some("Ada"));
     }
 }

@@ -7,16 +7,17 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::Authors;
 use swarmpost_group::tracker::Tracker;
+use swarmpost_store::Setting;
 use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
 use super::{Groups, setting};
 use crate::Result;
 
-const AUTHORS: &str = "authors in";
+const AUTHORS: Setting<(RecordId, Authors)> = Setting::new("authors in");
 /// A part of those that is small enough to open for each post.
-const FORMER: &str = "former authors in";
+const FORMER: Setting<Option<Authors>> = Setting::new("former authors in");
 /// For each record, the first post that was stored under it.
-const TURNS: &str = "turns in";
+const TURNS: Setting<BTreeMap<u32, u64>> = Setting::new("turns in");
 /// Of those that the device has read past.
 const TURNS_KEPT: usize = 4 * TURNS_MAX;
 
@@ -32,7 +33,7 @@ impl Groups<'_> {
             self.get(key)?.map(|kept| self.0.db.mailboxes().find(&kept.tracker.entry.charter.mailbox));
         let read = mailbox.transpose()?.flatten().map_or(0, |mailbox| mailbox.cursor.number);
         let count = TURNS_KEPT + known.values().filter(|first| **first > read).count();
-        self.0.set_setting(&setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(count)))
+        self.0.set_setting(setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(count)))
     }
 
     /// Whether post `number` was stored after its author was put out. A member can seal one with an earlier key.
@@ -40,7 +41,7 @@ impl Groups<'_> {
         let Some((record, _)) = self.turns(key)?.into_iter().rfind(|(_, first)| *first <= number) else {
             return Ok(false);
         };
-        let former = self.0.setting::<Option<Authors>>(&setting(FORMER, key))?.flatten();
+        let former = self.0.setting(setting(FORMER, key))?.flatten();
         Ok(former.is_some_and(|former| former.has_ended(author, record)))
     }
 
@@ -50,25 +51,25 @@ impl Groups<'_> {
     }
 
     pub(super) fn turns(self, key: &PublicKey) -> Result<BTreeMap<u32, u64>> {
-        Ok(self.0.setting(&setting(TURNS, key))?.unwrap_or_default())
+        Ok(self.0.setting(setting(TURNS, key))?.unwrap_or_default())
     }
 
     /// `None` if a repair has lost the record. Posts then pass unchecked, since refusing a member's would lose it.
     pub(super) fn authors(self, tracker: &Tracker) -> Result<Option<Arc<Authors>>> {
         let (tx, key) = (self.0, tracker.entry.charter.conversation());
-        let (name, record) = (setting(AUTHORS, &key), tracker.view.as_ref().map(|view| view.known.id));
-        if let Some((_, authors)) = tx.setting::<(RecordId, _)>(&name)?.filter(|(of, _)| Some(*of) == record)
+        let record = tracker.view.as_ref().map(|view| view.known.id);
+        if let Some((_, authors)) = tx.setting(setting(AUTHORS, &key))?.filter(|(of, _)| Some(*of) == record)
         {
             return Ok(Some(Arc::new(authors)));
         }
         let group = tracker.group(&self.archive(&key)?, tx.identity());
         let authors = group.as_ref().map(|group| group.authors());
         if tx.is_writing()? {
-            tx.set_setting(&setting(FORMER, &key), &authors.as_ref().map(Authors::former))?;
+            tx.set_setting(setting(FORMER, &key), &authors.as_ref().map(Authors::former))?;
         }
         let Some((group, authors)) = group.zip(authors) else { return Ok(None) };
         if tx.is_writing()? {
-            tx.set_setting(&name, &(group.held.id(), &authors))?;
+            tx.set_setting(setting(AUTHORS, &key), &(group.held.id(), authors.clone()))?;
             if group.is_admin() && group.lacks_roll() {
                 // Release 0.2.0 opened this record. Opening it again has the roll written.
                 self.doubt(&key)?;

@@ -9,7 +9,7 @@ use swarmpost_envelope::{Address, Destination};
 use swarmpost_group::account::Use;
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{ADMINS_MAX, Cause, Charter, LISTED_MAX, Rejection, Wish};
-use swarmpost_store::Keys;
+use swarmpost_store::{Among, Keys};
 use swarmpost_wire::mail::Refusal;
 
 use super::Kept;
@@ -351,9 +351,7 @@ impl Tx<'_> {
     }
 
     pub(super) fn group_conversations(&self) -> Result<Vec<(PublicKey, About)>> {
-        let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL";
-        let mut all: Vec<(_, About)> =
-            self.rows(sql, [], |found| Ok((PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)))?;
+        let mut all = self.db.conversations().list::<About>(Among::Named)?;
         all.retain(|(_, about)| about.group.is_some());
         Ok(all)
     }

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use swarmpost_group::account::Fact;
 use swarmpost_group::{Cause, IntentId};
+use swarmpost_store::Setting;
 
 use super::Groups;
 use crate::Result;
 
-const INHERITED: &str = "intents from before the copy";
-const BIRTH: &str = "birth of the file";
+const INHERITED: Setting<BTreeSet<IntentId>> = Setting::new("intents from before the copy");
+const BIRTH: Setting<u128> = Setting::new("birth of the file");
 
 impl Groups<'_> {
     /// Hears that this device was made from the recovery phrase.
@@ -21,7 +22,7 @@ impl Groups<'_> {
 
     /// Looks whether the store is still in the file in which it last dealt with a group.
     pub(super) fn notice_copy(self) -> Result<()> {
-        let (known, birth) = (self.0.setting::<u128>(BIRTH)?, self.0.disk().and_then(|disk| disk.birth()));
+        let (known, birth) = (self.0.setting(BIRTH)?, self.0.disk().and_then(|disk| disk.birth()));
         let Some(birth) = birth.filter(|birth| known != Some(*birth)) else { return Ok(()) };
         if known.is_some() {
             self.note_copied()?;

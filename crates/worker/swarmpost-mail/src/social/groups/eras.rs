@@ -3,7 +3,7 @@
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::Word;
-use swarmpost_store::Keys;
+use swarmpost_store::{Keys, Setting};
 use swarmpost_wire::mail::{Era, LossMark};
 
 use super::{Groups, Kept};
@@ -11,7 +11,7 @@ use crate::Result;
 use crate::social::is_request;
 
 /// The setting that holds admins' words for groups that this device has yet to hear of, oldest first.
-const EARLY: &str = "early words";
+const EARLY: Setting<Vec<(PublicKey, Address, Era)>> = Setting::new("early words");
 /// Anyone can send them. One that is pushed out comes again in a week.
 const EARLY_MAX: usize = 1024;
 

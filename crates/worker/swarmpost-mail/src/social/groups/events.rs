@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_group::{EventKind, Step};
+use swarmpost_store::Setting;
 
 use super::Groups;
 use crate::{Result, Row, Tx};
 
 /// What a sentence names before it only counts.
 const NAMED_MAX: usize = 5;
-const REJECTIONS: &str = "unreported rejections";
+const REJECTIONS: Setting<BTreeMap<PublicKey, u64>> = Setting::new("unreported rejections");
 
 /// What happened. New variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

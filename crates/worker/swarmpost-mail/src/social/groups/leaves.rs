@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::{Entry, MembershipId, Wish};
+use swarmpost_store::Setting;
 
 use super::{Groups, Kept};
 use crate::Result;
 
 /// The setting that holds leaves which came before this device could open their group's record, oldest first.
-const EARLY: &str = "early leaves";
+const EARLY: Setting<Vec<Leave>> = Setting::new("early leaves");
 /// Anyone can send them. One that is pushed out comes again in a week.
 const EARLY_MAX: usize = 1024;
 /// Leaves that wait in one group until its record shows whether they are members'. Any more count as early.
@@ -86,7 +87,7 @@ impl Groups<'_> {
         let mut early = self.early()?;
         early.retain(|other| *other != leave);
         early.push(leave);
-        Ok(self.0.db.set_setting(EARLY, &early[early.len().saturating_sub(EARLY_MAX)..])?)
+        Ok(self.0.db.set_setting(EARLY, &early[early.len().saturating_sub(EARLY_MAX)..].to_vec())?)
     }
 
     fn early(self) -> Result<Vec<Leave>> {

@@ -5,6 +5,7 @@ use swarmpost_base::WallTime;
 use swarmpost_group::Entry;
 use swarmpost_group::account::{AccountRecord, AccountState, Fact, Subject};
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
+use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Fetch, LossMark, Op};
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
@@ -12,8 +13,8 @@ use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
 use super::{Groups, Kept, Task, TaskName, Urgency};
 use crate::Result;
 
-const STATE: &str = "state of the list";
-const RECORD: &str = "record of the list of groups";
+const STATE: Setting<ListState> = Setting::new("state of the list");
+const RECORD: Setting<Held> = Setting::new("record of the list of groups");
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ListState {
@@ -293,7 +294,7 @@ impl Groups<'_> {
 
     /// Whether the store has the account's facts, as none had up to 0.4.0.
     pub(crate) fn has_account(self) -> Result<bool> {
-        Ok(self.0.db.setting::<ListState>(STATE)?.is_some())
+        Ok(self.0.db.setting(STATE)?.is_some())
     }
 
     pub(in crate::social) fn list_record(self) -> Result<Held> {

@@ -6,7 +6,7 @@ use data_encoding::HEXLOWER;
 use swarmpost_base::PublicKey;
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{Charter, Entry};
-use swarmpost_store::{Keys, To};
+use swarmpost_store::{Keys, Setting, To};
 
 use super::{Groups, Kept};
 use crate::Result;
@@ -15,8 +15,8 @@ use crate::social::contacts::{About, Group};
 
 /// The setting that holds each group whose row was lost, until its record has been opened again, and whether a queued
 /// removal may have gone with it.
-const LOST: &str = "groups that were lost";
-const FOUNDING: &str = "groups without a record";
+const LOST: Setting<BTreeMap<PublicKey, bool>> = Setting::new("groups that were lost");
+const FOUNDING: Setting<BTreeMap<PublicKey, bool>> = Setting::new("groups without a record");
 
 /// Which tables have certainly lost nothing.
 #[derive(Clone, Copy)]

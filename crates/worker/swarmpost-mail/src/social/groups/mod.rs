@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Context, Effect, Standing, Tracker, View};
-use swarmpost_store::{Keys, Mailbox};
+use swarmpost_store::{Keys, Mailbox, Setting};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
@@ -43,9 +43,9 @@ use super::Membership;
 use super::contacts::{About, Group};
 use crate::{Result, Row, Tx};
 
-/// The name of a setting that each group has.
-fn setting(what: &str, key: &PublicKey) -> String {
-    format!("{what} {}", HEXLOWER.encode(&key.0))
+/// One group's own of a setting that each has.
+fn setting<T>(what: Setting<T>, key: &PublicKey) -> Setting<T> {
+    what.of(HEXLOWER.encode(&key.0))
 }
 
 /// One group on this device.

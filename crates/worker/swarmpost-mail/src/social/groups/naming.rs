@@ -10,6 +10,7 @@ use swarmpost_envelope::Address;
 use swarmpost_group::Wish;
 use swarmpost_group::account::{AccountState, Claim, Fact, Use};
 use swarmpost_group::tracker::{Archive, Decisions};
+use swarmpost_store::Setting;
 
 use super::{Groups, Kept};
 use crate::Result;
@@ -17,7 +18,7 @@ use crate::social::contacts::About;
 use crate::social::is_request;
 use crate::social::names::{is_numbered_from, shapes};
 
-const NAMELESS: &str = "groups that only the spare list had";
+const NAMELESS: Setting<BTreeSet<PublicKey>> = Setting::new("groups that only the spare list had");
 
 /// Each owner's claims that have not ended, the latest first.
 type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;

@@ -4,6 +4,7 @@
 //! So are the turns that an answer had no room for.
 
 use swarmpost_base::MailboxId;
+use swarmpost_store::Setting;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, RecordId, RecordPage, Shelves, TURNS};
 
@@ -12,6 +13,9 @@ use crate::Result;
 
 /// A page, with what was asked for in the request that it answers.
 pub(super) type Asked = (Known, RecordPage);
+
+/// The record whose answer was last begun, for each mailbox.
+const BEGUN: Setting<RecordId> = Setting::new("record begun in");
 
 impl Groups<'_> {
     /// Has a request for a record ask only for what earlier answers to it did not bring.
@@ -64,9 +68,9 @@ impl Groups<'_> {
         let Some(id) = page.record.as_ref().filter(|_| !page.end).map(|record| record.id()) else {
             return Ok(false);
         };
-        let name = format!("record begun in {}", data_encoding::HEXLOWER.encode(mailbox.as_bytes()));
-        let before = self.0.db.setting(&name)?;
-        self.0.db.set_setting(&name, &id)?;
+        let name = BEGUN.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()));
+        let before = self.0.db.setting(name.clone())?;
+        self.0.db.set_setting(name, &id)?;
         Ok(before == Some(id))
     }
 }

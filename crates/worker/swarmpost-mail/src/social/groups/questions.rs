@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_group::tracker::{Decisions, Standing};
 use swarmpost_group::{Cause, Question, Wish};
+use swarmpost_store::Setting;
 
 use super::{Groups, Kept, Leaving};
 use crate::social::InputError;
 use crate::{Result, Row, Tx};
 
 /// The setting that holds them. Few groups have any.
-const DECISIONS: &str = "decisions about groups";
+const DECISIONS: Setting<BTreeMap<PublicKey, Decisions>> = Setting::new("decisions about groups");
 
 impl Tx<'_> {
     /// Each of a group's held changes, with the reason. They hold names: escape them before showing them.
@@ -111,7 +112,7 @@ impl Tx<'_> {
 impl Groups<'_> {
     /// Whether [`Groups::adopt_leaves`] has run.
     pub(crate) fn has_decisions(self) -> Result<bool> {
-        Ok(self.0.db.setting::<BTreeMap<PublicKey, Decisions>>(DECISIONS)?.is_some())
+        Ok(self.0.db.setting(DECISIONS)?.is_some())
     }
 
     /// Until 0.3.0, leaving as the only admin was how one asked to close a group.

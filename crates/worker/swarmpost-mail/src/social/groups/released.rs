@@ -9,7 +9,7 @@ use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
 use swarmpost_group::tracker::{Decisions, Standing, Tracker};
 use swarmpost_group::{Charter, MembershipId};
-use swarmpost_store::{Body, Phase, To};
+use swarmpost_store::{Body, Phase, Setting, To};
 
 use super::{Groups, Kept, Notice};
 use crate::social::Membership;
@@ -21,11 +21,7 @@ const VERSION: u8 = 1;
 const NOTICES: PublicKey = PublicKey([0; 32]);
 
 /// Present once the worker's own mailbox has been read to its end by this release.
-const CAUGHT_UP: &str = "caught up since upgrading";
-/// The `stage` column of `epochs`.
-const WAITING: u8 = 0;
-const OPEN: u8 = 1;
-const CLOSED: u8 = 2;
+const CAUGHT_UP: Setting<bool> = Setting::new("caught up since upgrading");
 
 #[derive(Deserialize)]
 enum Released {
@@ -59,17 +55,14 @@ impl Groups<'_> {
                     }
                 }
             }
-            tx.leave_outbox(row)?;
-            tx.db.messages().remove(row)?;
+            tx.erase(row)?;
         }
-        let sql = "SELECT place, row, conversation FROM outbox
-                   WHERE conversation IN (SELECT conversation FROM epochs) AND mailbox != conversation ORDER BY place";
-        for (place, row, key) in tx.rows(sql, [], |found| Ok(<(i64, Row, _)>::try_from(found)?))? {
-            self.requeue(&PublicKey(key), row)?;
+        for (place, row, key) in tx.db.first_groups().queued_posts()? {
+            self.requeue(&key, row)?;
             // No attempt is open yet, so it can keep its place.
-            tx.execute("UPDATE outbox SET place = ? WHERE row = ?", (place, row))?;
+            tx.db.first_groups().restore_place(row, place)?;
         }
-        for key in tx.column("SELECT DISTINCT conversation FROM epochs", [])?.into_iter().map(PublicKey) {
+        for key in tx.db.first_groups().all()? {
             self.track_if_own(&key)?;
             self.open_next_epoch(&key)?;
         }
@@ -80,7 +73,7 @@ impl Groups<'_> {
     pub(super) fn hear_released(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
         let (is_personal, me) = (*mailbox == self.0.identity().mailbox(), self.0.identity().address());
         let is_admin_of = |key: &PublicKey| self.is_founder(&from, key);
-        let epoch = self.epoch_at(mailbox)?.filter(|(.., stage)| *stage == OPEN);
+        let epoch = self.epoch_at(mailbox)?.filter(|(.., is_open)| *is_open);
         match (codec::decode_versioned(VERSION, notice), epoch) {
             (Ok(Released::Welcome { nonce, name, keys, joining }), _) if is_personal => {
                 self.hear_welcome(from, nonce, &name, &keys, joining)
@@ -130,18 +123,18 @@ impl Groups<'_> {
 
     /// The group that a released mailbox is of, and whether posts there are shown.
     pub(crate) fn released_at(self, mailbox: &MailboxId) -> Result<Option<(PublicKey, bool)>> {
-        Ok(self.epoch_at(mailbox)?.map(|(key, _, stage)| (key, stage == OPEN)))
+        Ok(self.epoch_at(mailbox)?.map(|(key, _, is_open)| (key, is_open)))
     }
 
     /// Whether a post was stored in a released mailbox, and may yet prove to lie beyond a `Close`.
     pub(crate) fn is_unechoed(self, row: Row) -> Result<bool> {
-        self.0.value("SELECT EXISTS (SELECT 1 FROM unechoed WHERE row = ?)", [row.0])
+        Ok(self.0.db.first_groups().is_unechoed(row)?)
     }
 
     /// Posts whose echo may be what expired have been seen by others, and must not be sent again.
     pub(super) fn forget_echoes(self, mailbox: &MailboxId) -> Result<()> {
         let Some((key, ..)) = self.epoch_at(mailbox)? else { return Ok(()) };
-        self.0.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0]).map(drop)
+        Ok(self.0.db.first_groups().take_unechoed(&key).map(drop)?)
     }
 
     /// Nothing more will come to a released mailbox, so its end is as good as a `Close`.
@@ -156,9 +149,7 @@ impl Groups<'_> {
 
     /// Hears that the worker's own mailbox has been read to its end, and with it every released notice there.
     pub(super) fn move_released(self) -> Result<()> {
-        if self.0.value("SELECT NOT EXISTS (SELECT 1 FROM epochs)", [])?
-            || self.0.db.setting(CAUGHT_UP)? == Some(true)
-        {
+        if self.0.db.first_groups().all()?.is_empty() || self.0.db.setting(CAUGHT_UP)? == Some(true) {
             return Ok(());
         }
         self.0.db.set_setting(CAUGHT_UP, &true)?;
@@ -177,30 +168,30 @@ impl Groups<'_> {
     }
 
     pub(super) fn released_members(self, key: &PublicKey) -> Result<Vec<Address>> {
-        let members = self.0.column("SELECT address FROM members WHERE conversation = ?", [key.0])?;
-        Ok(members.into_iter().map(|key| Address(PublicKey(key))).collect())
+        Ok(self.0.db.first_groups().members(key)?.into_iter().map(Address).collect())
     }
 
     /// Takes someone off the list, unless they were added after `epoch`.
     pub(super) fn unlist_released(self, key: &PublicKey, person: &Address, epoch: u32) -> Result<()> {
-        let sql = "DELETE FROM members WHERE conversation = ? AND address = ? AND since_epoch <= ?";
-        let gone = self.0.execute(sql, (key.0, person.as_bytes(), epoch))?;
-        self.change_released(key, |group| group.member_count = group.member_count.saturating_sub(gone as u32))
+        let gone = self.0.db.first_groups().unlist(key, &person.0, epoch.into())?;
+        self.change_released(key, |group| group.member_count = group.member_count.saturating_sub(gone.into()))
     }
 
     pub(super) fn has_epochs(self, key: &PublicKey) -> Result<bool> {
-        self.0.value("SELECT EXISTS (SELECT 1 FROM epochs WHERE conversation = ?)", [key.0])
+        Ok(self.0.db.first_groups().newest_epoch(key)?.is_some())
     }
 
     pub(super) fn has_open_epoch(self, key: &PublicKey) -> Result<bool> {
-        self.0
-            .value("SELECT EXISTS (SELECT 1 FROM epochs WHERE conversation = ? AND stage = ?)", (key.0, OPEN))
+        Ok(self.0.db.first_groups().has_open_epoch(key)?)
     }
 
     pub(super) fn close_epochs(self, key: &PublicKey) -> Result<()> {
-        let sql = "UPDATE epochs SET stage = ?2 WHERE conversation = ?1 AND stage != ?2 RETURNING mailbox";
-        let closed = self.0.column(sql, (key.0, CLOSED))?;
-        closed.into_iter().try_for_each(|mailbox| self.0.stop_reading(&MailboxId(PublicKey(mailbox))))
+        self.0
+            .db
+            .first_groups()
+            .close_epochs(key)?
+            .iter()
+            .try_for_each(|mailbox| self.0.stop_reading(mailbox))
     }
 
     fn hear_welcome(
@@ -246,8 +237,7 @@ impl Groups<'_> {
                 &About { name, group: Some(Group { membership: Membership::Active, ..group }), ..about },
             )?;
         }
-        let sql = "INSERT OR IGNORE INTO epochs VALUES (?, ?, ?, ?, ?)";
-        tx.execute(sql, (keys.mailbox().as_bytes(), key.0, keys.epoch(), WAITING, tx.seal(keys)))?;
+        tx.db.first_groups().add_epoch(&key, keys.epoch(), &keys.mailbox(), keys)?;
         self.track_if_own(&key)?;
         self.open_next_epoch(&key)
     }
@@ -258,17 +248,13 @@ impl Groups<'_> {
             return Ok(());
         }
         for person in listed {
-            self.0.execute(
-                "INSERT OR IGNORE INTO members VALUES (?, ?, ?)",
-                (key.0, person.as_bytes(), epoch),
-            )?;
+            self.0.db.first_groups().list(key, &person.0, epoch)?;
         }
         // Everyone from an earlier epoch who stayed is on this one's first list, even if its `Close` has expired.
-        let sql = "DELETE FROM members WHERE conversation = ? AND address = ? AND since_epoch < ?";
         for person in
             self.released_members(key)?.iter().filter(|person| !listed.is_empty() && !listed.contains(person))
         {
-            self.0.execute(sql, (key.0, person.as_bytes(), epoch))?;
+            self.0.db.first_groups().unlist(key, &person.0, i64::from(epoch) - 1)?;
         }
         let known = self.released_members(key)?.len() as u32;
         self.change_released(key, |group| {
@@ -277,7 +263,7 @@ impl Groups<'_> {
     }
 
     fn close_epoch(self, key: &PublicKey, mailbox: &MailboxId) -> Result<()> {
-        self.0.execute("UPDATE epochs SET stage = ? WHERE mailbox = ?", (CLOSED, mailbox.as_bytes()))?;
+        self.0.db.first_groups().close_epoch(mailbox)?;
         self.0.stop_reading(mailbox)?;
         self.open_next_epoch(key)
     }
@@ -288,21 +274,20 @@ impl Groups<'_> {
         if group.is_none_or(|group| group.membership != Membership::Active) {
             self.close_epochs(key)?;
         }
-        let sql = "SELECT sealed FROM epochs WHERE conversation = ? AND stage != ? ORDER BY stage DESC, epoch LIMIT 1";
-        if let Some(sealed) = tx.column(sql, (key.0, CLOSED))?.pop() {
-            let keys: GroupKeys = tx.unseal(sealed)?;
-            tx.execute("UPDATE epochs SET stage = ? WHERE mailbox = ?", (OPEN, keys.mailbox().as_bytes()))?;
+        if let Some(keys) = tx.db.first_groups().open_epoch(key)? {
             tx.read_with(&MailboxKeys::Group(keys))?;
         } else {
-            let sql = "SELECT row FROM unechoed JOIN messages USING (row) WHERE unechoed.conversation = ? AND phase = 1 ORDER BY row";
-            tx.column(sql, [key.0])?.into_iter().try_for_each(|row| self.requeue(key, row))?;
-            tx.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0])?;
+            tx.db
+                .first_groups()
+                .take_unechoed(key)?
+                .into_iter()
+                .try_for_each(|row| self.requeue(key, row))?;
         }
         self.get(key)?.map_or(Ok(()), |kept| self.move_if_ready(kept))
     }
 
     fn requeue(self, key: &PublicKey, row: Row) -> Result<()> {
-        self.0.execute("DELETE FROM unechoed WHERE row = ?", [row.0])?;
+        self.0.db.first_groups().forget_echo(row)?;
         self.0.unless_rejected(|| self.0.redirect(row, &Destination::Members(*key))).map(drop)
     }
 
@@ -360,17 +345,11 @@ impl Groups<'_> {
         self.0.put_about(key, &about)
     }
 
-    fn epoch_at(self, mailbox: &MailboxId) -> Result<Option<(PublicKey, u32, u8)>> {
-        let sql = "SELECT conversation, epoch, stage FROM epochs WHERE mailbox = ?";
-        Ok(self
-            .0
-            .rows(sql, [mailbox.as_bytes()], |found| {
-                Ok((PublicKey(found.get(0)?), found.get(1)?, found.get(2)?))
-            })?
-            .pop())
+    fn epoch_at(self, mailbox: &MailboxId) -> Result<Option<(PublicKey, u32, bool)>> {
+        Ok(self.0.db.first_groups().epoch_at(mailbox)?)
     }
 
     fn newest_epoch(self, key: &PublicKey) -> Result<u32> {
-        self.0.value("SELECT coalesce(max(epoch), 0) FROM epochs WHERE conversation = ?", [key.0])
+        Ok(self.0.db.first_groups().newest_epoch(key)?.unwrap_or(0))
     }
 }

@@ -2,6 +2,7 @@
 
 use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_group::account::{AccountRecord, Claim, Fact, Subject, Use};
+use swarmpost_store::Setting;
 use swarmpost_wire::record::RecordId;
 
 use super::Groups;
@@ -71,9 +72,9 @@ impl Groups<'_> {
 
     fn adopt_list_state(self) -> Result<()> {
         let tx = self.0;
-        let flag = |name| tx.setting(name).map(|flag| flag == Some(true));
+        let flag = |name| tx.setting(Setting::new(name)).map(|flag| flag == Some(true));
         let (doubts, doubts_answered, is_behind, renewed_at): (u32, u32, bool, Option<WallTime>) =
-            tx.db.setting("list of groups")?.unwrap_or_default();
+            tx.db.setting(Setting::new("list of groups"))?.unwrap_or_default();
         let is_unread = doubts > 0 && doubts_answered == 0 && renewed_at.is_none();
         let is_searching = is_unread || flag("restored, and yet to ask of a loss")?;
         let adopted = ListState {
@@ -88,7 +89,7 @@ impl Groups<'_> {
         };
         self.change_list(|state| *state = adopted)?;
         let made_here: Vec<RecordId> =
-            tx.setting("records of the list that were made here")?.unwrap_or_default();
+            tx.setting(Setting::new("records of the list that were made here"))?.unwrap_or_default();
         let is_anothers =
             self.list_record()?.record().is_some_and(|record| !made_here.contains(&record.id()));
         tx.share(is_anothers.then_some(Fact::RELEASED_DEVICES))

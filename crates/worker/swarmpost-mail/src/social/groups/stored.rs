@@ -2,7 +2,8 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_group::tracker::{Archive, ReleasedArchive, ReleasedTail, ReleasedTracker};
+use swarmpost_group::tracker::{Archive, ReleasedArchive, ReleasedParting, ReleasedTail, ReleasedTracker};
+use swarmpost_store::Setting;
 
 use super::{Groups, Kept, setting};
 use crate::Result;
@@ -12,7 +13,7 @@ const VERSION: u8 = 2;
 /// A group of the first version starts with its founder's key, which is never this.
 const NO_KEY: [u8; 32] = [0; 32];
 /// The setting in which 0.4.0 kept the record by which the worker left.
-const PARTING: &str = "parting from";
+const PARTING: Setting<ReleasedParting> = Setting::new("parting from");
 
 impl Groups<'_> {
     pub(crate) fn get(self, key: &PublicKey) -> Result<Option<Kept>> {
@@ -32,7 +33,7 @@ impl Groups<'_> {
     }
 
     pub(super) fn find_archive(self, key: &PublicKey) -> Result<Option<Archive>> {
-        let parting = self.0.setting(&setting(PARTING, key))?.unwrap_or_default();
+        let parting = self.0.setting(setting(PARTING, key))?.unwrap_or_default();
         Ok(self.0.db.groups().archive(key, |bytes| match bytes {
             [0 | 1, ..] => codec::decode(bytes).map(|old: ReleasedArchive| old.upgrade(parting)),
             _ => codec::decode_versioned(VERSION, bytes),

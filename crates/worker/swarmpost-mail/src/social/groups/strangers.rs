@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Standing, is_time_to_repeat};
-use swarmpost_store::Keys;
+use swarmpost_store::{Keys, Setting};
 use swarmpost_wire::record::RecordPage;
 
 use super::{GroupEventKind, Groups, Notice, Task, TaskName};
@@ -16,7 +16,7 @@ use crate::Result;
 use crate::social::contacts::About;
 use crate::social::is_request;
 
-const SPENT: &str = "spent on strangers' groups";
+const SPENT: Setting<Spent> = Setting::new("spent on strangers' groups");
 /// What all their records may take in a week: enough to join three groups of 20,000.
 const SHARED_BYTES: usize = 2_000_000;
 /// The same in low-data mode: enough to join one of 200.
@@ -122,7 +122,7 @@ impl Groups<'_> {
     }
 
     fn spent(self) -> Result<Spent> {
-        let (now, spent) = (self.0.wall(), self.0.setting::<Spent>(SPENT)?);
+        let (now, spent) = (self.0.wall(), self.0.setting(SPENT)?);
         let spent = spent.filter(|spent| !is_time_to_repeat(spent.since, now));
         Ok(spent.unwrap_or(Spent { since: now, bytes: BTreeMap::new() }))
     }

@@ -5,6 +5,7 @@
 mod account;
 mod deliveries;
 mod feed;
+mod packing;
 
 use crate::{Result, Transaction};
 
@@ -14,6 +15,7 @@ pub(crate) const STEPS: &[Step] = &[
     deliveries::STEP,
     feed::STEP,
     account::STEP,
+    packing::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

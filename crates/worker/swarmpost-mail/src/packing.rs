@@ -1,0 +1,58 @@
+//! The outbox's first stage: messages that a worker has sent off, and that wait to be packed or could not be.
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Message;
+use swarmpost_store::{Preparation, Unqueued};
+
+use crate::{Error, Result, Tx};
+
+/// How much of a text the list holds.
+const START_BYTES_MAX: usize = 4096;
+
+impl Tx<'_> {
+    /// In the order written.
+    pub fn unqueued(&self) -> Result<Vec<Unqueued>> {
+        Ok(self.db.packing().list()?)
+    }
+
+    /// Stores a message that is still to be packed.
+    pub fn keep_unqueued(&self, conversation: &PublicKey, message: &Message, how: Preparation) -> Result<()> {
+        if message.file_name.is_some() {
+            // It lies in the store and its log, and overwriting it takes the log again.
+            self.check_room(3 * message.data.len() as u64)?;
+        }
+        let listed = Unqueued {
+            id: 0,
+            conversation: *conversation,
+            text: message.text[..message.text.floor_char_boundary(START_BYTES_MAX)].to_owned(),
+            file_name: message.file_name.clone(),
+            urgent: message.urgent,
+            bytes: (message.text.len() + message.data.len()) as u64,
+            preparation: how,
+            tries: 0,
+            problem: None,
+        };
+        self.db.packing().add((listed, message.text.clone(), message.data.clone()))?;
+        // That empties the log, which must not hold its only copy.
+        Ok(self.db.erase_after_commit()?)
+    }
+
+    /// The whole message, as it was written.
+    pub fn unqueued_message(&self, id: u64) -> Result<Message> {
+        let (listed, text, data) = self.db.packing().original(id)?.ok_or(Error::NoMessage)?;
+        Ok(Message { text, data, file_name: listed.file_name, urgent: listed.urgent, ..Message::default() })
+    }
+
+    /// Changes what the list says of one, if it is still there.
+    pub fn update_unqueued(&self, id: u64, change: impl FnOnce(&mut Unqueued)) -> Result<()> {
+        let Some(mut listed) = self.unqueued()?.into_iter().find(|one| one.id == id) else { return Ok(()) };
+        change(&mut listed);
+        Ok(self.db.packing().put(&listed)?)
+    }
+
+    /// Removes and overwrites one, since an original may hold a location. Returns whether it was there.
+    pub fn remove_unqueued(&self, id: u64) -> Result<bool> {
+        self.db.erase_after_commit()?;
+        Ok(self.db.packing().remove(id)?)
+    }
+}
