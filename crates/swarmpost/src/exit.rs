@@ -36,6 +36,11 @@ impl Exit {
         Coded { exit: self, message: format!("{message:#}") }.into()
     }
 
+    /// Whether `error` has come from [`Exit::because`].
+    pub fn is_chosen(error: &anyhow::Error) -> bool {
+        error.is::<Coded>()
+    }
+
     /// The code with which `error` ends the program.
     pub fn of(error: &anyhow::Error) -> Self {
         error.downcast_ref::<Coded>().map_or(Self::Failed, |coded| coded.exit)

@@ -25,7 +25,7 @@ pub struct Join {
     /// The invite from the network's operator, or a file that holds it
     #[arg(long, value_name = "FILE_OR_TEXT")]
     invite: String,
-    /// Protect the key and your mail with a passphrase, from SWARMPOST_PASSPHRASE_FILE if that is set, and else the terminal or standard input
+    /// Protect the key and your mail with a passphrase from the terminal or standard input. If SWARMPOST_PASSPHRASE_FILE is set, that is used unasked
     #[arg(long)]
     passphrase: bool,
 }
@@ -35,8 +35,7 @@ pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
         return Err(Error::HomeExists(session.folder.clone()).into());
     }
     let invite = read_invite(&join.invite)?;
-    let passphrase =
-        join.passphrase.then(|| first_passphrase(|| Secrets::open()?.new_passphrase())).transpose()?;
+    let passphrase = first_passphrase(join.passphrase, || Secrets::open()?.new_passphrase())?;
     let identity = Identity::generate(&mut swarmpost_base::system_random());
     print_address(session, &Home::create(&session.folder, identity, &invite, passphrase.as_deref())?, false)?;
     session.output.note(
@@ -48,7 +47,7 @@ pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
 pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
     let identity = secrets.identity()?;
-    let passphrase = join.passphrase.then(|| first_passphrase(|| secrets.new_passphrase())).transpose()?;
+    let passphrase = first_passphrase(join.passphrase, || secrets.new_passphrase())?;
     let reclaimed = Home::reclaim(&session.folder, identity.clone());
     let is_new = reclaimed.is_none();
     let (home, note) = match reclaimed {
@@ -62,7 +61,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 ));
             }
             home.set_passphrase(passphrase.as_deref())?;
-            let lock = if join.passphrase { "under the new passphrase" } else { "without a passphrase" };
+            let lock = if passphrase.is_some() { "under the new passphrase" } else { "without a passphrase" };
             (
                 home,
                 format!("The key is written anew, {lock}. Your mail, contacts and invite are as they were."),
@@ -75,7 +74,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
         ),
     };
     call(session, &home, ask::NoteRestored { is_new })?;
-    if join.passphrase {
+    if passphrase.is_some() {
         files::lock_away(session, &home)?;
     }
     print_address(session, &home, false)?;

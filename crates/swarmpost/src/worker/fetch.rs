@@ -42,7 +42,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     if fetch.follow {
         let following = follow(&client, session.output, &mut printer, &mut warnings);
         let ended = link::until_interrupted::<()>(&client, following).await;
-        printer.finish().await;
+        printer.finish().await.ok();
         // What is not told now is kept for the next command.
         warnings.tell(&client).ok();
         return ended.map(drop);
@@ -64,7 +64,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     if is_fetched {
         warn_of_lost_groups(&client, session.output)?;
     }
-    if fetched.is_ok() && printed == 0 && !session.output.is_json() {
+    if printed? == 0 && fetched.is_ok() && !session.output.is_json() {
         session.output.note("No new messages.");
     }
     fetched

@@ -39,14 +39,20 @@ pub async fn until_interrupted<T>(
     client: &Handle,
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
+    let result = unless_interrupted(work).await;
+    client.clone().close().await;
+    result
+}
+
+pub async fn unless_interrupted<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let result = tokio::select! {
+    tokio::select! {
         result = work => result.map(Some),
         _ = interrupt.recv() => Ok(None),
         _ = terminate.recv() => Ok(None),
-    };
-    client.clone().close().await;
-    result
+    }
 }
 
 pub fn interrupted() -> anyhow::Error {

@@ -1,6 +1,7 @@
 //! Sending and reading mail.
 
 mod account;
+mod batch;
 mod disk;
 mod doctor;
 mod fetch;

@@ -1,11 +1,11 @@
 //! Printing the feed's mail: what is new, once, or all that follows a token.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use serde::Serialize;
 use swarmpost_client::feed::{Cursor, Mark, News, Token, Topic};
 use swarmpost_client::requests as ask;
@@ -49,6 +49,7 @@ impl Printer {
             downloads,
             after: after.map(Mutex::new),
             printed: AtomicUsize::new(0),
+            unwritten: AtomicU64::new(0),
         };
         Ok(Self { writer: Arc::new(writer), turn_wait, under_way: JoinSet::new() })
     }
@@ -79,11 +80,18 @@ impl Printer {
         Ok(tokio::try_join!(working, printing)?.0)
     }
 
-    /// Lets a line that a signal cut into end, and begins no other. Returns how many messages were printed.
-    pub async fn finish(mut self) -> usize {
+    /// Lets a line that a signal cut into end, and begins no other. Returns how many messages were printed,
+    /// unless a file could not be written.
+    pub async fn finish(mut self) -> anyhow::Result<usize> {
         self.writer.out.stop();
         let _ = tokio::time::timeout(LAST_LINE_WAIT, self.under_way.join_next()).await;
-        self.writer.printed.load(Ordering::Relaxed)
+        match self.writer.unwritten.load(Ordering::Relaxed) {
+            0 => Ok(self.writer.printed.load(Ordering::Relaxed)),
+            files => bail!(
+                "{} not written; give `swarmpost save` another folder with --downloads",
+                words::count(files, "file")
+            ),
+        }
     }
 
     async fn print_pages(&mut self) -> anyhow::Result<()> {
@@ -128,6 +136,8 @@ struct Writer {
     /// For a reader that keeps its own place, and so takes no turns.
     after: Option<Mutex<Token>>,
     printed: AtomicUsize,
+    /// How many files the folder has refused, other than for want of room.
+    unwritten: AtomicU64,
 }
 
 #[derive(Serialize)]
@@ -203,7 +213,12 @@ impl Writer {
                 self.output.note(format!("There is no room in {} for the file of #{row}.", folder.display()));
                 Ok(None)
             }
-            path => Ok(Some(path.context("choose another folder with --downloads")?)),
+            Err(error) => {
+                self.output.note(format!("Warning: the file of #{row} stays in the store: {error:#}."));
+                self.unwritten.fetch_add(1, Ordering::Relaxed);
+                Ok(None)
+            }
+            Ok(path) => Ok(Some(path)),
         }
     }
 

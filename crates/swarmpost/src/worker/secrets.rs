@@ -22,11 +22,15 @@ pub fn passphrase() -> anyhow::Result<String> {
     }
 }
 
-/// The passphrase for a home that is being made: the one that later commands will try, if a file is named.
-pub fn first_passphrase(otherwise: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<String> {
-    match std::env::var_os(PASSPHRASE_FILE) {
-        Some(file) => first_line(Path::new(&file)).map_err(|error| Exit::BadInput.because(error)),
-        None => otherwise(),
+/// The passphrase for a home that is being made: the one that later commands will try, if a file is named. Otherwise it
+/// is asked for, if one `is_wanted`.
+pub fn first_passphrase(
+    is_wanted: bool,
+    ask: impl FnOnce() -> anyhow::Result<String>,
+) -> anyhow::Result<Option<String>> {
+    match std::env::var_os(PASSPHRASE_FILE).filter(|file| !file.is_empty()) {
+        Some(file) => first_line(Path::new(&file)).map(Some).map_err(|error| Exit::BadInput.because(error)),
+        None => is_wanted.then(ask).transpose(),
     }
 }
 

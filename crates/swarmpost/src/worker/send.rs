@@ -19,6 +19,8 @@ use crate::exit::Exit;
 /// Enough for a handshake, a first map and a send on a satellite link.
 pub const BRIEF_WAIT: Duration = Duration::from_secs(4);
 const FULL_WAIT: Duration = Duration::from_secs(60);
+/// They are queued in one transaction.
+const FILES_BYTES_MAX: usize = 4 * MESSAGE_BYTES_MAX;
 const MESSAGE_LIMIT: (usize, &str) = (MESSAGE_BYTES_MAX, "a message holds at most 25 MiB");
 const PHOTO_LIMIT: (usize, &str) = (PHOTO_FILE_BYTES_MAX, "a photo is made from at most 100 MiB");
 
@@ -26,39 +28,43 @@ pub const EXAMPLES: &str = "Examples:
   swarmpost send Amina \"Back on Tuesday\"
   swarmpost send \"Well team\" \"The pump\" --photo pump.jpg
   swarmpost send Amina --file survey.csv
-  swarmpost send Amina - --id report-17 --wait < report.txt";
+  swarmpost send Amina - --id report-17 --wait < report.txt
+  swarmpost send --json-lines < reports.jsonl";
 
 #[derive(Args)]
 pub struct Send {
     /// An address, or the name of a contact or group
-    #[arg(value_name = "ADDRESS")]
-    to: String,
+    #[arg(value_name = "ADDRESS", required_unless_present = "json_lines")]
+    to: Option<String>,
     /// The message, or - to read it from standard input. After --, it is always taken as it is
-    #[arg(required_unless_present_any = ["file", "photo"], allow_negative_numbers = true)]
+    #[arg(required_unless_present_any = ["file", "photo", "json_lines"], allow_negative_numbers = true)]
     text: Option<String>,
-    /// Attach a file of up to 25 MiB. Every byte arrives
-    #[arg(long, value_name = "PATH")]
-    file: Option<PathBuf>,
+    /// Attach a file of up to 25 MiB. Every byte arrives. Each of several is a message, and the first has the text
+    #[arg(long, value_name = "PATH", num_args = 1.., allow_negative_numbers = true, group = "files")]
+    file: Vec<PathBuf>,
     /// Attach a picture without its metadata, and scaled down, most often to 1,280 pixels, if it is a still JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
     photo: Option<PathBuf>,
     /// Let --file send a picture or video that may say where it was taken
-    #[arg(long, requires = "file", conflicts_with = "photo")]
+    #[arg(long, requires = "files", conflicts_with = "photo")]
     keep_location: bool,
     /// Have --file send a picture or video at its full size, but without its metadata
-    #[arg(long, requires = "file", conflicts_with_all = ["photo", "keep_location"])]
+    #[arg(long, requires = "files", conflicts_with_all = ["photo", "keep_location"])]
     remove_location: bool,
     /// Send it before other mail, and have it stand out on arrival
     #[arg(long)]
-    urgent: bool,
+    pub urgent: bool,
     /// For a message that mixes a secret with a stranger's words, since its compressed size would hint at the secret
     #[arg(long)]
-    no_compress: bool,
+    pub no_compress: bool,
     /// Any name for this message. However often it is sent under the same one, it is shown once
     #[arg(long, allow_hyphen_values = true)]
     id: Option<String>,
+    /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `id` and `urgent`
+    #[arg(long, group = "files", conflicts_with_all = ["to", "text", "photo", "id"])]
+    json_lines: bool,
     #[command(flatten)]
-    delivery: Delivery,
+    pub delivery: Delivery,
 }
 
 #[derive(Args, Clone, Copy)]
@@ -72,12 +78,16 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    pub fn limit(self) -> Duration {
+        self.timeout.unwrap_or(if self.wait { FULL_WAIT } else { BRIEF_WAIT })
+    }
+
     /// Connects, and gives up on `work` in time. What it was waiting for stays in the outbox.
     pub async fn attempt<T, F>(self, client: &Handle, work: impl FnOnce(Duration) -> F) -> anyhow::Result<()>
     where
         F: Future<Output = anyhow::Result<T>>,
     {
-        let limit = self.timeout.unwrap_or(if self.wait { FULL_WAIT } else { BRIEF_WAIT });
+        let limit = self.limit();
         if limit.is_zero() {
             return Ok(());
         }
@@ -93,29 +103,72 @@ struct Tried {
     is_turned_away: bool,
 }
 
-pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
-    let message = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
-    let pack = |message: &Message| Packed::with_compression(message, !send.no_compress).map_err(Error::from);
-    let packed = pack(&message)?;
+pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
+    if send.json_lines {
+        return super::batch::send_lines(session, send).await;
+    }
+    // `--file PATH TEXT`.
+    if let (None, [_, last]) = (&send.text, &send.file[..])
+        && last.symlink_metadata().is_err()
+        && let Some(text) = last.to_str()
+    {
+        session.output.note("The last word after --file names no file, so it is taken as the text.");
+        send.text = Some(text.to_owned());
+        send.file.pop();
+    }
+    let messages = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
+    let mut rows = Vec::new();
+    queue_and_report(session, &send, &messages, &mut rows).await.map_err(|error| tell_queued(&rows, error))
+}
+
+/// For a failure that came after the commit. Its reader would otherwise send the messages again.
+pub fn tell_queued(rows: &[Row], error: anyhow::Error) -> anyhow::Error {
+    let queued = match rows {
+        _ if Exit::is_chosen(&error) => return error,
+        [] => return error,
+        [row] => format!("#{row} is"),
+        _ => format!("{} are", words::count(rows.len() as u64, "message")),
+    };
+    Exit::Unknown.because(format!("{queued} queued, and tried whenever you connect. After that: {error:#}"))
+}
+
+/// `rows` gets each message as soon as it is queued.
+async fn queue_and_report(
+    session: &Session,
+    send: &Send,
+    messages: &[Message],
+    rows: &mut Vec<Row>,
+) -> anyhow::Result<()> {
+    let post = |message: &Message| {
+        let name = message.file_name.as_ref().filter(|_| messages.len() > 1);
+        // A blank one stays so, and is refused.
+        let label = |id: &String| {
+            name.filter(|_| !id.trim().is_empty()).map_or(id.clone(), |name| format!("{id}/{name}"))
+        };
+        let (to, label) = (ask::Who::Named(send.to.clone().unwrap_or_default()), send.id.as_ref().map(label));
+        Ok::<_, Error>(ask::Post { to, packed: Packed::with_compression(message, !send.no_compress)?, label })
+    };
+    let posts = messages.iter().map(post).collect::<Result<_, _>>()?;
     let client = session.offline()?;
-    let mut tried = try_to_send(&client, &send, packed).await;
-    let taken = tried.as_ref().ok().map(|tried| tried.row);
+    let mut tried = try_to_send(&client, send.delivery, posts, rows).await;
+    let taken = tried.as_ref().ok().map(|tried| tried[0].row);
     let is_refused = match &tried {
-        Ok(tried) => client.call(ask::GetEntry { row: tried.row })?.loss == Some(Loss::IdTaken),
+        Ok(tried) => client.call(ask::GetEntry { row: tried[0].row })?.loss == Some(Loss::IdTaken),
         Err(error) => matches!(
             error.downcast_ref(),
             Some(Error::Input(InputError::IdReused(_) | InputError::IdRetired))
         ),
     };
     // Its ID may stand for this very picture, as an earlier release scaled it.
-    if is_refused && let Some(former) = former_photo(&send) {
-        let former = pack(&Message { text: message.text, urgent: message.urgent, ..former })?;
-        if let Ok(again) = try_to_send(&client, &send, former).await {
+    if is_refused && let Some(former) = former_photo(send) {
+        let former = post(&Message { text: messages[0].text.clone(), urgent: send.urgent, ..former })?;
+        if let Ok(again) = try_to_send(&client, send.delivery, vec![former], rows).await {
             taken.map_or(Ok(()), |row| client.call(ask::DeleteEvenUnsent { row }))?;
             tried = Ok(again);
         }
     }
-    report(session, &client, &send, tried?)
+    // Each is reported, and the first failure gives the exit code.
+    Vec::from_iter(tried?.into_iter().map(|one| report(session, &client, send, one))).into_iter().collect()
 }
 
 fn former_photo(send: &Send) -> Option<Message> {
@@ -124,16 +177,30 @@ fn former_photo(send: &Send) -> Option<Message> {
     Message::former_photo(&path.file_name()?.to_string_lossy(), &picture)
 }
 
-async fn try_to_send(client: &Handle, send: &Send, packed: Packed) -> anyhow::Result<Tried> {
-    let (row, group) =
-        client.call(ask::Post { to: ask::Who::Named(send.to.clone()), packed, label: send.id.clone() })?;
+async fn try_to_send(
+    client: &Handle,
+    delivery: Delivery,
+    posts: Vec<ask::Post>,
+    rows: &mut Vec<Row>,
+) -> anyhow::Result<Vec<Tried>> {
+    let queued = client.call(ask::PostAll { posts }).map_err(doubt_queueing)?;
+    let group = queued[0].1;
+    *rows = queued.into_iter().map(|(row, _)| row).collect();
     let owed = || group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }));
-    let look = || client.call(ask::GetLine { row });
+    let mut is_unsent = false;
+    client.each_line(rows, |line| {
+        is_unsent |= line.latest_state().is_unsent();
+        Ok::<_, Error>(())
+    })?;
     let mut is_turned_away = false;
-    if look()?.latest_state().is_unsent() || owed()?.iter().any(|one| !one.held) {
+    if is_unsent || owed()?.iter().any(|one| !one.held) {
         let wait = async |limit: Duration| {
             let began = Instant::now();
-            let is_saved = client.wait_saved(row, limit).await? == State::Saved;
+            let mut is_saved = true;
+            for &row in rows.iter() {
+                is_saved = is_saved
+                    && client.wait_saved(row, limit.saturating_sub(began.elapsed())).await? == State::Saved;
+            }
             // A post reaches nobody who has not been invited. What is left of that is named below.
             if let Some(group) = group.filter(|_| is_saved) {
                 let _ =
@@ -144,9 +211,19 @@ async fn try_to_send(client: &Handle, send: &Send, packed: Packed) -> anyhow::Re
             is_turned_away = matches!(link, Ok(Err(Error::BadPass)));
             Ok(())
         };
-        send.delivery.attempt(client, wait).await?;
+        delivery.attempt(client, wait).await?;
     }
-    Ok(Tried { row, group, is_turned_away })
+    Ok(rows.iter().map(|&row| Tried { row, group, is_turned_away }).collect())
+}
+
+/// An owner may have committed just before it was lost.
+pub fn doubt_queueing(error: Error) -> anyhow::Error {
+    match error {
+        Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. } | Error::RoundProxy => {
+            error.into()
+        }
+        error => anyhow::anyhow!("{error}. Before sending it again, see whether `swarmpost outbox` lists it"),
+    }
 }
 
 fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyhow::Result<()> {
@@ -181,7 +258,7 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
             Err(Exit::BadInput.because(format!("{reason}; choose another")))
         }
         LineState::Failed => {
-            anyhow::bail!("the message was damaged on this device; send it again")
+            Err(Exit::Failed.because("the message was damaged on this device; send it again"))
         }
         // Not a refusal: an attempt from before the pass was revoked may have arrived.
         LineState::Queued | LineState::Unknown if is_turned_away && send.delivery.wait => {
@@ -195,9 +272,7 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
         LineState::Cancelled if line.reason.is_some() => {
             Err(Exit::Unknown.because(format!("it was {outcome}")))
         }
-        LineState::Cancelled => {
-            anyhow::bail!("it was cancelled")
-        }
+        LineState::Cancelled => Err(Exit::Failed.because("it was cancelled")),
         LineState::Refused => Err(Exit::Refused.because(outcome)),
         _ if send.id.is_none() => Err(Exit::Unknown
             .because(format!("not confirmed in time; sending it again with --id {} is safe", line.id))),
@@ -212,20 +287,35 @@ fn has_ended_options() -> bool {
         && words.windows(2).any(|pair| pair[0] != "--id" && pair[1] == "--")
 }
 
-fn compose(send: &Send) -> anyhow::Result<Message> {
-    let text = match send.text.as_deref() {
+fn compose(send: &Send) -> anyhow::Result<Vec<Message>> {
+    let mut text = match send.text.as_deref() {
         Some("-") if !has_ended_options() => {
             String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
                 .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))?
         }
         text => text.unwrap_or_default().to_owned(),
     };
-    if text.is_empty() && send.text.as_deref() == Some("-") && send.file.is_none() && send.photo.is_none() {
+    if text.is_empty() && send.text.as_deref() == Some("-") && send.file.is_empty() && send.photo.is_none() {
         anyhow::bail!("standard input is empty, so there is nothing to send");
     }
+    let (mut messages, mut bytes) = (Vec::new(), 0);
+    for place in 0..send.file.len().max(1) {
+        let attached = attach(send, send.file.get(place).map(PathBuf::as_path))?;
+        bytes += attached.data.len();
+        anyhow::ensure!(
+            bytes <= FILES_BYTES_MAX,
+            "one `send` takes at most 100 MiB of files; --json-lines takes any amount"
+        );
+        messages.push(Message { text: std::mem::take(&mut text), urgent: send.urgent, ..attached });
+    }
+    Ok(messages)
+}
+
+/// A message with the photo or with this file, if there is either.
+pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
     let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let read = |path: &Path, limit| read_bounded(File::open(path), &path.to_string_lossy(), limit);
-    let attached = match (&send.photo, &send.file) {
+    let attached = match (&send.photo, file) {
         (Some(path), _) => Message::photo(&name(path), &read(path, PHOTO_LIMIT)?).map_err(|error| {
             anyhow::anyhow!("cannot send {} as a photo: {error}. --file sends it as it is", path.display())
         })?,
@@ -239,12 +329,13 @@ fn compose(send: &Send) -> anyhow::Result<Message> {
         (None, None) => Message::default(),
     };
     if let Some(warning) = location(&attached.data).warning().filter(|_| !send.keep_location) {
+        let named = attached.file_name.filter(|_| send.file.len() > 1).unwrap_or("this file".into());
         anyhow::bail!(
-            "this file {warning}. Its recipient would learn that. --photo, or --file with --remove-location, \
+            "{named} {warning}. Its recipient would learn that. --photo, or --file with --remove-location, \
              sends it without its metadata, and --file with --keep-location sends it as it is"
         );
     }
-    Ok(Message { text, urgent: send.urgent, ..attached })
+    Ok(attached)
 }
 
 fn read_bounded(

@@ -55,7 +55,11 @@ impl Unfinished {
                 Ok(rustix::fs::linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
             }
             Self::StandIn { file, .. } => {
-                let named = file.take().expect("it is named once").persist_noclobber(path);
+                // Such a folder may have neither hard links nor a rename that refuses to replace. It is locked.
+                if path.symlink_metadata().is_ok() {
+                    return Err(io::ErrorKind::AlreadyExists.into());
+                }
+                let named = file.take().expect("it is named once").persist(path);
                 named.map(drop).map_err(|failure| {
                     *file = Some(failure.file);
                     failure.error

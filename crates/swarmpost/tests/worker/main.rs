@@ -1,5 +1,6 @@
 //! A worker's flows, through the shipped binary and a real local network.
 
+mod batches;
 mod catching_up;
 mod deleting;
 mod disk;

@@ -13,6 +13,20 @@ impl Transaction<'_> {
         Answers(self)
     }
 
+    /// Runs `work`. If that fails, it undoes only what `work` did.
+    pub fn attempt<T, E>(&self, work: impl FnOnce() -> Result<T, E>) -> Result<Result<T, E>> {
+        self.run("SAVEPOINT attempt", [])?;
+        let result = work();
+        // A full disk has undone the whole transaction already.
+        if self.sql().is_autocommit() {
+            return Ok(result);
+        }
+        if result.is_err() {
+            self.run("ROLLBACK TO attempt", [])?;
+        }
+        self.run("RELEASE attempt", []).map(|()| result)
+    }
+
     /// See [`crate::Database::own_version`].
     pub fn own_version(&self) -> u64 {
         self.database.own_version()

@@ -38,8 +38,23 @@ commands!(
     ///
     /// However often it is sent under one `label`, it is shown once.
     fn Post(tx: &Tx, to: Who, packed: Packed, label: Option<String>) -> Result<(Row, Option<PublicKey>)> {
-        let to = to.recipient(tx)?;
-        Ok((tx.post_packed(&to, packed, label.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
+        post(tx, Post { to, packed, label })
+    }
+
+    /// The same for several messages: all, or none.
+    fn PostAll(tx: &Tx, posts: Vec<Post>) -> Result<Vec<(Row, Option<PublicKey>)>> {
+        posts.into_iter().map(|one| post(tx, one)).collect()
+    }
+
+    /// The same, where one that is turned down costs no other.
+    fn PostEach(tx: &Tx, posts: Vec<Post>) -> Result<Vec<Result<Row>>> {
+        let each = posts.into_iter().map(|one| match tx.tables().attempt(|| post(tx, one))? {
+            Err(error @ (Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. })) => {
+                Ok(Err(error))
+            }
+            posted => posted.map(|(row, _)| Ok(row)),
+        });
+        each.collect()
     }
 
     /// Queues a text at once, unless that would overtake a file. Anything else is stored as it is, to be prepared in its
@@ -102,3 +117,8 @@ commands!(
         tx.outgoing().doubt(row)
     }
 );
+
+fn post(tx: &Tx, Post { to, packed, label }: Post) -> Result<(Row, Option<PublicKey>)> {
+    let to = to.recipient(tx)?;
+    Ok((tx.post_packed(&to, packed, label.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
+}
