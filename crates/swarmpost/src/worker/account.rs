@@ -8,7 +8,7 @@ use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use swarmpost_base::NetworkId;
 use swarmpost_client::requests as ask;
-use swarmpost_client::{Error, Home, Identity, Invite, Options};
+use swarmpost_client::{Error, Founder, Home, Identity, Invite, Options};
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
@@ -49,7 +49,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let identity = secrets.identity()?;
     let passphrase = first_passphrase(join.passphrase, || secrets.new_passphrase())?;
     let reclaimed = Home::reclaim(&session.folder, identity.clone());
-    let is_new = reclaimed.is_none();
+
     let (home, note) = match reclaimed {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.
@@ -61,6 +61,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 ));
             }
             home.set_passphrase(passphrase.as_deref())?;
+            call(session, &home, ask::NoteRestored {})?;
             let lock = if passphrase.is_some() { "under the new passphrase" } else { "without a passphrase" };
             (
                 home,
@@ -68,12 +69,16 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
             )
         }
         None => (
-            Home::create(&session.folder, identity, &invite, passphrase.as_deref())?,
+            Home::found(
+                &session.folder,
+                &Founder { identity, invite, is_restored: true },
+                passphrase.as_deref(),
+            )?,
             "Restored. `swarmpost fetch` brings back your contacts and groups, and the mail that has not expired."
                 .to_owned(),
         ),
     };
-    call(session, &home, ask::NoteRestored { is_new })?;
+
     if passphrase.is_some() {
         files::lock_away(session, &home)?;
     }

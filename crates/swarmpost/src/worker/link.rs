@@ -129,7 +129,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
     // The chat page may have ended while it was preparing a photo.
     client.queue_unqueued()?;
-    let (before, was_new) = (client.call(ask::GetStatus {})?.progress, client.call(ask::Unprinted {})?);
+    let (before, since) = (client.call(ask::GetStatus {})?.progress, client.call(ask::GetIntake {})?);
     let unsent =
         [client.call(ask::Outbox { conversation: None })?, client.call(ask::UnreportedFailures {})?].concat();
     client.call(ask::ReadList {})?;
@@ -147,13 +147,12 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (sent, failed) = client.call(ask::Outcomes { rows: unsent })?;
     let failed = BTreeSet::from_iter(failed.into_iter().chain(client.call(ask::UnreportedFailures {})?));
     let outbox = after.queued + after.refused + after.unknown + after.held;
-    let new = client.call(ask::Unprinted {})?;
-    let received = new.difference(&was_new).count();
+    let received = client.call(ask::CountReceived { since })?;
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
     let fields =
         json!({ "sent": sent, "received": received, "outbox": outbox, "new": after.new, "bytes": bytes });
-    let next = if !new.is_empty() { " `swarmpost fetch` prints them." } else { "" };
+    let next = if after.new > 0 || received > 0 { " `swarmpost fetch` prints them." } else { "" };
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;
     if let Some(&first) = failed.first() {

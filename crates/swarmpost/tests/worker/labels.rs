@@ -31,6 +31,7 @@ fn a_second_device_is_told_whether_its_message_is_the_one_that_has_the_id() {
     reinstalled.run_with_input(&["restore", "--invite", &world.invite_file()], bob.ok(&["phrase"]));
     assert_eq!(bob.fetch(), ["later"]);
     // A long text travels as a file does, so another device may have lacked it, and its resend undoes the drop.
+    reinstalled.ok(&["sync"]);
     assert!(reinstalled.fetch() == [&first[1][..], "later"]);
 }
 

@@ -10,7 +10,7 @@ use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
 use crate::wreck::{Log, Wreck};
-use crate::{Error, Options, Result, Salvage, Store, StoreMode};
+use crate::{Error, Founder, Options, Result, Salvage, Store, StoreMode, Tx};
 use crate::{database, machine};
 
 /// Two copies, so that damage to one file cannot cost the key.
@@ -46,7 +46,12 @@ impl Home {
         invite: &Invite,
         passphrase: Option<&str>,
     ) -> Result<Self> {
-        let home = Self { path: path.as_ref().to_owned(), identity };
+        Self::found(path, &Founder { identity, invite: invite.clone(), is_restored: false }, passphrase)
+    }
+
+    /// The same, from what [`crate::Founding::check`] gave. A restored device also looks for its groups and contacts.
+    pub fn found(path: impl AsRef<Path>, founder: &Founder, passphrase: Option<&str>) -> Result<Self> {
+        let home = Self { path: path.as_ref().to_owned(), identity: founder.identity.clone() };
         create_folders(&home.path).map_err(at(&home.path))?;
         let lock = home.lock_file()?;
         if lock.try_lock().is_err() || Self::exists(&home.path) {
@@ -60,7 +65,7 @@ impl Home {
             return Err(Error::InTheWay(spare));
         }
         home.replace(UNFINISHED_FILE, &[])?;
-        home.start_store(None, Some(invite))?;
+        home.start_store(None, |tx| founder.fill(tx).map(|()| Salvage::default()))?;
         home.set_passphrase(passphrase)?;
         Ok(home)
     }
@@ -282,10 +287,19 @@ impl Home {
             }
         }
         let wreck = Wreck::new(&path, &log).map_err(at(&path))?;
-        self.start_store(Some(&wreck), invite)
+        self.start_store(invite, |tx| {
+            let mut old = self.store_files(STORE_FILE).into_iter().zip(self.names_aside());
+            let set_aside = old.find_map(|(from, to)| from.exists().then_some(to));
+            let salvage = Salvage { set_aside, ..tx.salvage(|| wreck.cells(), wreck.is_mixed())? };
+            tx.set_untold_salvage(Some(&salvage)).map(|()| salvage)
+        })
     }
 
-    fn start_store(&self, wreck: Option<&Wreck>, invite: Option<&Invite>) -> Result<Salvage> {
+    fn start_store(
+        &self,
+        invite: Option<&Invite>,
+        fill: impl FnOnce(&Tx) -> Result<Salvage>,
+    ) -> Result<Salvage> {
         let next = self.path.join(NEXT_STORE_FILE);
         for stale in self.store_files(NEXT_STORE_FILE).iter().filter(|file| file.exists()) {
             fs::remove_file(stale).map_err(at(stale))?;
@@ -294,15 +308,7 @@ impl Home {
         let file = private().open(&next).map_err(at(&next))?;
         let store = database::create(&next, self.identity.clone())?;
         let ((salvage, sealed_invite), _) = store.write((Options::default().wall_clock)(), |tx| {
-            let salvage = match wreck {
-                Some(wreck) => {
-                    let mut old = self.store_files(STORE_FILE).into_iter().zip(self.names_aside());
-                    let set_aside = old.find_map(|(from, to)| from.exists().then_some(to));
-                    let salvage = Salvage { set_aside, ..tx.salvage(|| wreck.cells(), wreck.is_mixed())? };
-                    tx.set_untold_salvage(Some(&salvage)).map(|()| salvage)?
-                }
-                None => tx.create().map(|()| Salvage::default())?,
-            };
+            let salvage = fill(tx)?;
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
             tx.set_invite(&invite)?;
             Ok::<_, Error>((salvage, tx.tables().seal(&invite)))

@@ -5,11 +5,13 @@
 //! [`Core::engine`], after each request that is not a query.
 
 pub mod feed;
+mod founding;
 mod request;
 pub mod requests;
 mod rounds;
 
 pub use ciborium::Value;
+pub use founding::{Founder, Founding};
 use rand::RngExt;
 pub use request::{Call, Context, Key, Kind, Request, decode, encode};
 pub use rounds::Ticket;

@@ -14,6 +14,7 @@ pub const FILE_NAME_BYTES_MAX: usize = 255;
 
 /// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Message {
     /// The sender's own name for it.
     pub label: Option<String>,

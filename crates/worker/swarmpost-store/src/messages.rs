@@ -159,9 +159,17 @@ impl Messages<'_> {
         self.list("new ORDER BY row LIMIT ?", [limit])
     }
 
-    /// All of those, without opening any.
-    pub fn unshown_rows(&self) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM messages WHERE new", [])
+    /// Those of them that came after a place in the order of delivery, without opening any.
+    pub fn unshown_after(&self, delivery: u64) -> Result<Vec<Row>> {
+        self.0.column(
+            "SELECT row FROM messages INDEXED BY messages_by_delivery WHERE delivery > ? AND new",
+            [delivery as i64],
+        )
+    }
+
+    /// The last such place that has been used.
+    pub fn last_delivery(&self) -> Result<u64> {
+        self.0.tally("deliveries")
     }
 
     /// The first `limit` that come after a place in the order of delivery.
@@ -191,7 +199,7 @@ impl Messages<'_> {
 
     /// How many are delivered and not yet handed to a program.
     pub fn unshown_count(&self) -> Result<u64> {
-        self.0.count("messages WHERE new")
+        self.0.tally("new")
     }
 
     /// How many failed before they were saved.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Now, WallTime};
-use swarmpost_mail::social::Progress;
+use swarmpost_mail::social::{InputError, Progress};
 use swarmpost_mail::{DiskBudget, Error, Result, Salvage, Summary, Tx};
 use swarmpost_map::Invite;
 
@@ -84,9 +84,9 @@ commands!(
         tx.set_invite(&parse_invite(&invite)?)
     }
 
-    /// Notes that the key has come from its recovery phrase, into a store that `is_new` or was there before.
-    fn NoteRestored(tx: &Tx, is_new: bool) -> Result<()> {
-        if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
+    /// Notes that the key has come from its recovery phrase, into a store that was there before.
+    fn NoteRestored(tx: &Tx) -> Result<()> {
+        tx.groups().read_list_again()
     }
 
     /// Has the worker's list fetched, even if this device has never had anything to put on it.
@@ -101,5 +101,5 @@ commands!(
 );
 
 pub(crate) fn parse_invite(text: &str) -> Result<Invite> {
-    text.parse::<Invite>().map_err(|error| Error::BadCall(error.to_string()))
+    text.parse::<Invite>().map_err(|error| Error::Input(InputError::Unreadable(error.to_string())))
 }

@@ -9,6 +9,13 @@ use crate::Core;
 use crate::feed::{self, Cursor, News, Page, Token, Topic};
 use crate::request::{commands, controls, queries};
 
+/// What [`GetIntake`] gives.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Intake {
+    delivery: u64,
+    files: BTreeSet<Row>,
+}
+
 controls!(
     /// Up to `limit` pieces of news on a topic. Reading moves no cursor.
     fn ReadFeed((core, now): (&mut Core, Now), topic: Topic, cursor: Cursor, limit: u32) -> Result<Page> {
@@ -24,10 +31,20 @@ queries!(
         feed::read_one(tx, token, only_new)
     }
 
-    /// What `fetch` has yet to print, if only to say that its file is held.
-    fn Unprinted(tx: &Tx) -> Result<BTreeSet<Row>> {
+    /// How far mail has come in, for [`CountReceived`].
+    fn GetIntake(tx: &Tx) -> Result<Intake> {
         let messages = tx.tables().messages();
-        Ok(messages.unshown_rows()?.into_iter().chain(messages.unnoted(u32::MAX)?).collect())
+        Ok(Intake {
+            delivery: messages.last_delivery()?,
+            files: messages.unnoted(u32::MAX)?.into_iter().collect(),
+        })
+    }
+
+    /// How many messages have come since then and are still new, if only as word that their file is held.
+    fn CountReceived(tx: &Tx, since: Intake) -> Result<usize> {
+        let messages = tx.tables().messages();
+        let new = messages.unshown_after(since.delivery)?.into_iter().chain(messages.unnoted(u32::MAX)?);
+        Ok(BTreeSet::from_iter(new).difference(&since.files).count())
     }
 
     /// The messages that have failed, and whose sender has not been answered so.

@@ -129,6 +129,9 @@ pub enum InputError {
     /// As from a variable that was never set. Every message but the first would be discarded as a repeat.
     #[error("an ID cannot be empty")]
     EmptyId,
+    /// An invite or a recovery phrase is not one.
+    #[error("{0}")]
+    Unreadable(String),
     /// This device's feed has no such entry.
     #[error(
         "that token is not from this home, or is from before a repair or a restored backup; `--after start` gives all that it holds"

@@ -5,6 +5,7 @@
 mod account;
 mod deliveries;
 mod feed;
+mod new_count;
 mod packing;
 
 use crate::{Result, Transaction};
@@ -16,6 +17,7 @@ pub(crate) const STEPS: &[Step] = &[
     feed::STEP,
     account::STEP,
     packing::STEP,
+    new_count::STEP,
 ];
 
 /// One change to the tables, or to what they hold.
