@@ -158,7 +158,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
 - [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
-- [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
@@ -520,6 +519,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1190: after an interrupted eviction, `ok-to-stop` let a needed directory node stop](bug-N1190-ok-to-stop-after-a-cut-eviction.md)
 - [N1200: a command that is given before the restored nodes answer is refused for its key](bug-N1200-early-command-misses-the-earlier-key.md)
 - [N1210: a status from the monitor's folder misses a restore, on a network of the default size](bug-N1210-monitor-cannot-compare.md)
+- [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
 - [N1211: a later disk with an accepted loss wins while the other members are late](bug-N1211-later-disk-wins-while-members-are-late.md)
 - [N1220: an admin to whom the group was a request invited nobody again after a loss](bug-N1220-admin-of-a-request-invites-nobody.md)
 - [N1250: after the repair of a linked store, `delete` named only the link](bug-N1250-linked-store-stays-unnamed.md)

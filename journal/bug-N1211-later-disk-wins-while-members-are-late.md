@@ -11,6 +11,6 @@ The other four were off for `replace_after`, were declared lost, or started with
 
 **Fix.** That fix is undone. Counting a running member with no copy as a holder would have mended only one of the three cases.
 
-**Cost.** The rest of N952 is open again. It stops the directory, and loses nothing.
+**Cost.** The rest of N952 was open again, until epochs closed it.
 
 **Tests.** `a_later_disk_with_an_accepted_loss_costs_no_mail_while_…`, in the simulator's schedules, and `regressions/operator/later_disk_wins_while_members_are_late`.

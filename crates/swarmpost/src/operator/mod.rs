@@ -115,7 +115,7 @@ pub enum NetworkCommand {
     /// Give a verdict, and then only the exceptions
     Status {
         /// Wait this long for every node to be ready and every move to end, such as 2m
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = swarmpost_base::durations::parse)]
         wait: Option<Duration>,
     },
     /// One line for each site, with what its loss would do
