@@ -11,8 +11,8 @@ use swarmpost_map::OnionKey;
 use zeroize::Zeroizing;
 
 use crate::PeelError;
-use crate::layer::{Cipher, Layer, MEMBER_INFO, TAG_BYTES, header_name};
-use crate::replay::ReplayRecord;
+use crate::layer::{Cipher, HeaderName, Layer, MEMBER_INFO, TAG_BYTES, header_name};
+use crate::replay::{self, ReplayRecord};
 
 const VERSION: u8 = 1;
 /// Version 1 has only the newest key's age.
@@ -34,7 +34,6 @@ pub struct Keyring {
     /// Oldest first.
     keys: Vec<Key>,
     aged_at: Option<Moment>,
-    peeled_total: u64,
 }
 
 struct Key {
@@ -85,7 +84,7 @@ impl Keyring {
                 Ok(Key::new(serial, secret, ReplayRecord::open(disk.clone(), replay_path(serial))?))
             })
             .collect::<io::Result<_>>()?;
-        let mut keyring = Self { disk, keys, aged_at: None, peeled_total: 0 };
+        let mut keyring = Self { disk, keys, aged_at: None };
         if keyring.keys.is_empty() {
             keyring.add_key(random.random(), random)?;
             // Starting at a random age staggers the fleet's rotations.
@@ -94,6 +93,7 @@ impl Keyring {
         } else {
             keyring.read_ages()?;
         }
+        replay::fill_reserve(&*keyring.disk).ok();
         Ok(keyring)
     }
 
@@ -129,18 +129,25 @@ impl Keyring {
             tracing::warn!(%error, "could not store the onion keys; keeping the old ones");
         }
         self.write_ages();
+        replay::fill_reserve(&*self.disk).ok();
         now + AGE_WRITE_INTERVAL
     }
 
-    /// How many onions it has peeled since it was opened.
-    pub fn peeled_total(&self) -> u64 {
-        self.peeled_total
-    }
-
-    /// Work for any thread, after which no power cut makes it forget the onions peeled so far.
-    pub fn sync_replays(&mut self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
-        let files: Vec<_> = self.keys.iter_mut().filter_map(|key| key.seen.file_to_sync()).collect();
-        move || files.iter().try_for_each(|file| file.sync())
+    /// Work for any thread. If it succeeds, no power cut makes the keyring forget these onions, which it has peeled.
+    pub fn record_for_good(
+        &mut self,
+        onions: &[HeaderName],
+    ) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let mut write = || -> io::Result<Vec<_>> {
+            self.keys.iter_mut().map(|key| key.seen.write_again(onions)).collect()
+        };
+        let files = write().or_else(|error| match error.kind() {
+            io::ErrorKind::StorageFull => {
+                replay::spend_reserve(&*self.disk, onions.len()).and_then(|()| write())
+            }
+            _ => Err(error),
+        });
+        move || files?.iter().flatten().try_for_each(|file| file.sync())
     }
 
     /// An opener with the keys of this moment.
@@ -176,7 +183,6 @@ impl Keyring {
         Cipher::for_payload(seed).open(&mut payload).ok_or(PeelError::Unreadable)?;
         payload.truncate(payload.len() - TAG_BYTES);
         key.seen.insert(&name);
-        self.peeled_total += 1;
         Ok((Layer { seed: Zeroizing::new(*seed), name }, rest.to_vec(), payload.freeze()))
     }
 

@@ -122,6 +122,7 @@ impl Keyring {
 impl Opened {
     fn new(layer: &Layer, payload: &[u8], random: &mut impl CryptoRng) -> Self {
         let writer = ReplyWriter {
+            onion: layer.name,
             sealer: LayerSealer::new(layer, random),
             sealed: VecDeque::new(),
             pending: Vec::new(),
@@ -154,6 +155,8 @@ fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest,
 /// Write while it [`has_room`](Self::has_room), then send what [`next_frame`](Self::next_frame) yields. Used so, frames
 /// of a backlog are full, and only the last one is padded.
 pub struct ReplyWriter {
+    /// Names the onion that it answers.
+    pub onion: HeaderName,
     sealer: LayerSealer,
     /// Full frames that have been charged, and not yet yielded.
     sealed: VecDeque<Back>,

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use fastbloom::BloomFilter;
-use swarmpost_disk::{Disk, File};
+use swarmpost_disk::{Disk, File, PAGE_BYTES};
 
 use crate::layer::HeaderName;
 
@@ -15,6 +15,9 @@ const READ_BYTES: u64 = 256 * 1024;
 /// A start refills the filters with at most this many tags. Each costs a quarter of a microsecond.
 const TAGS_PER_SNAPSHOT: u64 = if cfg!(test) { 10_000 } else { 1 << 20 };
 const SNAPSHOT_VERSION: u64 = 1;
+/// Holds room for the tags of refused onions, so that a node can still say that its disk is full.
+const RESERVE_PATH: &str = "reserve";
+const RESERVE_BYTES: usize = 128 * 1024;
 
 /// A chain of Bloom filters, each as large as all before it, a file of tags to refill them from, and a snapshot that
 /// spares most of the refilling.
@@ -28,7 +31,6 @@ pub struct ReplayRecord {
     capacity: u64,
     file: Arc<dyn File>,
     file_bytes: u64,
-    synced_bytes: u64,
     unwritten: Vec<u8>,
     count_at_snapshot: u64,
 }
@@ -74,7 +76,6 @@ impl ReplayRecord {
             capacity: 0,
             file,
             file_bytes: 0,
-            synced_bytes: 0,
             unwritten: VERSION.to_vec(),
             count_at_snapshot: 0,
         }
@@ -116,11 +117,18 @@ impl ReplayRecord {
         }
     }
 
-    /// Writes new tags out, and returns their file if it has grown since it was last returned.
-    pub fn file_to_sync(&mut self) -> Option<Arc<dyn File>> {
-        self.write_out();
-        (std::mem::replace(&mut self.synced_bytes, self.file_bytes) < self.file_bytes)
-            .then(|| self.file.clone())
+    /// Appends the tags of those of `names` that it holds, and returns the file to sync. Their first write may have failed.
+    pub fn write_again(&mut self, names: &[HeaderName]) -> io::Result<Option<Arc<dyn File>>> {
+        let tags = Vec::from_iter(
+            names.iter().filter(|name| self.contains(name)).map(|name| tag(name).to_le_bytes()),
+        );
+        if tags.is_empty() {
+            return Ok(None);
+        }
+        let bytes = [if self.file_bytes == 0 { &VERSION[..] } else { &[] }, tags.as_flattened()].concat();
+        self.file.write_at(&bytes, self.file_bytes)?;
+        self.file_bytes += bytes.len() as u64;
+        Ok(Some(self.file.clone()))
     }
 
     fn snapshot_path(&self) -> String {
@@ -187,6 +195,21 @@ impl ReplayRecord {
         self.filters.last_mut().expect("pushed above").insert_hash(tag);
         self.count += 1;
     }
+}
+
+pub fn fill_reserve(disk: &dyn Disk) -> io::Result<()> {
+    if disk.size(RESERVE_PATH).is_ok_and(|size| size == RESERVE_BYTES as u64) {
+        return Ok(());
+    }
+    // Not zeros, which some file systems do not store.
+    let mut filling = vec![0; RESERVE_BYTES];
+    blake3::Hasher::new().finalize_xof().fill(&mut filling);
+    disk.open(RESERVE_PATH).or_else(|_| disk.create(RESERVE_PATH))?.write_at(&filling, 0)
+}
+
+pub fn spend_reserve(disk: &dyn Disk, tags: usize) -> io::Result<()> {
+    let bytes = ((1 + tags) * size_of::<u64>()).next_multiple_of(PAGE_BYTES);
+    disk.open(RESERVE_PATH)?.truncate(disk.size(RESERVE_PATH)?.saturating_sub(bytes as u64))
 }
 
 fn tag(name: &HeaderName) -> u64 {

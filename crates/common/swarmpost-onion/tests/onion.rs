@@ -23,6 +23,7 @@ struct World {
     random: Random,
     middle_disk: MemoryDisk,
     middle: Keyring,
+    member_disk: MemoryDisk,
     member: Keyring,
     path: Path,
 }
@@ -32,12 +33,13 @@ impl World {
         let mut random = Random::seed_from_u64(1);
         let middle_disk = MemoryDisk::new();
         let middle = Keyring::open(middle_disk.shared(), &mut random).unwrap();
-        let member = Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
+        let member_disk = MemoryDisk::new();
+        let member = Keyring::open(member_disk.shared(), &mut random).unwrap();
         let path = Path {
             middle: Hop { node: NodeId(1), key: middle.newest() },
             member: Hop { node: NodeId(2), key: member.newest() },
         };
-        Self { random, middle_disk, middle, member, path }
+        Self { random, middle_disk, middle, member_disk, member, path }
     }
 
     fn seal(&mut self, request: &Request, signer: Option<&SigningKey>) -> (Onion, ReplyReader) {
@@ -187,14 +189,28 @@ fn a_replay_is_rejected_after_a_restart_too() {
 
 #[test]
 fn a_replay_is_rejected_after_a_power_cut_once_the_record_is_synced() {
-    let mut world = World::new();
-    let (onion, _) = world.seal(&send(128), None);
-    assert!(world.peel(&onion, 0).is_ok());
-    world.middle.sync_replays()().unwrap();
-    world.middle_disk.power_cut();
-    world.middle = Keyring::open(world.middle_disk.shared(), &mut world.random).unwrap();
-    let again = world.middle.peel_middle(&onion.routes[0].header, onion.payload.clone(), &mut world.random);
-    assert_eq!(again.err(), Some(PeelError::Replayed));
+    for (is_full, has_failed) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new();
+        let (disk, (onion, _)) = (world.member_disk.clone(), world.seal(&send(128), None));
+        let kept =
+            world.middle.peel_middle(&onion.routes[0].header, onion.payload, &mut world.random).unwrap();
+        disk.set_capacity(is_full.then(|| disk.files().iter().map(|(_, bytes)| *bytes).sum()));
+        disk.fail_everything(has_failed);
+        let name = world
+            .member
+            .peel_member(&kept.header, kept.payload.clone(), &mut world.random)
+            .unwrap()
+            .writer
+            .onion;
+        world.member.maintain(Moment(0), None, &mut world.random);
+        assert_eq!(world.member.record_for_good(&[name])().is_err(), has_failed);
+        disk.fail_everything(false);
+        world.member.record_for_good(&[name])().unwrap();
+        disk.power_cut();
+        world.member = Keyring::open(disk.shared(), &mut world.random).unwrap();
+        let again = world.member.peel_member(&kept.header, kept.payload, &mut world.random);
+        assert_eq!(again.err(), Some(PeelError::Replayed));
+    }
 }
 
 /// Only a middle's refusal waits for a sync.

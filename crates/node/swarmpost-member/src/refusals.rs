@@ -17,13 +17,13 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Refusals {
     held: VecDeque<Held>,
-    /// The keyring's count of onions that the fsync under way covers.
-    syncing: Option<(u64, Running<io::Result<()>>)>,
+    syncing: Option<Running<io::Result<()>>>,
 }
 
 struct Held {
     until: Moment,
-    peeled: u64,
+    /// Whether the fsync under way covers it.
+    is_written: bool,
     circuit: Circuit,
     reply: Reply,
 }
@@ -36,8 +36,7 @@ impl Refusals {
     /// Answers a write: at once, unless `reply` refuses some of it.
     pub fn answer(&mut self, cx: &mut Context<'_>, circuit: Circuit, reply: Reply) {
         if matches!(reply, Reply::Declined(_) | Reply::Sent { rest: Some(NotSaved::Refused(_)), .. }) {
-            let (until, peeled) = (cx.now.moment + WAIT_MAX, cx.keyring.peeled_total());
-            self.held.push_back(Held { until, peeled, circuit, reply });
+            self.held.push_back(Held { until: cx.now.moment + WAIT_MAX, is_written: false, circuit, reply });
             self.start_sync(cx);
         } else {
             circuit.answer(cx, &reply);
@@ -46,15 +45,9 @@ impl Refusals {
 
     /// Ends those that need wait no longer.
     pub fn flush(&mut self, cx: &mut Context<'_>) {
-        if let Some((peeled, job)) = &mut self.syncing
-            && let Some(result) = job.take()
-        {
-            // A full disk must still be able to say so.
-            let is_sure = result.err().is_none_or(|error| error.kind() == io::ErrorKind::StorageFull);
-            while let Some(Held { circuit, reply, .. }) =
-                self.held.pop_front_if(|held| held.peeled <= *peeled)
-            {
-                if is_sure { circuit.answer(cx, &reply) } else { circuit::reset(cx, circuit.key) }
+        if let Some(result) = self.syncing.as_mut().and_then(Running::take) {
+            while let Some(Held { circuit, reply, .. }) = self.held.pop_front_if(|held| held.is_written) {
+                if result.is_ok() { circuit.answer(cx, &reply) } else { circuit::reset(cx, circuit.key) }
             }
             self.syncing = None;
         }
@@ -70,8 +63,10 @@ impl Refusals {
 
     fn start_sync(&mut self, cx: &mut Context<'_>) {
         if self.syncing.is_none() && !self.held.is_empty() {
-            let sync = cx.keyring.sync_replays();
-            self.syncing = Some((cx.keyring.peeled_total(), cx.start_job(sync)));
+            self.held.iter_mut().for_each(|held| held.is_written = true);
+            let onions = Vec::from_iter(self.held.iter().map(|held| held.circuit.writer.onion));
+            let sync = cx.keyring.record_for_good(&onions);
+            self.syncing = Some(cx.start_job(sync));
         }
     }
 }
