@@ -7,6 +7,7 @@ pub mod admin;
 mod admission;
 mod changes;
 mod comparison;
+mod damage;
 mod decisions;
 mod departures;
 mod epochs;

@@ -10,6 +10,7 @@ use swarmpost_map::{
 };
 use swarmpost_wire::report::report_interval;
 
+use crate::damage::Damage;
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
@@ -40,6 +41,7 @@ pub(crate) struct Steward {
     unplanned_since: Option<Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
     pace: Pace,
+    damage: Damage,
     slow_sites: SlowSites,
 }
 
@@ -56,6 +58,7 @@ impl Steward {
         if fleet.has_listened(&draft.roster) {
             self.judge_absences(draft, fleet);
             if draft.roster.founded {
+                self.damage.give_up(draft, fleet);
                 self.plan(draft, fleet);
                 draft.start_moves(fleet, &mut self.pace);
                 draft.publish_placements(fleet);
