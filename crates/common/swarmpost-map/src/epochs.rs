@@ -39,12 +39,35 @@ pub struct EpochName(pub [u8; 4]);
 pub struct Epoch {
     /// Its name.
     pub name: EpochName,
-    /// The log index through which it has all earlier mail.
-    pub kept: u64,
+    /// How much earlier mail it has.
+    pub kept: Kept,
     /// When it began.
     pub began: ServedTime,
     /// Set if a loss became known in it.
     pub loss: Option<LossKind>,
+}
+
+/// The log index through which an epoch has all earlier mail, and the last term that it has of the epoch before.
+///
+/// The index is not enough. A log may end in a deposed leader's entries, where a later leader saved others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept(u64);
+
+impl Kept {
+    const INDEX_BITS: u32 = 40;
+
+    /// `term` counts as [`SavedAt::term`] does. `None` stands for any.
+    pub fn new(index: u64, term: Option<u8>) -> Self {
+        Self(term.map_or(0, |term| u64::from(term) + 1) << Self::INDEX_BITS | index)
+    }
+
+    fn index(self) -> u64 {
+        self.0 % (1 << Self::INDEX_BITS)
+    }
+
+    fn term(self) -> u8 {
+        (self.0 >> Self::INDEX_BITS).wrapping_sub(1) as u8
+    }
 }
 
 /// How a loss became known.
@@ -63,6 +86,8 @@ pub enum LossKind {
 pub struct SavedAt {
     /// The shard's epoch.
     pub epoch: EpochName,
+    /// The leader's term, counted from that in which the epoch began.
+    pub term: u8,
     /// No entry of that mail has a higher log index.
     pub index: u64,
     /// When.
@@ -109,19 +134,10 @@ impl Epochs {
         self.after(other.current()).is_some_and(|later| !later.is_empty())
     }
 
-    /// The log index through which a log with these epochs and one with `other` have the same mail.
-    pub fn shared_with(&self, other: &Self) -> u64 {
-        let mut names = self.listed.iter().rev().map(|epoch| epoch.name).chain([self.before]);
-        let since = names.find_map(|name| self.after(name).zip(other.after(name)));
-        since.map_or(0, |(own, theirs)| {
-            own.iter().chain(theirs).fold(u64::MAX, |index, epoch| index.min(epoch.kept))
-        })
-    }
-
     /// Whether the shard lost that mail before it expired.
     pub fn has_lost(&self, saved: SavedAt) -> bool {
         let cut = match self.after(saved.epoch) {
-            Some(later) => later.iter().find(|epoch| epoch.kept < saved.index),
+            Some(later) => cut(later, saved),
             None if Some(saved.time) <= self.forgotten => None,
             // Its whole epoch was given up, and no sooner than this.
             None => match self.listed.first() {
@@ -142,9 +158,7 @@ impl Epochs {
         let told = self.last_loss();
         let untold = told.and_then(|told| self.after(told.name)).unwrap_or(&self.listed);
         match self.after(saved.epoch) {
-            Some(later) => {
-                later.iter().find(|epoch| epoch.kept < saved.index).is_some_and(|cut| untold.contains(cut))
-            }
+            Some(later) => cut(later, saved).is_some_and(|cut| untold.contains(cut)),
             // Older mail may have gone in the loss that is known, or be of an epoch that is no longer listed.
             None => untold.first().is_some_and(|first| {
                 first.began < saved.time || first.began == saved.time && self.before == EpochName::default()
@@ -173,6 +187,12 @@ impl Epochs {
     pub fn note_proof(&mut self) {
         self.listed.last_mut().into_iter().for_each(|epoch| epoch.loss = Some(LossKind::Proven));
     }
+}
+
+/// The first of the epochs after that of `saved` to lack it.
+fn cut(later: &[Epoch], saved: SavedAt) -> Option<&Epoch> {
+    let next = later.first().filter(|epoch| epoch.kept.term() < saved.term);
+    next.or_else(|| later.iter().find(|epoch| epoch.kept.index() < saved.index))
 }
 
 /// How often the directory advances [`Roster::time`].
@@ -230,12 +250,17 @@ mod tests {
     }
 
     fn begin(epochs: &mut Epochs, (name, kept, day): (u8, u64, u32)) {
-        let epoch = Epoch { name: EpochName([name; 4]), kept, began: ServedTime(day * DAY), loss: None };
+        let epoch = Epoch {
+            name: EpochName([name; 4]),
+            kept: Kept::new(kept, Some(3)),
+            began: ServedTime(day * DAY),
+            loss: None,
+        };
         epochs.begin(epoch, Duration::from_hours(14 * 24));
     }
 
     fn saved(name: u8, index: u64, day: u32) -> SavedAt {
-        SavedAt { epoch: EpochName([name; 4]), index, time: ServedTime(day * DAY) }
+        SavedAt { epoch: EpochName([name; 4]), term: 3, index, time: ServedTime(day * DAY) }
     }
 
     #[test]
@@ -244,6 +269,11 @@ mod tests {
         assert!(![saved(0, 50, 0), saved(1, 90, 1), saved(2, 999, 2)].iter().any(|at| epochs.has_lost(*at)));
         assert!([saved(0, 51, 0), saved(1, 91, 1), saved(7, 3, 1)].iter().all(|at| epochs.has_lost(*at)));
         assert!(Epochs::default().has_lost(saved(7, 3, 1)) && !Epochs::default().has_lost(saved(0, 3, 1)));
+    }
+
+    #[test]
+    fn mail_of_a_term_that_the_log_never_saw_is_lost_whatever_its_index() {
+        assert!(epochs(&[(1, 50, 1)]).has_lost(SavedAt { term: 4, ..saved(0, 49, 0) }));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_map::{EpochName, Epochs};
-use swarmpost_replica::History;
+use swarmpost_replica::{History, TERM_JUMP_MIN};
 use swarmpost_wire::{keeping::Age, mail::LossMark};
 
 /// Earlier releases could neither apply its entries nor read extras.
@@ -22,6 +22,14 @@ pub struct Custody {
     pub spent: Vec<EpochName>,
     /// Drawn at the last proof in this history.
     pub mark: Option<LossMark>,
+}
+
+impl Custody {
+    /// `term`, counted from the start of the last epoch. `None` if it is past that epoch.
+    pub fn term_in_epoch(&self, term: u64) -> Option<u8> {
+        const { assert!((u8::MAX as u64) < TERM_JUMP_MIN) };
+        term.saturating_sub(self.term).try_into().ok()
+    }
 }
 
 impl fmt::Debug for Custody {

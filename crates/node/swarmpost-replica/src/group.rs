@@ -55,8 +55,6 @@ pub struct ShardCopy {
     /// Under way once the operator has accepted a loss.
     survey: Option<history::Survey>,
     outgrown_until: Moment,
-    /// Whether the set-aside logs have been looked at, and none reaches further than this one.
-    pub has_best_log: bool,
     /// Whether it has passed the lead on since the node was asked to stop.
     has_handed_over: bool,
     postponed: Option<handover::Postponed>,
@@ -118,7 +116,6 @@ impl ShardCopy {
             declined_lead: false,
             survey: None,
             outgrown_until: Moment::default(),
-            has_best_log: false,
             has_handed_over: false,
             postponed: None,
             disk: persist::Writes::new(&log, recorded),

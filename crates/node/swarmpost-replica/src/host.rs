@@ -6,6 +6,7 @@ mod gathering;
 mod lifecycle;
 mod queries;
 mod salvage;
+mod sealed;
 mod set_aside;
 mod vacancy;
 
@@ -68,6 +69,8 @@ pub struct Replicas {
     copier: background::Copier,
     scrub: background::Scrub,
     salvage: salvage::Salvage,
+    set_aside: SetAside,
+    sealed: sealed::SealedLogs,
     readers_wait: bool,
 }
 
@@ -84,6 +87,9 @@ impl Replicas {
         let tombstones = Tombstone::read_all(&settings, &data)?;
         let (peers, empty_nonce) = (Peers::new(random.random()), random.random());
         let (lost, totals) = (BTreeSet::new(), Totals::default());
+        let (set_aside, mut sealed) =
+            (SetAside::new(settings.clone(), data.clone()), sealed::SealedLogs::default());
+        sealed.unknown.extend(set_aside.unmarked().into_iter().map(|(group, _)| group));
         Ok(Self {
             node: Node {
                 reserve_file: ReserveFile::new(&settings, data.clone()),
@@ -124,6 +130,8 @@ impl Replicas {
             copier: background::Copier::default(),
             scrub: background::Scrub::default(),
             salvage: salvage::Salvage::default(),
+            set_aside,
+            sealed,
             readers_wait: false,
         })
     }
@@ -147,6 +155,10 @@ impl Replicas {
                 return None;
             }
             Event::JobDone(job, _) if self.copier.job_done(job) => return None,
+            Event::JobDone(job, _) if self.sealed.owns(job) => {
+                self.sealed.end_job(now.moment);
+                return None;
+            }
             Event::JobDone(job, _) if self.salvage.owns(job) => {
                 self.end_salvage();
                 return None;
@@ -201,6 +213,7 @@ impl Replicas {
         for id in std::mem::take(&mut self.dirty) {
             self.flush_group(id, io);
         }
+        self.look_at_sealed_logs(io);
         self.start_parked_jobs(io);
         self.start_salvage(io);
         let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io, self.readers_wait);
@@ -354,9 +367,12 @@ impl Replicas {
     }
 
     /// As [`Replicas::accept_loss`], for a group whose plan names the new history, on the one node that is to begin it.
+    ///
+    /// If a log that was set aside reaches further, that is taken back, and the next call goes on from it.
     pub fn go_on_alone(&mut self, group: GroupId) {
-        self.data.remove(&format!("{}/{}", lifecycle::folder(group), set_aside::HANDED_OVER)).ok();
-        self.with_group(group, |group, node| group.go_on_alone(node));
+        if !self.unseal(group) {
+            self.with_group(group, |group, node| group.go_on_alone(node));
+        }
     }
 
     /// While `decline` is set, this node leads the group only if no other will.
@@ -394,14 +410,7 @@ impl Replicas {
         }
         for note in notes {
             let (id, history) = (note.group, note.history);
-            // A founder's damaged entries are served from what is set aside, so that stays there while it asks.
-            if matches!(note.body, Body::Fetch(_)) && note.lacks_voters {
-                self.salvage.fallback.hear_leader(id, from, self.node.now);
-            }
             if let Some(group) = self.groups.get_mut(&id) {
-                if history != group.history() {
-                    self.salvage.fallback.hear_other_history(&note);
-                }
                 let is_admitted = group.end.is_none() && group.admits(&mut self.node, from, &note);
                 if !is_admitted || !note.body.is_for_readers() {
                     self.touch(id);

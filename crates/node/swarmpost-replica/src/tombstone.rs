@@ -8,12 +8,15 @@ use swarmpost_base::{ShardId, codec};
 use swarmpost_disk::{Disk, is_unreadable};
 use swarmpost_log::{with_checksum, without_checksum};
 
+use crate::gaps::Gaps;
 use crate::identity::{History, Identity};
 use crate::membership::Membership;
 use crate::wire::{Position, Whereabouts};
 use crate::{GroupId, Settings};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Releases 0.2.0 to 0.4.0 recorded no gaps.
+const GAPLESS_VERSION: u8 = 2;
 /// Release 0.1.0 recorded no identity.
 const UNNAMED_VERSION: u8 = 1;
 const FOLDER: &str = "tombstones";
@@ -25,6 +28,7 @@ pub struct Tombstone {
     pub membership: Membership,
     /// A committed entry no older than that configuration.
     pub commit: Position,
+    pub gaps: Gaps,
 }
 
 impl Tombstone {
@@ -43,9 +47,18 @@ impl Tombstone {
                 Ok((membership, commit)) => {
                     let identity = Identity::new(settings, group, History::default());
                     // If the disk is too full for this, the next start tries again.
-                    Some(Self { identity, membership, commit }).inspect(|named| drop(named.write(disk)))
+                    Some(Self { identity, membership, commit, gaps: Gaps::default() })
+                        .inspect(|named| drop(named.write(disk)))
                 }
-                Err(_) => codec::decode_versioned(VERSION, bytes).ok(),
+                Err(_) => codec::decode_versioned(GAPLESS_VERSION, bytes)
+                    .map(|(identity, membership, commit)| Self {
+                        identity,
+                        membership,
+                        commit,
+                        gaps: Gaps::default(),
+                    })
+                    .or_else(|_| codec::decode_versioned(VERSION, bytes))
+                    .ok(),
             };
             let own = tombstone.filter(|found| found.identity.why_foreign(settings, group).is_none());
             tombstones.extend(own.map(|tombstone| (group, tombstone)));
@@ -70,6 +83,13 @@ impl Tombstone {
     pub fn buries(&self, history: History, config_index: u64) -> bool {
         self.identity.history.number > history.number
             || (self.identity.history == history && self.membership.index >= config_index)
+    }
+
+    /// Whether the log that was given up cannot have had, or come to have, this committed entry.
+    pub fn contradicts(&self, history: History, Position { index, term }: Position) -> bool {
+        history == self.identity.history
+            && (self.gaps.contains(term)
+                || (1..term).contains(&self.commit.term) && index <= self.commit.index)
     }
 
     pub fn whereabouts(&self) -> Whereabouts {

@@ -279,6 +279,11 @@ impl Body {
         self.is_for_readers() || matches!(self, Self::Gaps { .. })
     }
 
+    /// Whether its sender leads, or wants to.
+    pub fn is_bid(&self) -> bool {
+        matches!(self, Self::Heartbeat(_) | Self::Append(_) | Self::SnapshotPart(_) | Self::Canvass(_))
+    }
+
     /// Whether it only concerns those who read the log. Such notes change none.
     pub fn is_for_readers(&self) -> bool {
         matches!(

@@ -26,6 +26,18 @@ impl World {
             .collect()
     }
 
+    /// Every message that was ever called saved must turn up, though nobody sends it again.
+    pub(crate) fn await_all_that_has_a_stub(&mut self, mailbox: &Mailbox) {
+        self.keep_trying("set-aside mail to be handed over", |world| {
+            world.read_everywhere(mailbox);
+            let mut missing =
+                world.ledger.mailboxes[&mailbox.id].missing(world.time(), world.ledger.retention);
+            missing
+                .find(|id| world.stub(mailbox, *id).is_some())
+                .map_or(Ok(()), |id| Err(format!("{id:?} is lost")))
+        })
+    }
+
     /// Once a mailbox has been read through: the map must come to show all that it has lost, and nothing if it has had no loss.
     pub(crate) fn check_stubs(&mut self, mailbox: &Mailbox) {
         self.keep_trying("the map to tell senders the truth", |world| {
@@ -35,7 +47,13 @@ impl World {
             }
             let is_hidden = |id: &MessageId| world.stub(mailbox, *id).is_some() && !called_lost.contains(id);
             let hidden = account.missing(world.time(), world.ledger.retention).find(is_hidden);
-            hidden.map_or(Ok(()), |id| Err(format!("custody: {id:?} is lost, and its stub does not show it")))
+            hidden.map_or(Ok(()), |id| {
+                Err(format!(
+                    "custody: {id:?} is lost, and {:?} does not show it by {:?}",
+                    world.stub(mailbox, id),
+                    world.network.map.epochs(world.shard_of(mailbox))
+                ))
+            })
         })
     }
 }

@@ -122,7 +122,7 @@ fn a_survivor_takes_its_log_back_if_the_founder_dies_before_it_is_refilled() {
         let founder = world.network().roster.shards[0].founder.unwrap().node();
         let other = survivors[usize::from(survivors[0] == founder)];
         world.wait_for("the other log to be set aside", seconds(30), |world| {
-            match world.copy(other, SHARD) {
+            match world.copy(other, SHARD).filter(|copy| !copy.voters.is_empty()) {
                 Some(copy) => has_begun && copy.history > 0 && (2..100).contains(&copy.synced),
                 None => !has_begun,
             }

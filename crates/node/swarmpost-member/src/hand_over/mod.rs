@@ -38,7 +38,7 @@ pub struct Parcel {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldMail {
     pub mailbox: MailboxId,
-    /// The number of the record that it was posted under, and its tag unless both logs have that record.
+    /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
     pub item: Item,
 }
@@ -131,7 +131,7 @@ impl HandOver {
             _ => return,
         };
         self.items_total += task.mail.drain(..saved.min(task.mail.len())).len() as u64;
-        if saved > 0 {
+        if saved > 0 || task.mail.is_empty() {
             task.tries = 0;
         }
         let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
@@ -139,11 +139,11 @@ impl HandOver {
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
         task.step = Step::Reading(cx.start_job(move || {
             let log = match log {
-                None => folder.open(shard, &name)?.map(|log| OldLog::new(log, &epochs)).transpose()?,
+                None => folder.open(shard, &name)?.map(|(log, _)| OldLog::new(log)),
                 opened => opened,
             };
             match log.filter(|log| !log.is_spent()) {
-                Some(mut log) => log.next_mail().map(|mail| Some((log, mail))),
+                Some(mut log) => log.step(&epochs).map(|mail| Some((log, mail))),
                 None => Ok(folder.mark(&name).map(|()| None)?),
             }
         }));

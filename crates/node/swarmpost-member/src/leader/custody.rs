@@ -2,9 +2,8 @@
 
 use rand::RngExt;
 use swarmpost_base::Extras;
-use swarmpost_map::{Epoch, EpochName, LossKind, SavedAt, ServedTime};
+use swarmpost_map::{Epoch, EpochName, Kept, LossKind, SavedAt, ServedTime};
 use swarmpost_onion::UncheckedRequest;
-use swarmpost_replica::TERM_JUMP_MIN;
 use swarmpost_wire::custody::{CHECKED, EPOCHS, LOST, STUB, Stub};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
@@ -26,7 +25,7 @@ impl Desk<'_> {
     pub fn is_epoch_due(&self) -> bool {
         match self.custody() {
             None => self.published.feature_level.max(self.rules().feature_level) >= FEATURE_LEVEL_MIN,
-            Some(last) => self.leader.term >= last.term + TERM_JUMP_MIN || self.age_after(last) != last.age,
+            Some(last) => last.term_in_epoch(self.leader.term).is_none() || self.age_after(last) != last.age,
         }
     }
 
@@ -44,10 +43,12 @@ impl Desk<'_> {
         let (mut custody, kept) = match self.custody() {
             Some(last) => (last.clone(), self.kept(last)),
             // This log has given no stub, so any that exists is from another.
-            None => (Custody { stub_key: self.leader.random.random(), ..Custody::default() }, 0),
+            None => {
+                (Custody { stub_key: self.leader.random.random(), ..Custody::default() }, Kept::default())
+            }
         };
         let (term, age) = (self.leader.term, self.age_after(&custody));
-        if term >= TERM_JUMP_MIN || age != custody.age {
+        if custody.term_in_epoch(term).is_none() || age != custody.age {
             let kind =
                 if age.history == custody.age.history { LossKind::Restored } else { LossKind::Declared };
             let epoch = Epoch {
@@ -63,13 +64,15 @@ impl Desk<'_> {
         self.propose(&Command::Custody(Box::new(custody))).map(drop)
     }
 
-    /// The index through which the log has all the mail that it ever had.
-    fn kept(&self, last: &Custody) -> u64 {
+    fn kept(&self, last: &Custody) -> Kept {
         let blank = self.ledger.first_blank().filter(|_| self.age().history != last.age.history);
-        self.ledger
-            .last_mail()
-            .max(self.leader.draft.last_mail)
-            .min(blank.map_or(u64::MAX, |index| index - 1))
+        let last_mail = self.ledger.last_mail().max(self.leader.draft.last_mail);
+        let indexes = (1..=self.replicas.last_index(self.shard).unwrap_or(0)).rev();
+        let mut terms = indexes.map_while(|index| self.replicas.term(self.shard, index));
+        Kept::new(
+            blank.map_or(last_mail, |index| last_mail.min(index - 1)),
+            terms.find_map(|term| last.term_in_epoch(term)),
+        )
     }
 
     fn served_time(&self, custody: &Custody) -> ServedTime {
@@ -125,7 +128,8 @@ impl Desk<'_> {
             last = last.max(self.find(&asked.request.mailbox, head)?.map(|place| place.index));
         }
         if let Some(index) = last {
-            let saved = SavedAt { epoch, index, time: self.served_time(custody) };
+            let term = custody.term_in_epoch(self.leader.term).unwrap_or(u8::MAX);
+            let saved = SavedAt { epoch, term, index, time: self.served_time(custody) };
             extras.set(STUB, &Stub::new(&custody.stub_key, saved));
         }
         Ok(extras)

@@ -14,7 +14,6 @@ use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
-use crate::rule::Standing;
 use crate::wire::{Body, Heartbeat, Note, Position, Whereabouts};
 
 /// How long the other copies have to say how far their logs reach, besides two round trips.
@@ -49,59 +48,59 @@ impl ShardCopy {
         self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min)
     }
 
-    /// Says whether `note` may be acted on. If it is of another history, the copy of the earlier one gives way.
+    /// Says whether `note` may be acted on.
     pub fn admits(&mut self, node: &mut Node, from: NodeId, note: &Note) -> bool {
-        let (mine, theirs, lacks_voters) = (self.history(), note.history, !self.has_enough_voters(node));
-        let is_leaders = matches!(note.body, Body::Heartbeat(_) | Body::Append(_) | Body::SnapshotPart(_));
-        let is_bid = is_leaders || matches!(note.body, Body::Canvass(_));
-        if theirs == mine {
-            // A backup from when the history had few voters can elect itself, and has missed all the mail since.
-            if note.lacks_voters && !lacks_voters && is_bid {
+        if note.history != self.history() {
+            self.meet_other_history(node, from, note);
+            return false;
+        }
+        // A backup from when the history had few voters can elect itself, and has missed all the mail since.
+        match (self.has_enough_voters(node), !note.lacks_voters) {
+            (true, false) if note.body.is_bid() => {
                 self.tell_whereabouts(from);
                 return false;
             }
-            if let Body::Where(Whereabouts { commit, holds: true, .. })
-            | Body::Heartbeat(Heartbeat { leader_commit: commit, .. }) = note.body
-                && lacks_voters
-                && !note.lacks_voters
-                && self.lacks(commit)
-            {
-                self.outgrown_until = node.now + OUTGROWN_REST;
-                if self.is_leader() {
-                    self.stand_down(node);
-                }
-            }
-            return true;
+            (false, true) => self.rest_if_outgrown(node, &note.body),
+            _ => {}
         }
-        if node.is_unplanned(&self.plan, theirs) {
-            // Either the plan is on its way, or a restore of everything has given that history up.
-            if !matches!(note.body, Body::Where(_)) {
-                self.tell_whereabouts(from);
+        true
+    }
+
+    fn rest_if_outgrown(&mut self, node: &mut Node, body: &Body) {
+        if let Body::Where(Whereabouts { commit, holds: true, .. })
+        | Body::Heartbeat(Heartbeat { leader_commit: commit, .. }) = *body
+            && self.lacks(commit)
+        {
+            self.outgrown_until = node.now + OUTGROWN_REST;
+            if self.is_leader() {
+                self.stand_down(node);
             }
-            return false;
         }
+    }
+
+    /// The copy of the earlier history gives way, unless the plan has given the later one up too.
+    fn meet_other_history(&mut self, node: &Node, from: NodeId, note: &Note) {
+        let (mine, theirs) = (self.history(), note.history);
+        // Either the plan is on its way, or a restore of everything has given that history up.
+        let is_unplanned = node.is_unplanned(&self.plan, theirs);
         if node.is_unplanned(&self.plan, mine) && theirs.number == self.plan.history {
             self.on_diverged(from);
         }
         // Two copies that were cut off from each other may both have obeyed one order.
         let is_outdone =
-            theirs.number == mine.number && lacks_voters && is_bid && (!note.lacks_voters || theirs > mine);
-        // A copy that is itself being filled may have less than this one, and nobody left to fill it.
-        let may_have_less = matches!(note.standing, Standing::Refilling(_)) && !is_bid;
-        // A copy that makes way for no refill can wait until the new history no longer hangs on its founder.
-        // So can one that was taken back, until a leader comes to fill it: it would only be taken back again.
-        // Damaged entries are served only from what is set aside.
-        let can_wait = note.lacks_voters
-            && !matches!(note.body, Body::Fetch { .. })
-            && (!self.plan.target.contains(&self.me) || (self.has_best_log && !is_leaders));
-        let is_kept = self.is_superseded() && (may_have_less || can_wait || node.are_plans_secondhand);
-        if (theirs.number > mine.number || is_outdone) && self.knows(from) && !is_kept {
+            !self.has_enough_voters(node) && note.body.is_bid() && (!note.lacks_voters || theirs > mine);
+        if is_unplanned || theirs.number < mine.number {
+            if !matches!(note.body, Body::Where(_)) {
+                self.repair.former_holders.extend((!is_unplanned).then_some(from));
+                self.tell_whereabouts(from);
+            }
+        } else if (theirs.number > mine.number || is_outdone)
+            && theirs.number >= self.plan.history
+            && self.knows(from)
+            && !(self.is_superseded() && node.are_plans_secondhand)
+        {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
-        } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
-            self.repair.former_holders.insert(from);
-            self.tell_whereabouts(from);
         }
-        false
     }
 
     pub fn accept_loss(&mut self, node: &mut Node, history_number: u64) {
@@ -127,13 +126,9 @@ impl ShardCopy {
         }
     }
 
-    /// Whether its filling has stopped for good, short of the point at which its history began.
-    pub fn may_have_a_better_log(&self, node: &Node, now: Moment) -> bool {
-        !self.has_best_log
-            && self.plan.history > 0
-            && !self.is_superseded()
-            && self.position(self.last_index()).term < self.history().first_term()
-            && self.can_elect_nobody(node, now)
+    /// The term and index of its last entry. Of two logs, even of different histories, the greater reaches further.
+    pub fn reach(&self) -> (u64, u64) {
+        (self.position(self.last_index()).term, self.last_index())
     }
 
     /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.

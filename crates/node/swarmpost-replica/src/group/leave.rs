@@ -184,6 +184,7 @@ impl ShardCopy {
                 identity: self.disk.recorded.identity,
                 membership: newest.clone(),
                 commit,
+                gaps: self.disk.recorded.gaps.clone(),
             }));
         }
     }

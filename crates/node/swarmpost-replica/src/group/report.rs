@@ -15,9 +15,6 @@ impl ShardCopy {
             let awaited = (!away.is_empty()).then_some(Wait::Witnesses(away));
             return Self::report_unopened(self.id, awaited);
         }
-        if self.may_have_a_better_log(node, now) {
-            return Self::report_unopened(self.id, None);
-        }
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
         } else if self.is_ailing(now) {
@@ -86,7 +83,7 @@ impl ShardCopy {
     }
 
     /// Whether it has no quorum, and awaits nobody who could make one.
-    pub(super) fn can_elect_nobody(&self, node: &Node, now: Moment) -> bool {
+    fn can_elect_nobody(&self, node: &Node, now: Moment) -> bool {
         self.lacks_quorum(node, now)
             && !self.is_leader()
             && !self.lacks_confirmation(node, now)

@@ -114,6 +114,10 @@ pub struct Scrub {
     /// The groups that the pass has yet to finish. They take turns.
     unfinished: VecDeque<GroupId>,
     stepped_at: Moment,
+    /// When the present pass began, and how many have. A process's first may only finish that of the last.
+    began: (Moment, u32),
+    /// Every entry has been read or written since then. Silent damage can be no older.
+    pub whole_since: Option<Moment>,
 }
 
 impl Scrub {
@@ -132,6 +136,7 @@ impl Scrub {
         {
             (self.unfinished, self.next_pass_at) =
                 (groups.keys().copied().collect(), Some(node.now + SCRUB_PERIOD));
+            self.began = (node.now, self.began.1.saturating_add(1));
         }
         let (mut read, mut bytes) = (Vec::new(), 0);
         while bytes < SCRUB_STEP_BYTES
@@ -143,6 +148,11 @@ impl Scrub {
             bytes += scrubbed.bytes;
             read.push(id);
             self.unfinished.extend((!scrubbed.finished).then_some(id));
+        }
+        if let (began, 2..) = self.began
+            && self.unfinished.is_empty()
+        {
+            self.whole_since = Some(began);
         }
         node.totals.scrubbed_bytes += bytes;
         read

@@ -13,6 +13,7 @@ use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
+use super::set_aside::SET_ASIDE;
 use crate::group::{End, ShardCopy};
 use crate::identity::{History, Identity};
 use crate::incarnations::Incarnations;
@@ -22,8 +23,6 @@ use crate::recorded::Recorded;
 use crate::{GROUPS_MAX, GroupId, Io, Plan, Settings, tombstone};
 
 const FOLDER: &str = "groups";
-/// Where logs go that a group cannot use, but that may hold the last copy of something. Only the operator deletes them.
-pub const SET_ASIDE: &str = "set-aside";
 /// The pause before a disk that failed is tried again.
 const REST: Duration = Duration::from_secs(1);
 /// For its file, and for the folder if it is the first.
@@ -180,7 +179,6 @@ impl Replicas {
         let plan = self.plans.get(&id).cloned().unwrap_or_default();
         let mut group = ShardCopy::new(&mut self.node, log, recorded, plan);
         group.decline_lead(&mut self.node, self.declined.contains(&id));
-        group.has_best_log = self.salvage.fallback.end_vacancy(id);
         prepare(&mut group, &mut self.node);
         self.groups.insert(id, group);
         self.touch(id);
@@ -333,6 +331,7 @@ impl Replicas {
             }
             (Some(State::Removing(fate)), Ok(_)) => {
                 self.node.totals.copies_deleted += u64::from(matches!(fate, Fate::Delete));
+                self.sealed.unknown.extend(matches!(fate, Fate::SetAside).then_some(id));
                 self.parked.remove(&id);
                 self.failures.remove(&id);
             }
@@ -352,7 +351,7 @@ impl Replicas {
                 .filter(|left| left.buries(recorded.identity.history, recorded.membership.index))
                 .map(|left| left.identity)
                 // A survivor may have left a new history that had only its founder.
-                .filter(|left| *left == recorded.identity || !self.salvage.fallback.taken_back.contains(&id))
+                .filter(|left| *left == recorded.identity || !self.is_superseded(id, left.history))
         };
         match found {
             Ok(Found::Copy { log, recorded, is_unnamed }) => match has_left(&recorded) {
@@ -439,7 +438,7 @@ pub fn find_copies(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Parked>
     Ok(copies)
 }
 
-pub fn folder(group: GroupId) -> String {
+fn folder(group: GroupId) -> String {
     format!("{FOLDER}/{}", group.0)
 }
 

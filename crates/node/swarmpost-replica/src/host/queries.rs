@@ -7,8 +7,9 @@ use swarmpost_log::{Entry, Log, Snapshot};
 use swarmpost_wire::machine::DISK_STALL;
 use swarmpost_wire::report::{CopyHealth, Reached, ShardReport, Wait};
 
-use super::Replicas;
-use super::lifecycle::{Parked, SET_ASIDE, State};
+use super::lifecycle::{Parked, State};
+use super::set_aside::SET_ASIDE;
+use super::{Replicas, SetAside};
 use crate::group::ShardCopy;
 use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex, Topics};
 
@@ -163,6 +164,11 @@ impl Replicas {
         self.working(group).is_some_and(|group| group.is_current() && group.falls_short_of(entry))
     }
 
+    /// The set-aside folder.
+    pub fn set_aside_logs(&self) -> SetAside {
+        self.set_aside.clone()
+    }
+
     /// Whether a copy that was found on disk has yet to open.
     pub fn is_opening(&self) -> bool {
         self.parked.values().any(Parked::is_opening) || self.groups.values().any(ShardCopy::is_on_trial)
@@ -175,17 +181,15 @@ impl Replicas {
                 if matches!(parked.state, State::Unreadable) { Wait::Unreadable } else { Wait::Stopped };
             ShardCopy::report_unopened(*id, parked.reason.clone().map(wait))
         });
-        let awaited = self.awaited_from_set_aside(now.moment).into_iter();
-        let stopped = stopped.chain(awaited.map(|id| ShardCopy::report_unopened(id, None)));
-        let mut reports: Vec<_> =
-            self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
-        for report in &mut reports {
+        let all = self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped);
+        let mut reports = all.map(|report| (report.shard, report)).collect();
+        self.report_sealed_logs(now.moment, &mut reports);
+        for report in reports.values_mut() {
             if let Some(failure) = self.disk_failure(now.moment, report.shard) {
                 report.health = CopyHealth::Failing(failure);
             }
         }
-        reports.sort_by_key(|report| report.shard);
-        reports
+        reports.into_values().collect()
     }
 
     fn disk_failure(&self, now: Moment, id: GroupId) -> Option<String> {
@@ -220,6 +224,8 @@ impl Replicas {
             ("disk_failures_total", totals.disk_failures),
             ("copies_deleted_total", totals.copies_deleted),
         ];
-        metrics.into_iter().map(|(name, value)| (format!("replica_{name}"), value)).collect()
+        let scrub_age =
+            self.scrub.whole_since.map(|since| ("scrub_age_seconds", (self.node.now - since).as_secs()));
+        metrics.into_iter().chain(scrub_age).map(|(name, value)| (format!("replica_{name}"), value)).collect()
     }
 }

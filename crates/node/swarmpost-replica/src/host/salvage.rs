@@ -1,21 +1,17 @@
 //! Answering for damaged entries from logs that an accepted loss has set aside. They may hold the last sound copy.
 
-mod fallback;
-
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_disk::Disk;
-use swarmpost_log::{Entry, Log};
+use swarmpost_log::Entry;
 use swarmpost_service::{Action, JobId};
 
 use super::Replicas;
-use super::lifecycle::{Found, SET_ASIDE, look_in_folder};
 use crate::wire::{Body, Position};
-use crate::{GroupId, History, Io, Settings};
+use crate::{GroupId, History, Io};
 
 /// The most entries of one group that a job looks for. The rest are asked for again.
 const WANTED_MAX: usize = 64;
@@ -31,12 +27,11 @@ pub struct Salvage {
     wanted: Wanted,
     job: Option<(JobId, mpsc::Receiver<(Asker, Entry)>)>,
     rests_until: Moment,
-    pub fallback: fallback::Fallback,
 }
 
 impl Salvage {
     pub fn owns(&self, job: JobId) -> bool {
-        self.job.as_ref().is_some_and(|(own, _)| *own == job) || self.fallback.owns(job)
+        self.job.as_ref().is_some_and(|(own, _)| *own == job)
     }
 }
 
@@ -47,10 +42,7 @@ impl Replicas {
         asker @ (from, id, history): Asker,
         Position { index, term }: Position,
     ) {
-        let is_member = self
-            .plans
-            .get(&id)
-            .is_some_and(|plan| plan.holders.contains(&from) || plan.target.contains(&from));
+        let is_member = self.plans.get(&id).is_some_and(|plan| plan.has_member(from));
         let is_here = self.log(id).is_some_and(|log| index <= log.last_index() && !log.is_damaged(index));
         if is_member && !is_here && term < history.first_term() && !self.is_superseded(id, history) {
             let wanted = self.salvage.wanted.entry(asker).or_default();
@@ -59,26 +51,19 @@ impl Replicas {
     }
 
     pub(super) fn start_salvage(&mut self, io: &mut Io<'_>) {
-        // One job at a time opens the set-aside logs.
-        if self.salvage.job.is_none() {
-            self.start_fallback(io);
-        }
         let salvage = &mut self.salvage;
-        if salvage.wanted.is_empty()
-            || salvage.job.is_some()
-            || salvage.fallback.is_looking()
-            || self.node.now < salvage.rests_until
-        {
+        if salvage.wanted.is_empty() || salvage.job.is_some() || self.node.now < salvage.rests_until {
             return;
         }
-        let (wanted, disk, settings) =
-            (std::mem::take(&mut salvage.wanted), self.data.clone(), self.node.settings.clone());
+        let (wanted, folder) = (std::mem::take(&mut salvage.wanted), self.set_aside.clone());
         let (sender, found) = mpsc::channel();
         io.last_job.0 += 1;
         salvage.job = Some((*io.last_job, found));
         let job = move || {
             for (asker @ (_, id, history), mut entries) in wanted {
-                for (_, log) in earlier_logs(&settings, &disk, id, history.number) {
+                let names = folder.all().filter(|(group, _)| *group == id);
+                let logs = names.filter_map(|(_, name)| folder.open(id, &name).ok()?);
+                for (log, _) in logs.filter(|(_, own)| own.number < history.number) {
                     entries.retain(|&(index, term)| {
                         let entry = log.entry(index).ok().filter(|entry| entry.term == term);
                         entry.map(|entry| sender.send((asker, entry))).is_none()
@@ -91,9 +76,6 @@ impl Replicas {
     }
 
     pub(super) fn end_salvage(&mut self) {
-        if self.salvage.fallback.is_looking() {
-            return self.end_fallback();
-        }
         let found = Vec::from_iter(self.salvage.job.take().iter().flat_map(|(_, found)| found.try_iter()));
         if found.is_empty() {
             self.salvage.rests_until = self.node.now + REST;
@@ -106,26 +88,4 @@ impl Replicas {
             }
         }
     }
-}
-
-/// This node's logs of `id` from before the history with this number, with their names. Blocks.
-fn earlier_logs<'a>(
-    settings: &'a Settings,
-    disk: &'a Arc<dyn Disk>,
-    id: GroupId,
-    history: u64,
-) -> impl Iterator<Item = (String, Box<Log>)> + 'a {
-    names_set_aside(disk, id).filter_map(move |name| {
-        match look_in_folder(settings, disk.clone(), id, &format!("{SET_ASIDE}/{name}")) {
-            Ok(Found::Copy { log, recorded, .. }) if recorded.identity.history.number < history => {
-                Some((name, log))
-            }
-            _ => None,
-        }
-    })
-}
-
-fn names_set_aside(disk: &Arc<dyn Disk>, id: GroupId) -> impl Iterator<Item = String> + use<> {
-    let names = disk.list(SET_ASIDE).unwrap_or_default();
-    names.into_iter().filter(move |name| name.starts_with(&format!("{}-", id.0)))
 }

@@ -1,52 +1,61 @@
-//! The logs that this node has set aside, for an owner that can still make use of their entries.
+//! The logs that a group cannot use, but that may hold the last copy of something. Only the operator deletes them.
 
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::{Arc, Mutex};
 
 use swarmpost_base::ShardId;
 use swarmpost_disk::Disk;
 use swarmpost_log::Log;
 
-use super::Replicas;
-use super::lifecycle::{Found, SET_ASIDE, look_in_folder};
-use crate::{GroupId, Settings};
+use super::lifecycle::{Found, look_in_folder};
+use crate::{GroupId, History, Settings};
 
-/// An empty file in the folder of a log that the owner has finished with.
-pub const HANDED_OVER: &str = "handed-over";
+pub const SET_ASIDE: &str = "set-aside";
+/// An empty file in the folder of a log whose group has all that it wants of it.
+const MARK: &str = "handed-over";
 
 /// The set-aside folder. It may go to any thread.
 #[derive(Clone)]
 pub struct SetAside {
     settings: Settings,
     disk: Arc<dyn Disk>,
-}
-
-impl Replicas {
-    /// The set-aside folder.
-    pub fn set_aside_logs(&self) -> SetAside {
-        SetAside { settings: self.node.settings.clone(), disk: self.data.clone() }
-    }
+    /// Opening a log tidies its folder, so jobs take turns at that.
+    opening: Arc<Mutex<()>>,
 }
 
 impl SetAside {
+    pub(super) fn new(settings: Settings, disk: Arc<dyn Disk>) -> Self {
+        Self { settings, disk, opening: Arc::default() }
+    }
+
+    /// The group and name of each log.
+    pub(super) fn all(&self) -> impl Iterator<Item = (GroupId, String)> + use<> {
+        let names = self.disk.list(SET_ASIDE).unwrap_or_default().into_iter();
+        names.filter_map(|name| Some((ShardId(name.split_once('-')?.0.parse().ok()?), name)))
+    }
+
     /// The group and name of each log that has not been marked.
     pub fn unmarked(&self) -> Vec<(GroupId, String)> {
-        let names = self.disk.list(SET_ASIDE).unwrap_or_default().into_iter();
-        names
-            .filter(|name| self.disk.size(&format!("{SET_ASIDE}/{name}/{HANDED_OVER}")).is_err())
-            .filter_map(|name| Some((ShardId(name.split_once('-')?.0.parse().ok()?), name)))
-            .collect()
+        self.all().filter(|(_, name)| self.is_unmarked(name)).collect()
+    }
+
+    /// It may also have been deleted.
+    pub(super) fn is_unmarked(&self, name: &str) -> bool {
+        let files = self.disk.list(&format!("{SET_ASIDE}/{name}"));
+        !files.is_ok_and(|files| files.is_empty() || files.iter().any(|file| file == MARK))
     }
 
     /// Opens one, unless it is another network's, group's or node's. Blocks.
-    pub fn open(&self, group: GroupId, name: &str) -> swarmpost_log::Result<Option<Box<Log>>> {
+    pub fn open(&self, group: GroupId, name: &str) -> swarmpost_log::Result<Option<(Box<Log>, History)>> {
+        let _turn = self.opening.lock();
         Ok(match look_in_folder(&self.settings, self.disk.clone(), group, &format!("{SET_ASIDE}/{name}"))? {
-            Found::Copy { log, .. } => Some(log),
+            Found::Copy { log, recorded, .. } => Some((log, recorded.identity.history)),
             Found::Nothing | Found::Foreign(_) => None,
         })
     }
 
     /// Notes that the group has all that it wants of this log. Blocks.
     pub fn mark(&self, name: &str) -> io::Result<()> {
-        self.disk.replace(&format!("{SET_ASIDE}/{name}/{HANDED_OVER}"), &[])
+        self.disk.replace(&format!("{SET_ASIDE}/{name}/{MARK}"), &[])
     }
 }

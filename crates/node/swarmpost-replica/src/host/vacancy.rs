@@ -64,6 +64,12 @@ impl Replicas {
             Body::Canvass(Canvass { config_index, .. }) | Body::Heartbeat(Heartbeat { config_index, .. }) => {
                 config_index
             }
+            Body::AskWhere(theirs)
+                if self.tombstones.get(&id).is_some_and(|left| left.contradicts(history, theirs.last)) =>
+            {
+                self.remove_false_tombstone(from, id);
+                0
+            }
             Body::Append(_) | Body::AskWhere(_) | Body::AskRead { .. } => 0,
             Body::Diverged => return self.remove_false_tombstone(from, id),
             _ => return,
@@ -90,7 +96,6 @@ impl Replicas {
                 commit: Position::default(),
             }),
             Body::Heartbeat(Heartbeat { term, .. }) | Body::Append(Append { term, .. }) => {
-                self.salvage.fallback.hear_leader(id, from, self.node.now);
                 Body::Missing { term }
             }
             _ => return,

@@ -286,27 +286,28 @@ fn founder_gone() -> (Cluster, Note) {
     (cluster, bid)
 }
 
-fn set_aside_and_take_back(cluster: &mut Cluster, bid: &Note) {
-    cluster.deliver_note(1, 2, bid);
-    cluster.until("it to be set aside", ms(50), |cluster| cluster.node(2).log(GROUP).is_none());
-    cluster.until("it to be taken back", secs(10), |cluster| cluster.node(2).log(GROUP).is_some());
-}
-
 #[test]
-fn a_log_that_is_set_aside_just_after_it_was_taken_back_is_taken_back_again() {
+fn a_sealed_log_is_reported_through_restarts_and_is_taken_back_only_to_begin_a_history() {
     let (mut cluster, bid) = founder_gone();
-    (0..3).for_each(|_| set_aside_and_take_back(&mut cluster, &bid));
-}
-
-#[test]
-fn a_log_that_was_taken_back_gives_way_to_a_leader_and_to_no_other_member() {
-    let (mut cluster, bid) = founder_gone();
-    set_aside_and_take_back(&mut cluster, &bid);
-    // What a member says that the founder had filled, and that can lead nothing.
-    for body in [Body::AskWhere(Default::default()), Body::Resigned { term: 1 }] {
-        cluster.deliver_note(3, 2, &Note { body, ..bid.clone() });
-        cluster.run(ms(50));
-        assert!(cluster.node(2).log(GROUP).is_some(), "it is set aside again");
+    let end = cluster.report(2, GROUP).unwrap().last_usable;
+    cluster.deliver_note(1, 2, &bid);
+    for _ in 0..2 {
+        cluster.run(secs(10));
+        let report = cluster.report(2, GROUP).unwrap();
+        assert!(cluster.node(2).log(GROUP).is_none() && report.health.is_stranded());
+        assert_eq!((report.history, report.last_usable), (0, end));
+        cluster.kill([2]);
+        cluster.start([2]);
+        assert!(cluster.report(2, GROUP).is_some(), "it passes for a node without a copy");
     }
-    set_aside_and_take_back(&mut cluster, &bid);
+    cluster.run(ms(50));
+    cluster.give_up_after(9, end.unwrap().1);
+    cluster.act(2, |replicas, _| replicas.go_on_alone(GROUP));
+    cluster.until("it to be taken back", ms(50), |cluster| cluster.node(2).log(GROUP).is_some());
+    // The history for which it made way has been given up in its turn.
+    cluster.deliver_note(1, 2, &bid);
+    cluster.run(ms(50));
+    cluster.act(2, |replicas, _| replicas.go_on_alone(GROUP));
+    cluster.run(ms(50));
+    assert_eq!(cluster.node(2).history(GROUP).unwrap().number, 9);
 }

@@ -1,5 +1,6 @@
 //! More harm than the promises cover, and the operator's way back from each.
 
+mod forks;
 mod last_copies;
 mod returns;
 
@@ -31,6 +32,8 @@ const DISASTERS: &[(&str, Disaster, f64)] = &[
     ("a new history's founder is lost", last_copies::lose_the_founder, 0.03),
     ("former members come back on backups", returns::revive_former_members, 0.03),
     ("later nodes get other numbers", returns::renumber_later_nodes, 0.03),
+    ("a swarm forks", forks::fork_a_swarm, 0.06),
+    ("the whole network is restored, unnoticed", forks::restore_unnoticed, 0.08),
 ];
 
 /// Now and then strikes a new network with one disaster, and sees it healed.

@@ -18,6 +18,7 @@ pub struct Traffic {
     split: Vec<(Mailbox, PartRange)>,
     /// Whether owners drop what they have read. Few do, since that excuses what would otherwise be a loss.
     pub drops: bool,
+    pub only_sends: bool,
     exchanges: Vec<Exchange>,
     workers: Vec<Worker>,
     pub away: Option<Worker>,
@@ -34,6 +35,7 @@ impl Traffic {
             workers,
             mailboxes,
             drops,
+            only_sends: false,
             split: Vec::new(),
             batches: Vec::new(),
             exchanges: Vec::new(),
@@ -70,7 +72,9 @@ impl Traffic {
             0..3 => return world.crash_worker(worker),
             3..5 => return world.set_online(worker, false),
             5..11 => return world.set_online(worker, true),
-            11 => return world.set_receive(worker, Receive::Poll(Duration::from_secs(2))),
+            11 if !self.only_sends => {
+                return world.set_receive(worker, Receive::Poll(Duration::from_secs(2)));
+            }
             12 => Message::file("photo", vec![7; world.pick(&[9_000, 40_000]).unwrap_or_default()]),
             _ => Message::text("Back on Tuesday."),
         };
@@ -90,6 +94,7 @@ impl Traffic {
                     (choose_member(world, &mailbox), Op::Probe(items.iter().map(Item::item_id).collect()));
                 world.ask(member, Request { mailbox: mailbox.id, op }, None)
             }
+            (4..10, _) if self.only_sends => return,
             (4, _) if !self.split.is_empty() => {
                 let (mailbox, range) = world.pick(&self.split).expect("there are some");
                 let (member, op) = (choose_member(world, &mailbox), Op::Parts(vec![range]));

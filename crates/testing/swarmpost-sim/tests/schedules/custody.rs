@@ -132,6 +132,21 @@ fn mail_of_the_last_second_before_three_disks_went_back_is_called_lost() {
 }
 
 #[test]
+fn mail_is_called_lost_and_handed_over_though_the_survivor_has_a_deposed_leaders_entries_in_its_place() {
+    let (mut world, mailbox, [leader, rest @ ..]) = swarm::<5>();
+    world.partition(&[leader], &rest);
+    let unsaved = [(); 8].map(|()| world.item(100));
+    assert_eq!(world.send(leader, &mailbox, &unsaved), Sent::Unknown);
+    let lost = world.save_many(&mailbox, 1);
+    each(&mut world, &rest, World::power_cut);
+    accept_loss(&mut world, &rest, &[leader]);
+    world.wait_for("its sender to be told", seconds(60), |world| world.called_lost(&mailbox) == lost);
+    world.heal();
+    world.run(seconds(5));
+    assert!(world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&lost[0]));
+}
+
+#[test]
 fn mail_that_had_expired_before_its_swarm_burnt_is_not_called_lost_however_long_the_operator_takes() {
     let day = seconds(30);
     let policy = Policy { retention: 14 * day, ..Policy::default() };

@@ -172,6 +172,36 @@ fn damage_that_blocks_a_refill_can_be_given_up_once_no_voter_may_return() {
 }
 
 #[test]
+fn damage_that_blocks_a_refill_is_given_up_unasked_and_a_member_that_returns_makes_it_good() {
+    let (mut world, mailbox, [away, rest @ ..]) = swarm::<5>();
+    let letter = world.item(200);
+    world.save(&mailbox, &letter);
+    let later = world.save_many(&mailbox, 80);
+    world.run(seconds(10));
+    world.power_cut(away);
+    assert!(rest.iter().all(|node| world.damage(*node, &letter.body)));
+    let newcomer = world.join(NodeRole::Storage);
+    world.insist(Request::DeclareLost(vec![away]));
+    world.run(Policy::default().replace_after);
+    assert!(world.status().is_blocked_by_damage(SHARD));
+
+    world.give_up(&[SHARD], &rest);
+    world.expect_stand_ins(&[SHARD]);
+    world.expect_word_of_loss(&[SHARD]);
+    world.wait_for("its sender to be told", seconds(120), |world| {
+        world.called_lost(&mailbox).contains(&letter.id)
+    });
+    let read = world.read(newcomer, &mailbox).ids;
+    assert!(
+        read.ends_with(&later)
+            && !read.contains(&letter.id)
+            && !world.called_lost(&mailbox).contains(&read[0])
+    );
+    world.heal();
+    assert!(world.read(newcomer, &mailbox).ids.contains(&letter.id));
+}
+
+#[test]
 fn a_survivor_for_whom_the_plan_has_no_place_is_still_asked_for_a_damaged_entry() {
     let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
     world.join(NodeRole::Storage);

@@ -172,8 +172,17 @@ fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() 
 
 /// Five suspects, of which the one returned has a tombstone from a future that a restore gave up.
 fn suspects_with_a_lost_tombstone(is_announced: bool) -> (World, NodeId) {
+    suspects_after(is_announced, |_| {}, |_| {})
+}
+
+fn suspects_after(
+    is_announced: bool,
+    in_future: fn(&mut World),
+    after_restore: fn(&mut World),
+) -> (World, NodeId) {
     let (mut world, mailbox, members @ [.., leaver]) = swarm::<5>();
     let backup = world.backup_everything();
+    in_future(&mut world);
     let newcomer = world.join(NodeRole::Storage);
     world.save_many(&mailbox, 20);
     world.retire(leaver);
@@ -184,6 +193,7 @@ fn suspects_with_a_lost_tombstone(is_announced: bool) -> (World, NodeId) {
     if is_announced {
         world.start_new_history();
     }
+    after_restore(&mut world);
     each(&mut world, &members, World::power_cut);
     put_in(&mut world, leaver, &lost_future, is_announced);
     each(&mut world, &members, World::start);
@@ -195,6 +205,21 @@ fn members_get_past_a_lost_futures_tombstone_by_themselves() {
     let (mut world, _) = suspects_with_a_lost_tombstone(true);
     world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
     world.heal();
+}
+
+#[test]
+fn members_that_have_run_since_a_restore_get_past_a_lost_futures_tombstone_with_no_command() {
+    let with_power_cuts = |world: &mut World| {
+        for _ in 0..5 {
+            world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.power_cut(node));
+            world.heal();
+        }
+    };
+    for in_future in [|_: &mut World| {}, with_power_cuts] {
+        let (mut world, _) = suspects_after(false, in_future, World::heal);
+        world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
+        world.heal();
+    }
 }
 
 #[test]
