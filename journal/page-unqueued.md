@@ -13,6 +13,9 @@ A failed send was put back into the box, over whatever had been attached since.
 Such a message says "Preparing", never "Queued", and is lost if the program is ended in those seconds. One that fails stays in its conversation until it is edited or discarded.
 A text with nothing ahead of it is still queued inside its request.
 
+That loss was later judged worse than the writing, so such messages are now stored, in the tables `packing` and `originals`. There are two so that counting a try does not rewrite 100 MB.
+They get no row among the messages until they are packed: one that fails may still be edited, and must leave no gap in its sender's sequence.
+
 ## Urgent marks
 
 Opening a conversation marked all of it read, so an urgent message 60 messages up lost its mark unseen. Scrolling to it on opening would serve only one, and not one that a backlog fills in later.

@@ -4,7 +4,7 @@
 import os
 
 import local_network as kit
-from local_network import CONTROL, Worker, group, need, up, verdict
+from local_network import CONTROL, Worker, need, up, verdict
 from restores import back_up, restore
 from teams import change, sync
 
@@ -12,8 +12,10 @@ need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
 up()
 present, kit.PROGRAM = kit.PROGRAM, os.environ["SWARMPOST_0_3"]
 laptop, member, removed = Worker(), Worker(), Worker()
-group("team", laptop, [member, removed])
-sync(laptop)
+for worker in member, removed:
+    worker("contact", "add", "admin", laptop.address).must()
+change(laptop, "create", "team", member.address, removed.address)
+sync(member, removed, laptop)
 if CONTROL:
     kit.PROGRAM = present
 spare = laptop.restored()

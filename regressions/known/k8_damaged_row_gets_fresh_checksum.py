@@ -13,7 +13,7 @@ sender, reader = Worker(), Worker()
 sender("send", reader.address, "hello", "--id", "report", "--wait").must()
 sent = sender("send", reader.address, "hello", "--id", "report", "--timeout", 0).must()
 need(
-    sent.lines("sent")[0]["state"] == "unknown" and "hello" in reader.fetch(),
+    sent.lines("sent")[0]["resend"] == "unknown" and "hello" in reader.fetch(),
     "the message is not both unknown and delivered",
 )
 
@@ -38,7 +38,7 @@ for member in members[:3]:
     member.stop(signal.SIGKILL)
 time.sleep(4)
 synced = at(sender, "sync", "--timeout", 10)
-states = [line["state"] for line in sender("outbox").lines("message")]
+states = [line["resend"] or line["state"] for line in sender("outbox").lines("message")]
 repaired = at(sender, "repair")
 at(sender, "cancel", 1)
 verdict(

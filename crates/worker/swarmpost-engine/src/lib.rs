@@ -51,10 +51,10 @@ use sender::Sender;
 use timing::{REST, TRY_GAP_MAX};
 
 use swarmpost_mail::Changes;
-use swarmpost_mail::{Error, Event, Result, Store, Tx};
+use swarmpost_mail::{Error, Event, Result, Setting, Store, Tx};
 
 /// The setting that is written, and emptied again, to learn whether a store that has failed has room.
-const ROOM: &str = "room";
+const ROOM: Setting<Vec<u8>> = Setting::new("room");
 const ROOM_BYTES_MAX: usize = 1 << 20;
 
 /// Something that happened on a link.

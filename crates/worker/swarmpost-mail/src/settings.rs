@@ -154,7 +154,7 @@ impl Tx<'_> {
     }
 
     /// Keeps one.
-    pub fn set_setting<T: Serialize>(&self, name: impl Into<Setting<T>>, value: &T) -> Result<()> {
-        Ok(self.db.set_setting(name.into(), value)?)
+    pub fn set_setting<T: Serialize>(&self, name: Setting<T>, value: &T) -> Result<()> {
+        Ok(self.db.set_setting(name, value)?)
     }
 }

@@ -24,12 +24,6 @@ impl<T> Setting<T> {
     }
 }
 
-impl<T> From<&'static str> for Setting<T> {
-    fn from(name: &'static str) -> Self {
-        Self::new(name)
-    }
-}
-
 impl<T> fmt::Display for Setting<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
