@@ -15,7 +15,8 @@ worker("contact", "add", "Jonas", jonas.address).must()
 jonas("group", "create", "team", worker.address, "--wait").must()
 worker("sync").must()
 worker("group", "create", "team", leila.address, "--wait").must()
-need(worker.send("team-2", "for Jonas") and "for Jonas" in jonas.fetch(), "Jonas's group is not `team-2`")
+own = {line["name"]: line["group"]["you_are_admin"] for line in worker("group", "list").must().lines("group")}
+need(own == {"team": True, "team-2": False}, "Jonas's group is not `team-2`")
 local_network.PROGRAM = PROGRAM
 if CONTROL:
     worker("sync").must()

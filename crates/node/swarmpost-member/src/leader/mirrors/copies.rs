@@ -35,7 +35,9 @@ impl Desk<'_> {
                 let mut rest =
                     all.iter().filter_map(|(name, lease)| Some((*name, Summary::of(&lease.held)?)));
                 let copies = rest.by_ref().take(LISTED_AT_ONCE).collect();
-                Answer::Listed { history: self.age().history, copies, is_all: rest.next().is_none() }
+                let epochs = self.custody().map(|custody| custody.epochs.clone()).unwrap_or_default();
+                let history = super::history_with_proofs(self.age().history, &epochs);
+                Answer::Listed { history, copies, is_all: rest.next().is_none() }
             }
             Question::Give(transfer) => {
                 transfer.piece(self.ledger.held(&transfer.mailbox)).map_or(Answer::Refused, Answer::Given)

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, codec};
-use swarmpost_map::Network;
+use swarmpost_map::{Epochs, LossKind, Network};
 use swarmpost_wire::keeping::Age;
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::mail::{Era, Reply};
 
 pub use self::letters::{Answer, Body, Letter};
 use self::peers::Peer;
@@ -42,6 +42,7 @@ pub struct Mirrors {
     candidates: Vec<ShardId>,
     wanted: Vec<Mirror>,
     age: Age,
+    era: Era,
     patient_until: Moment,
     next_survey: Moment,
     peers: BTreeMap<ShardId, Peer>,
@@ -127,7 +128,7 @@ impl Desk<'_> {
         if self.published.feature_level.max(self.rules().feature_level) < FEATURE_LEVEL_MIN {
             return false;
         }
-        let (now, age, network) = (self.now.moment, self.age(), self.network);
+        let (now, age, era, network) = (self.now.moment, self.age(), self.era(), self.network);
         let mirrors = &mut self.leader.mirrors;
         if mirrors.version.is_none() {
             mirrors.candidates = candidates(network, self.shard);
@@ -142,7 +143,7 @@ impl Desk<'_> {
             mirrors.peers = mirrors.candidates.iter().map(|&shard| (shard, Peer::default())).collect();
             (mirrors.age, mirrors.next_survey, mirrors.patient_until) = (age, now, now + RECOVERY_WAIT_MAX);
         }
-        if now >= mirrors.next_survey {
+        if std::mem::replace(&mut mirrors.era, era) != era || now >= mirrors.next_survey {
             mirrors.next_survey = now + SURVEY_INTERVAL;
             mirrors.peers.values_mut().for_each(|peer| peer.refused.clear());
             let all = self.ledger.leases().map(|(mailbox, _)| mailbox);
@@ -150,6 +151,12 @@ impl Desk<'_> {
         }
         true
     }
+}
+
+/// Changes with each loss that a shard has, whether its operator accepted it or a sender proved it.
+fn history_with_proofs(history: u64, epochs: &Epochs) -> u64 {
+    let proven = epochs.last_loss().filter(|epoch| epoch.loss == Some(LossKind::Proven));
+    history ^ u64::from(proven.map_or(0, |epoch| u32::from_le_bytes(epoch.name.0))) << 32
 }
 
 fn candidates(network: &Network, home: ShardId) -> Vec<ShardId> {
@@ -165,8 +172,13 @@ fn candidates(network: &Network, home: ShardId) -> Vec<ShardId> {
 fn choose(network: &Network, home: ShardId, candidates: &[ShardId]) -> Vec<Mirror> {
     let mut swarms = BTreeSet::from([network.map.placement(home).swarm]);
     let apart = candidates.iter().filter(|&&shard| swarms.insert(network.map.placement(shard).swarm));
-    let mirror =
-        |&shard: &ShardId| Mirror { shard, history: Some(network.roster.shards[shard.0 as usize].history) };
+    let mirror = |&shard: &ShardId| Mirror {
+        shard,
+        history: Some(history_with_proofs(
+            network.roster.shards[shard.0 as usize].history,
+            &network.map.epochs(shard),
+        )),
+    };
     match Vec::from_iter(apart.take(MIRRORS).map(mirror)) {
         // Damage to a few disks can cost one shard and spare the next.
         none if none.is_empty() => {

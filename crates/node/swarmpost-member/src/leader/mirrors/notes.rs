@@ -84,7 +84,7 @@ impl Desk<'_> {
                 copy.lacking != held.lacking() && copy.lacking.0 & !held.lacking().0 == 0
             }
             // With no loss since, it has lapsed here.
-            order if held.record().is_none() => order.age.history < age.history,
+            order if held.record().is_none() => order.age < age,
             order => {
                 order.age <= age
                     && (Some(order) > own || order.age < age && copy.id.number > held.id().number)
@@ -140,7 +140,14 @@ impl Desk<'_> {
             return Ok(());
         }
         self.adopt_rules()?;
-        let key = old.as_ref().map_or_else(|| self.leader.random.random(), |old| old.receipt_key);
+        // The shard's key outlasts a restore from before the record, and the note's outlasts the shard.
+        let derive =
+            |key: &[u8]| blake3::derive_key("swarmpost 5 receipt key", &[key, mailbox.as_bytes()].concat());
+        let key = old
+            .as_ref()
+            .map(|old| old.receipt_key)
+            .or(self.custody().map(|custody| derive(&custody.stub_key)));
+        let key = key.unwrap_or_else(|| self.leader.random.random());
         let mut note = self.next_note(mailbox, old.as_ref(), &key);
         if self.is_mirrored(mailbox, &note) {
             (note.former, note.mirrored_keys) = (Vec::new(), note::keys(mailbox, &lease.held));
