@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The note is taken back while the group is a request, so the invitations go once the admin takes it up, as `group vouch` does. It costs nothing.
 
-**Test.** `vouching::an_admin_who_takes_the_group_up_by_vouching_invites_everybody_again` in the simulator's tests of groups, seen to fail without the fix. On real processes: `groups/restored_admin_invites_nobody`.
+**Test.** `vouching::an_admin_who_takes_the_group_up_by_vouching_invites_everybody_again` in the simulator's tests of groups, seen to fail without the fix.

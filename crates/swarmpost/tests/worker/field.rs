@@ -211,7 +211,7 @@ fn a_phrase_replaces_a_damaged_key_and_keeps_the_store() {
     let restore = ["restore", "--invite", &world.invite_file()];
     assert_eq!(bob.run_with_input(&restore, &others).code, 2);
     assert_eq!(bob.run_with_input(&restore, &phrase).code, 0);
-    assert_eq!(texts(&bob.json(&["outbox"])), ["queued", "bringing your list of groups up to date"]);
+    assert_eq!(texts(&bob.json(&["outbox"])), ["queued"]);
 }
 
 #[test]

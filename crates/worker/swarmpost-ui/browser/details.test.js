@@ -38,9 +38,8 @@ test("nothing that a browser records lets another caller in", async (context) =>
 
 test("a note to oneself shows once, and goes whole", async (context) => {
   const { me, page, answer, button, message, open, write } = await start(context);
-  me.run("contact", "add", "Notes", me.address);
-  await open("Notes");
-  await write("Fuel on Friday");
+  me.run("send", me.address, "Fuel on Friday");
+  await open("Fuel on Friday");
   await message("Fuel on Friday").getByText("Saved").waitFor();
   assert.equal(me.run("fetch").length, 1);
   await write("Tyres");

@@ -48,8 +48,8 @@ pub enum Membership {
 impl Tx<'_> {
     /// Names a person, or renames them.
     pub fn add_contact(&self, name: &str, address: &Address) -> Result<()> {
-        self.check_other(address)?;
         self.rivals_for(name, &address.0)?;
+        self.check_other(address)?;
         self.end_names_of(address)?;
         let name = Some(self.free_name(name, &address.0, Use::Contact)?);
         let was_contact = self.is_contact(address)?;

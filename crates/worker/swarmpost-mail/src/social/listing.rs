@@ -361,6 +361,10 @@ pub(super) fn safe_file_name(name: &str) -> String {
         "",
     );
     let options = sanitize_filename::Options { windows: true, truncate: true, replacement: "_" };
-    let safe = sanitize_filename::sanitize_with_options(last.trim_start_matches(['.', '-', ' ']), options);
+    let sanitize = |name: &str| sanitize_filename::sanitize_with_options(name, options.clone());
+    let last = last.trim_start_matches(['.', '-', ' ']);
+    // The library replaces all of a name that starts with a word which Windows reserves, such as `con.pdf`.
+    let is_reserved = last.len() > 1 && sanitize(last) == "_";
+    let safe = if is_reserved { sanitize(&format!("_{last}")) } else { sanitize(last) };
     if safe.is_empty() { "file".to_owned() } else { safe }
 }
