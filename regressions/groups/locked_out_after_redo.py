@@ -25,7 +25,7 @@ change(bob, "add", "team", other.address)
 attend(bob)
 if not CONTROL:
     attend(member)
-attend(ann, ann)
+attend(ann, other, ann)
 need(member.address in team(ann)["members"], "the addition was not made again")
 need(ann.send("team", "afterwards"), "the post was not saved")
 attend(ann, member, member)

@@ -62,7 +62,10 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
     for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
         // No address holds any of these, so it does not matter which one parts the cells, or which are quoted.
         let cells = Vec::from_iter(
-            line.split([',', ';', '\t', '|', '"']).map(str::trim).filter(|cell| !cell.is_empty()),
+            line.split([',', ';', '\t', '|', '"'])
+                .flat_map(|cell| cell.split("  "))
+                .map(str::trim)
+                .filter(|cell| !cell.is_empty()),
         );
         if cells.is_empty() || line.trim_start().starts_with("# ") {
             continue;
@@ -117,6 +120,7 @@ mod tests {
             "ANN\n\n# the depot\n BOB ",
             "Address\rANN\rBOB\r",
             "Staff,,\r\nid,name,address\r\nSP1,\"Doe, Ann\",ANN\r\n,,\r\n#2,Bob,\"BOB\"\r\n",
+            "ANN  you (admin)\nBOB  \n",
             "ANN;Ann\nBOB\tBob\n",
         ] {
             assert_eq!(people(text).unwrap(), [ANN, BOB], "{text}");

@@ -172,16 +172,15 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
 }
 
 #[test]
-#[should_panic(expected = "its posts wait for an admin who never returns")]
-fn open_k41_a_group_of_the_first_release_works_without_its_admin() {
-    let (_folder, _network, [.., dan, _]) = released("0.1.0");
+fn a_member_takes_a_group_of_the_first_release_on_if_its_admin_never_returns() {
+    let (_folder, _network, [_, _, bob, _, dan, _]) = released("0.1.0");
     assert_eq!(dan.fetch(), ["two", "three"]);
     dan.run(&["sync"]);
-    let waiting = texts(&dan.json(&["outbox"]));
-    assert!(
-        !waiting.contains(&"for the orphans".to_owned()),
-        "its posts wait for an admin who never returns"
-    );
+    assert!(dan.run(&["outbox"]).stdout.contains("group create --from"));
+    let members = dan.run(&["group", "members", "Orphans"]).stdout;
+    assert_eq!(dan.run_with_input(&["group", "create", "Heirs", "--from", "-", "--wait"], &members).code, 0);
+    dan.ok(&["group", "move-posts", "Orphans", "Heirs", "--wait"]);
+    assert!(bob.fetch().contains(&"for the orphans".to_owned()));
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub(crate) struct Plan<'a> {
     pub oldest: u32,
     /// Where newcomers begin, if any post has been stored.
     pub start: Option<Start>,
+    /// The charter's.
+    pub nonce: Option<[u8; 16]>,
     /// Lost steps that the author knew, and so is not overtaken by.
     pub known: Vec<IntentId>,
 }
@@ -56,7 +58,7 @@ pub(crate) struct Plan<'a> {
 impl<'a> Plan<'a> {
     /// A record that keeps the mark of `group`.
     pub fn after(group: &Group, me: &'a DeviceKeys, oldest: u32) -> Self {
-        Self { me, mark: group.mark(), oldest, start: None, known: Vec::new() }
+        Self { me, mark: group.mark(), oldest, start: None, nonce: None, known: Vec::new() }
     }
 }
 
@@ -446,6 +448,9 @@ impl Work {
         }
         draft.put_history(&step.seal(&key.1), plan.oldest);
         group.sign_step(&mut draft, &step, &key.1, plan.me);
+        if let (Some(Mark::Disputed(_)), Some(nonce)) = (plan.mark, plan.nonce) {
+            group.claim(&mut draft, nonce, plan.me);
+        }
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
         self.state.count = self.leaves.len() as u32;

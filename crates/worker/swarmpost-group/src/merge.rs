@@ -408,7 +408,7 @@ fn admins(group: &Group) -> BTreeSet<Address> {
 }
 
 /// A record, after the ancestors that it lists.
-fn lineage(held: &Held) -> impl Iterator<Item = RecordId> {
+pub(crate) fn lineage(held: &Held) -> impl Iterator<Item = RecordId> {
     let listed = held.slots().on(HISTORY);
     let listed =
         listed.filter_map(|slot| Some(RecordId { number: slot.index, tag: *slot.data.first_chunk()? }));

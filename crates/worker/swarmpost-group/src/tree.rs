@@ -31,8 +31,20 @@ const STARTS: u32 = 2 * BLOCK_LEAVES;
 /// The fewest members who ask for the same shelves, unless the whole group is smaller.
 const CROWD_MIN: usize = 1024;
 
-/// The number of the first post that may have been stored since a member joined. It holds only in that era.
-pub(crate) type Start = (u64, Era);
+/// The number of the first post that may have been stored since a member joined.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub first: u64,
+    /// A loss can number posts anew. A full group has room for only this much of the era.
+    era: [u8; 2],
+}
+
+impl Start {
+    pub fn new(first: u64, era: Era) -> Self {
+        let hash = *blake3::hash(&codec::encode(&era)).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Self { first, era: if era == Era::default() { [0; 2] } else { hash } }
+    }
+}
 
 /// Whom a leaf is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -278,4 +290,29 @@ fn step(child: &Secret) -> Secret {
 
 fn leaf_info(mailbox: &MailboxId, leaf: u16) -> Vec<u8> {
     codec::encode(&("swarmpost 2 group leaf", mailbox, leaf))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_envelope::Identity;
+    use swarmpost_wire::record::RECORD_BYTES_MAX;
+
+    use super::*;
+    use crate::change::Plan;
+    use crate::{Group, Intent, MEMBERS_MAX, Wish};
+
+    #[test]
+    fn a_full_group_has_room_for_where_each_member_began() {
+        let person = |number: usize| Identity::from_seed(blake3::hash(&number.to_le_bytes()).into());
+        let (me, wish) =
+            (person(0), Wish::Add((1..MEMBERS_MAX).map(|number| person(number).address()).collect()));
+        let group = Group::founding(&me, [0; 16], "all", false);
+        let plan = Plan { start: Some(Start::new(1_000_000, Era::default())), ..Plan::after(&group, &me, 0) };
+        let changed =
+            group.change_by(&plan, &[Intent { id: [0; 8], made_at: 0, wish }], &mut Random::seed_from_u64(1));
+        let bytes = changed.unwrap().next.unwrap().0.bytes();
+        assert!(bytes + 256 * 1024 < RECORD_BYTES_MAX, "{bytes}");
+    }
 }

@@ -1,10 +1,12 @@
 //! A worker's database with the identity that it belongs to, and one transaction on it.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
 
 use rusqlite::{Connection, config::DbConfig};
-use swarmpost_base::{MailboxId, Random, WallTime};
+use swarmpost_base::{MailboxId, PublicKey, Random, WallTime};
 use swarmpost_envelope::Identity;
+use swarmpost_group::tracker::Pieces;
 use swarmpost_map::Invite;
 use swarmpost_store::{Database, Setting, Transaction, Vault};
 
@@ -58,6 +60,8 @@ pub trait Disk: Send {
 pub struct Store {
     database: Database,
     identity: Identity,
+    /// For each group.
+    pieces: RefCell<BTreeMap<PublicKey, Pieces>>,
     /// Dropped after the connection has closed.
     pub(crate) disk: Option<Box<dyn Disk>>,
 }
@@ -99,6 +103,7 @@ impl Store {
         Ok(Self {
             database: Database::new(connection, Self::vault(&identity), random)?,
             identity,
+            pieces: RefCell::default(),
             disk: None,
         })
     }
@@ -247,6 +252,10 @@ pub struct Tx<'a> {
 }
 
 impl Tx<'_> {
+    pub(crate) fn pieces(&self, group: &PublicKey) -> RefMut<'_, Pieces> {
+        RefMut::map(self.store.pieces.borrow_mut(), |all| all.entry(*group).or_default())
+    }
+
     /// Whose store it is.
     pub fn identity(&self) -> &Identity {
         &self.store.identity

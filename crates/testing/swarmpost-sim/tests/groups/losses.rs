@@ -276,11 +276,56 @@ fn a_loss_long_ago_does_not_slow_the_making_of_a_group() {
 }
 
 #[test]
-#[should_panic(expected = "the real admin is shut out")]
-fn open_k35_the_real_admin_overrules_a_former_one_who_insists() {
+fn the_real_admin_overrules_a_former_one_who_insists() {
     let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
     world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
     [max, ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert!(
+        world.look(ann, |tx| tx.admins(&group)) == world.look(bob, |tx| tx.admins(&group)),
+        "the real admin is shut out"
+    );
+    post(&mut world, bob, group, "for the real admin");
+    [bob, ann, max].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert_eq!([ann, max].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+    assert_eq!(summaries(&world, max)[0].state, Membership::Removed);
+}
+
+#[test]
+fn a_member_who_has_followed_a_former_admin_goes_back_to_the_real_one() {
+    for loss in LOSSES {
+        let (mut world, group, [ann, max, bob]) = former_admin(loss);
+        world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+        let eve = world.add_worker();
+        [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, max, change, group, &[eve]));
+        [bob, eve, ann].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+        post(&mut world, bob, group, "for the real admin");
+        [bob, ann, max, eve].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!([ann, max, eve].map(|worker| texts(&world, worker, group).len()), [1, 0, 0], "{loss:?}");
+    }
+}
+
+#[test]
+fn an_admin_whom_a_sound_one_has_put_out_stays_out_whatever_they_know() {
+    let mut world = network(157);
+    let (group, [stolen, cat, max]) = team(&mut world, 0);
+    make(&mut world, stolen, PROMOTE, group, &[cat, max]);
+    world.sync(&[cat, max]);
+    lose(&mut world, Loss::Restored, |world| remove(world, stolen, group, max));
+    make(&mut world, cat, REMOVE, group, &[stolen]);
+    world.command(cat, |tx| tx.confirm_changes(&group)).unwrap();
+    [cat, stolen, cat].into_iter().for_each(|worker| world.sync(&[worker]));
+    let now = summaries(&world, cat).remove(0);
+    assert_eq!((now.member_count, now.waiting), (2, None));
+}
+
+#[test]
+#[should_panic(expected = "the real admin is shut out")]
+fn open_k35_the_real_admin_overrules_a_former_one_under_whom_somebody_has_posted() {
+    let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
+    world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+    post(&mut world, max, group, "saved");
+    [max, ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert_eq!(texts(&world, bob, group), ["saved"], "a saved post is lost");
     assert!(
         world.look(ann, |tx| tx.admins(&group)) == world.look(bob, |tx| tx.admins(&group)),
         "the real admin is shut out"

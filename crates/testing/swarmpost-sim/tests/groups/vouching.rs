@@ -598,3 +598,19 @@ fn nothing_waits_for_the_admins_of_a_closed_group() {
     take_turns(&mut world, &[second]);
     assert!(world.look(second, |tx| tx.owed(None)).is_empty() && !summaries(&world, second)[0].awaits_admins);
 }
+
+#[test]
+fn a_word_counts_though_the_device_that_fetched_it_has_dropped_it() {
+    let mut world = network(156);
+    let (group, [first, second, bob]) = team(&mut world, 0);
+    make(&mut world, first, PROMOTE, group, &[second]);
+    let laptop = world.restore_from_phrase(second);
+    world.sync(&[second, laptop]);
+    lose(&mut world, Loss::Restored, |_| {});
+    take_turns(&mut world, &[first]);
+    super::standing::drop_mail(&mut world, laptop);
+    go_offline(&mut world, &[laptop]);
+    post(&mut world, bob, group, "both have vouched");
+    take_turns(&mut world, &[second, bob]);
+    assert_eq!(texts(&world, second, group), ["both have vouched"]);
+}

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, codec};
+use swarmpost_wire::mail::Era;
 
 pub use names::{Claim, Claims, NOBODY, NameHash, Use};
 pub use record::AccountRecord;
@@ -39,6 +40,15 @@ pub enum Fact {
     },
     /// A device besides the first.
     Device([u8; 16]),
+    /// Another admin's word for a group after a loss. It comes as mail, which the device that fetched it may drop.
+    Word {
+        /// The group's conversation.
+        group: PublicKey,
+        /// Whose.
+        admin: PublicKey,
+        /// The era that it is for.
+        era: Era,
+    },
 }
 
 /// What a [`Fact`] is about.
@@ -52,6 +62,8 @@ pub enum Subject {
     Block(PublicKey),
     /// A device.
     Device([u8; 16]),
+    /// A hash of all that the fact says.
+    Word([u8; 32]),
 }
 
 impl Fact {
@@ -65,6 +77,7 @@ impl Fact {
             Self::Name(claim) => Subject::Name(claim.name, claim.owner),
             Self::Block { person, .. } => Subject::Block(*person),
             Self::Device(id) => Subject::Device(*id),
+            Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }
     }
 

@@ -9,9 +9,11 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
 use super::{
-    Archive, Ask, Context, Effect, Parting, Standing, Tracker, Trouble, Upload, Uploaded, is_time_to_repeat,
+    Archive, Ask, Context, Effect, Parting, Pieces, Standing, Tracker, Trouble, Upload, Uploaded,
+    is_time_to_repeat,
 };
 use crate::change::Plan;
+use crate::tree::Start;
 use crate::{Cause, Group, Intent, Outcome, Rejection, Secret, Wish};
 
 impl Tracker {
@@ -58,12 +60,12 @@ impl Tracker {
         if let Some(upload) = &self.upload {
             let held =
                 cx.archive.attempt.as_ref().filter(|_| upload.is_attempt()).unwrap_or(&cx.archive.held);
-            let put = held.upload(upload.base, upload.lacking).into_iter().nth(upload.piece.into());
-            match put.filter(|put| put.record.id() == upload.record) {
-                Some(put) => {
-                    let era = upload.is_attempt().then(|| self.era());
-                    return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0), era));
-                }
+            *cx.pieces = Pieces {
+                of: (held.id(), upload.base, upload.lacking),
+                puts: held.upload(upload.base, upload.lacking),
+            };
+            match self.next_piece(cx.pieces) {
+                Some(ask) => return Some(ask),
                 // A repair has lost the archive.
                 None => self.give_up_upload(),
             }
@@ -78,16 +80,45 @@ impl Tracker {
             .then_some(Ask::Get(known, self.fetch.doubts))
     }
 
+    /// The next request, if it is one of `pieces`.
+    pub fn next_piece(&self, pieces: &Pieces) -> Option<Ask> {
+        let upload = self
+            .upload
+            .as_ref()
+            .filter(|upload| pieces.of == (upload.record, upload.base, upload.lacking))?;
+        let (put, key) = (
+            pieces.puts.get(usize::from(upload.piece))?.clone().into(),
+            SigningKey::from_seed(upload.reader.0),
+        );
+        Some(match upload.of {
+            Uploaded::Held => Ask::Put(put, key, None),
+            Uploaded::Attempt(_) => Ask::Put(put, key, Some(self.era())),
+            Uploaded::Rival(receipt) => Ask::PutRival(put, key, receipt),
+        })
+    }
+
+    /// Whether the swarm has taken some pieces of an upload, and more are to go.
+    pub fn is_amid_upload(&self) -> bool {
+        self.upload.as_ref().is_some_and(|upload| upload.piece > 0)
+    }
+
+    /// Hears that the swarm took a piece that is not the last.
+    pub fn piece_taken(&mut self, put: &Put) {
+        if let Some(upload) = self.upload.as_mut().filter(|upload| upload.awaits(put)) {
+            upload.piece += 1;
+        }
+    }
+
     /// Hears whether the swarm took a piece. Any refusal has the record fetched, and the upload planned afresh.
     pub fn put_answered(&mut self, cx: &mut Context<impl CryptoRng>, put: &Put, is_taken: bool) {
-        let is_awaited = |upload: &&mut Upload| upload.record == put.record.id() && upload.piece == put.piece;
-        let Some(upload) = self.upload.as_mut().filter(is_awaited) else { return };
+        let Some(upload) = self.upload.as_ref().filter(|upload| upload.awaits(put)) else { return };
         if !is_taken {
+            // The swarm would say the same again.
+            cx.archive.receipt.take_if(|_| matches!(upload.of, Uploaded::Rival(_)));
             return self.give_up_upload();
         }
         if !put.last {
-            upload.piece += 1;
-            return;
+            return self.piece_taken(put);
         }
         self.renewed_at = cx.now;
         let carried = self.upload.take().and_then(|upload| Some((upload.carried()?, upload.reader)));
@@ -176,9 +207,15 @@ impl Tracker {
         }
         let mark = self.mark_change(cx, &group);
         self.hold_going(cx, &group);
-        let start = self.next_post.map(|number| (number, self.era()));
-        let plan =
-            Plan { me: cx.me, mark, start, oldest: self.oldest, known: cx.archive.lost.ids().collect() };
+        let start = self.next_post.map(|number| Start::new(number, self.era()));
+        let plan = Plan {
+            me: cx.me,
+            mark,
+            start,
+            nonce: Some(self.entry.charter.nonce),
+            oldest: self.oldest,
+            known: cx.archive.lost.ids().collect(),
+        };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {
             self.fetch.whole = Some(group.shelves());
             return;

@@ -65,14 +65,16 @@ impl Tracker {
             self.fetch.awaits_mirror = keeping.is_some_and(|it| it.awaits_mirror);
         }
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
-        let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
-        match self.open(cx.me, &next) {
+        let opened = self.open(cx.me, &next);
+        let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next)
+            && !self.yield_to_rival(cx, &next, opened.as_ref());
+        match opened {
             Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx, 0),
             // Somebody who is out takes a new membership as any newcomer does.
             Ok(group) if is_usurped && (!self.is_out() || self.has_ended(group.membership)) => {
-                self.resist(cx, Some(group), lacking)
+                self.resist(cx, &next, Some(group), lacking)
             }
-            Err(Shut::NotMember) if is_usurped && !self.is_out() => self.resist(cx, None, lacking),
+            Err(Shut::NotMember) if is_usurped && !self.is_out() => self.resist(cx, &next, None, lacking),
             Ok(group) => self.adopt(cx, group, lacking),
             Err(Shut::Incomplete) if !was_whole && !lacking.meets(known.shelves) => {
                 self.fetch.whole = Some(Shelves(needed));

@@ -4,8 +4,9 @@ use rand::CryptoRng;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::Shelves;
 
-use super::{Archive, Context, Effect, Tracker, Trouble};
-use crate::{Cause, EventKind, Group, Lost, Question};
+use super::{Archive, Context, Effect, Tracker, Trouble, Uploaded};
+use crate::merge::lineage;
+use crate::{Cause, EventKind, Group, Lost, Question, Shut};
 
 impl Tracker {
     /// Keeps what the record that is held has, and `group` lacks. Returns whether any step is yet to be merged.
@@ -20,12 +21,6 @@ impl Tracker {
         if parting.is_some() && group.is_admin() && self.entry.left.contains(&group.membership) {
             lost.add_ending(forked_after.unwrap_or(held.id().number), EventKind::Left, vec![me]);
         }
-        if let Some(after) = forked_after {
-            self.shown_through = self.shown_through.min(Some(after));
-            // None of them was made knowing of the records that took the lost ones' place.
-            intents.iter_mut().for_each(|intent| intent.made_at = intent.made_at.min(after));
-            cx.effects.push(Effect::Forked);
-        }
         if forked_after.is_some() || !self.readmitted.is_empty() {
             self.readmitted = lost.readmitted(group);
         }
@@ -34,6 +29,9 @@ impl Tracker {
         let is_over = is_merged || !group.is_admin() && self.is_sound() && lost.readmitted(group).is_empty();
         if is_over && intents.is_empty() {
             *lost = Lost::default();
+        }
+        if let Some(after) = forked_after {
+            self.go_back_to(cx, after);
         }
         !is_merged
     }
@@ -45,11 +43,27 @@ impl Tracker {
     }
 
     /// Keeps to the record that is held, since a former admin may have made the swarm's, which lacks the shelves `lacking`.
-    /// An admin of both merges them.
-    pub(super) fn resist(&mut self, cx: &mut Context<impl CryptoRng>, fork: Option<Group>, lacking: Shelves) {
+    /// An admin of both merges them, and one whom the former admin has put out asks the swarm to take theirs instead.
+    pub(super) fn resist(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        swarms: &Held,
+        fork: Option<Group>,
+        lacking: Shelves,
+    ) {
         (self.trouble, self.upload) = (Some(Trouble::FormerAdmin), None);
         let own = self.group(cx.archive, cx.me).filter(|own| own.admin_secret.is_some());
-        let Some((own, fork)) = own.zip(fork.filter(Group::is_admin)) else { return };
+        let Some(own) = own else { return };
+        let Some(fork) = fork.filter(Group::is_admin) else {
+            if let Some(receipt) = cx.archive.receipt
+                && own.is_usurped_by(swarms, self.entry.charter.nonce)
+            {
+                self.send_again(0, Shelves::default());
+                self.upload.iter_mut().for_each(|upload| upload.of = Uploaded::Rival(receipt));
+                self.doubt();
+            }
+            return;
+        };
         let mut lost = cx.archive.lost.clone();
         lost.gather(&own, &fork);
         if fork.held.lacking().0 & fork.shelves().0 & !lacking.0 != 0 {
@@ -58,6 +72,37 @@ impl Tracker {
             return;
         }
         self.doubt();
+    }
+
+    /// Forgets a disputed record, if the swarm has replaced it by the `rival` that shows its author to be a former admin.
+    /// Returns whether it has.
+    pub(super) fn yield_to_rival<R>(
+        &mut self,
+        cx: &mut Context<R>,
+        rival: &Held,
+        opened: Result<&Group, &Shut>,
+    ) -> bool {
+        let yields = self.is_disputed()
+            && match opened {
+                Ok(group) => group.is_usurped_by(&cx.archive.held, self.entry.charter.nonce),
+                // Whoever is out can check nothing, and risks nothing.
+                Err(shut) => *shut == Shut::NotMember && rival.mark() != cx.archive.held.mark(),
+            };
+        if yields {
+            let shared =
+                lineage(&std::mem::take(&mut cx.archive.held)).filter(|id| rival.descends_from(*id)).last();
+            self.go_back_to(cx, shared.unwrap_or_default().number);
+            self.end_dispute();
+        }
+        yields
+    }
+
+    /// Hears that other records have taken the place of those after number `after`.
+    fn go_back_to<R>(&mut self, cx: &mut Context<R>, after: u32) {
+        self.shown_through = self.shown_through.min(Some(after));
+        // None of them was made knowing of those.
+        cx.archive.intents.iter_mut().for_each(|intent| intent.made_at = intent.made_at.min(after));
+        cx.effects.push(Effect::Forked);
     }
 
     /// Takes the swarm's record as it stands, though a former admin may have made it.

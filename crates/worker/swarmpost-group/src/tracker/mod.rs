@@ -32,6 +32,7 @@ pub use released::{ReleasedArchive, ReleasedParting, ReleasedTail, ReleasedTrack
 use vouch::Vouching;
 pub use vouch::Word;
 
+use crate::tree::{Start, start_of};
 use crate::{
     Charter, Entry, Group, Intent, IntentId, Lost, MembershipId, Outcome, Question, Rejection, Secret, State,
     Step, Wish,
@@ -175,9 +176,15 @@ enum Uploaded {
     Held,
     /// The archive's attempt, which ends these intents.
     Attempt(Vec<Outcome>),
+    /// The record that is held, in place of those of a former admin.
+    Rival(Receipt),
 }
 
 impl Upload {
+    fn awaits(&self, put: &Put) -> bool {
+        self.record == put.record.id() && self.piece == put.piece
+    }
+
     fn is_attempt(&self) -> bool {
         matches!(self.of, Uploaded::Attempt(_))
     }
@@ -216,12 +223,21 @@ impl Archive {
     }
 }
 
+/// An upload, cut into its pieces. That takes the whole archive, so a device keeps them in memory from one to the next.
+#[derive(Default)]
+pub struct Pieces {
+    of: (RecordId, u32, Shelves),
+    puts: Vec<Put>,
+}
+
 /// What a tracker needs for one step.
 pub struct Context<'a, R> {
     /// The worker.
     pub me: &'a DeviceKeys,
     /// The rest of its state.
     pub archive: &'a mut Archive,
+    /// Those of its last upload.
+    pub pieces: &'a mut Pieces,
     /// What it has asked the worker, and been told.
     pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something, or to ask again.
@@ -268,6 +284,8 @@ pub enum Ask {
     Get(Known, u32),
     /// A `PutRecord`, with the key that signs its onion. A new record has the era that it is made in.
     Put(Box<Put>, SigningKey, Option<Era>),
+    /// A `PutRival`, with that key.
+    PutRival(Box<Put>, SigningKey, Receipt),
 }
 
 impl Tracker {
@@ -429,11 +447,10 @@ impl Tracker {
 
     /// How many posts are known to have been stored before the worker joined.
     pub fn posts_before_joining(&self, archive: &Archive) -> u64 {
-        let start = self
-            .view
-            .as_ref()
-            .and_then(|view| crate::tree::start_of(archive.held.slots(), view.membership.leaf));
-        start.filter(|(_, era)| *era == self.era()).map_or(0, |(first, _)| first.saturating_sub(1))
+        let start = self.view.as_ref().and_then(|view| start_of(archive.held.slots(), view.membership.leaf));
+        start
+            .filter(|start| *start == Start::new(start.first, self.era()))
+            .map_or(0, |start| start.first.saturating_sub(1))
     }
 
     /// The group at the last record that was opened.

@@ -96,6 +96,19 @@ impl Tracker {
         self.doubt();
     }
 
+    /// The other admins for whose word this admin has to wait, each with whether it has come.
+    pub fn words_needed(&self, me: Address) -> Vec<(Address, bool)> {
+        let admins = self
+            .view
+            .iter()
+            .filter(|view| view.is_admin && !self.is_sound())
+            .flat_map(|view| &view.state.admins);
+        admins
+            .filter(|admin| admin.address != me)
+            .map(|admin| (admin.address, self.vouching.has_word_of(&admin.address)))
+            .collect()
+    }
+
     /// Whether posts wait for the admins to vouch for the record.
     pub fn awaits_admins(&self) -> bool {
         !self.is_closed() && !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
@@ -140,6 +153,11 @@ impl Tracker {
     pub fn go_on(&mut self) {
         self.vouching.chosen_in = Some(self.vouching.era);
         self.readmitted.clear();
+    }
+
+    /// Hears that the disputed record is gone. Whoever went on with it has not chosen its successor.
+    pub(super) fn end_dispute(&mut self) {
+        (self.vouching.mark, self.vouching.chosen_in) = (None, None);
     }
 
     /// Has this device's word given again, if the group still waits for it.

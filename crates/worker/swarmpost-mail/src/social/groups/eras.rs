@@ -2,6 +2,7 @@
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
+use swarmpost_group::account::Fact;
 use swarmpost_group::tracker::Word;
 use swarmpost_store::{Keys, Setting};
 use swarmpost_wire::mail::{Era, LossMark};
@@ -71,6 +72,20 @@ impl Groups<'_> {
         early.retain(|(of, admin, _)| (of, *admin) != (key, from));
         early.push((*key, from, era));
         self.0.set_setting(EARLY, &early[early.len().saturating_sub(EARLY_MAX)..].to_vec())
+    }
+
+    /// Gives the worker's other devices the words that this one has fetched, and takes theirs.
+    pub(super) fn share_words(self, key: &PublicKey) -> Result<()> {
+        let Some(Kept { tracker, .. }) = self.get(key)? else { return Ok(()) };
+        for (admin, is_heard) in tracker.words_needed(self.0.identity().address()) {
+            let word = Fact::Word { group: *key, admin: admin.0, era: tracker.era() };
+            if is_heard {
+                self.0.share([word])?;
+            } else if self.0.fact(&word.subject())?.is_some() {
+                self.hear_word(admin, key, tracker.era())?;
+            }
+        }
+        Ok(())
     }
 
     /// Hears what was said of a group before this device knew of it.

@@ -27,7 +27,7 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
-use swarmpost_group::tracker::{Context, Effect, Standing, Tracker, View};
+use swarmpost_group::tracker::{Context, Effect, Pieces, Standing, Tracker, View};
 use swarmpost_store::{Keys, Mailbox, Setting};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
@@ -89,9 +89,9 @@ impl Kept {
         self.tracker.trouble.is_some() || !self.tracker.readmitted.is_empty() || self.tracker.awaits_admins()
     }
 
-    /// `None` until a record has been opened.
+    /// `None` until a record has shown that.
     fn may_post(&self) -> Option<bool> {
-        self.tracker.view.as_ref().map(View::may_post)
+        self.tracker.view.as_ref().map(View::may_post).or(self.tracker.is_out().then_some(false))
     }
 
     fn membership(&self) -> Membership {
@@ -134,6 +134,7 @@ impl Groups<'_> {
             let mut cx = Context {
                 me: tx.identity(),
                 archive: &mut archive,
+                pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,
                 now: tx.wall(),
                 has_other_devices,
@@ -223,6 +224,9 @@ impl Groups<'_> {
             },
         )?;
         self.store(kept)?;
+        if !kept.tracker.is_busy() {
+            *tx.pieces(&key) = Pieces::default();
+        }
 
         match (old.as_ref().map(|old| &old.tracker), kept.tracker.standing()) {
             (Some(old), Standing::Removed) if old.is_in() => {

@@ -32,6 +32,7 @@ impl Groups<'_> {
                 Fact::Block { person, is_blocked, .. } if tx.is_blocked(person)? != *is_blocked => {
                     tx.unless_rejected(|| tx.apply_block(person, *is_blocked))?;
                 }
+                Fact::Word { group, .. } => self.share_words(group)?,
                 Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
                 _ => {}
             }

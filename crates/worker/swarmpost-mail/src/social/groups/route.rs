@@ -11,6 +11,7 @@ use super::Groups;
 use crate::Result;
 use crate::social::Membership;
 
+const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
 pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
@@ -33,9 +34,7 @@ impl Groups<'_> {
             return match self.0.group(&queue.0)?.map(|group| group.membership) {
                 None if !self.is_lost(&queue.0)? => Ok(None),
                 Some(Membership::Removed | Membership::Closed) => held("you are no longer in the group"),
-                Some(_) if self.has_epochs(&queue.0)? => {
-                    held("the group's admin has not connected with this release yet")
-                }
+                Some(_) if self.has_epochs(&queue.0)? => held(UNMOVED),
                 _ => held("this device has lost the group's keys, and fetches them when it syncs"),
             };
         };

@@ -219,7 +219,14 @@ impl Groups<'_> {
             self.hear_refusal(&key, *era)?;
         }
         match (task.name, &task.request.op, reply) {
-            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put), _) if is_done || is_outdated => {
+            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
+                if is_done && !put.last =>
+            {
+                self.update(&key, |kept| kept.tracker.piece_taken(put))?;
+            }
+            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
+                if is_done || is_outdated =>
+            {
                 self.step_in(&key, |tracker, cx| tracker.put_answered(cx, put, is_done))?;
             }
             (
@@ -262,6 +269,7 @@ impl Groups<'_> {
         self.note_turns(key, pages.iter().flat_map(RecordPage::turns).collect())?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
         self.hear_early_words(key)?;
+        self.share_words(key)?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 
@@ -287,18 +295,24 @@ impl Groups<'_> {
             }
             tracker.ask(cx)
         };
-        Ok(self.step(&mut kept, ask)?.map(|ask| match ask {
+        let next =
+            kept.tracker.next_piece(&self.0.pieces(&kept.key())).filter(|_| kept.tracker.is_amid_upload());
+        let next = if next.is_some() { next } else { self.step(&mut kept, ask)? };
+        Ok(next.map(|ask| match ask {
             Ask::Get(known, doubts) => {
                 Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) }
             }
             Ask::Put(put, key, Some(era)) => Task::new(name, mailbox, Op::PutIn(era, put), Some(key)),
+            Ask::PutRival(put, key, receipt) => {
+                Task::new(name, mailbox, Op::PutRival(receipt, put), Some(key))
+            }
             Ask::Put(put, key, None) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
         }))
     }
 
     /// A removal never waits for that.
     fn is_handing_over(self, kept: &Kept) -> Result<bool> {
-        if !kept.tracker.is_changing() {
+        if !kept.tracker.is_changing() || kept.tracker.is_amid_upload() {
             return Ok(false);
         }
         let (archive, me) = (self.archive(&kept.key())?, self.0.identity().address());

@@ -1,0 +1,52 @@
+# Joining two lines of a group's records
+
+## Problem
+After a loss, an admin who missed the lost records can make others in their place. `fork.rs` compared the two member lists, guessed which wishes would
+turn one into the other, and queued those as ordinary intents. It had grown four kinds of guess (wishes, endings, returns and amends), and a fifth
+routine for a former admin's fork. Of the journal's 406 bugs, 72 came from recovering groups and lists (model-labelled). What it still got wrong:
+
+- A lost removal that met any later addition was only *held*. The removed person stayed in until its admin answered.
+- To overtake an admin who had seen only an addition, it added the person and removed them again.
+- It ran once, when the fork was first seen. A member whom the lost records had made an admin forgot their own lost changes at that moment.
+- A finished leave became a new one, and so waited for its author to vouch in a group that they had left.
+
+## Two admins who remove each other
+[`models/rival_admins.py`](models/rival_admins.py) was written first. It takes three admins, a member and an outsider, and every pair of lines of one or two
+changes: 149,769 stories. Each figure counts stories.
+
+| rule | no admin is left | a lost removal is undone | an ousted admin has a say | a sound admin is put out |
+|---|---|---|---|---|
+| Every removal wins | 6,528 | 0 | 49,536 | 31,284 |
+| Mutual removals cancel | 1,392 | 16,728 | 49,638 | 17,772 |
+| The longer serving wins | 1,776 | 8,404 | 44,985 | 24,481 |
+| Each line voids those whom the other ousted | 0 | 37,674 | 21,477 | 9,066 |
+| The swarm's line judges the lost one | 0 | 37,362 | 51,216 | 36,906 |
+| **The lost line judges the swarm's** | 0 | 0 | 0 | 0 |
+
+The last row's last two zeros follow from how those columns are defined. The finding is the first row. "A removal wins" was the plan, and by itself it lets any
+admin who was ever removed take the others with them after a restore. The two lines are not really concurrent: the lost one ended before the other began.
+
+## Options
+| question | option | why, or why not |
+|---|---|---|
+| Where is the set of events? | A new log in the record | It grows for ever, and 0.4.0 could not change such a group |
+| | **The steps that records already have, and on each device those that the record lacks** | No new format. The key tree holds the result, so it also names those whom a step had no room for |
+| How is a merged step known? | By a hash of its wish, as before | Two admins who saw different amounts make different wishes |
+| | **By a hash of its record's ID, listed among the merging record's intents** | Whoever saw less finds all of theirs listed, and does nothing |
+| Who merges? | Queued intents | They were held, overtaken and inherited like a person's, and each of those needed an exception |
+| | **A record of its own, before any intent** | |
+| Which steps are signed? | Only after a declared loss, as before | An undeclared one left nothing to tell a sound admin's addition from a forgery |
+| | **All** | A removal from 20,000 grew from 1,451 to 1,535 B, and a reader's answer from 1,436 to 1,520 |
+
+## What failed
+The property tests run on real records: any order of devices that saw any amounts must give what the fullest gives at once.
+
+- *Whoever has removed somebody too, and then adds them, does so knowingly.* That rule undid a removal at the 363rd case. A former admin removed X in the fork. A device that knew only
+  of the former admin's ousting added X back. A device that also knew of X's real removal took that for a knowing addition. So a merge's own events count for nothing to a device that knows what it merged,
+  and that device sifts the steps before it again.
+- An admin who was removed and added again was removed once more, since the end of their office was written as the event that had caused it. 256 random cases missed that, and a plain test of 151 steps found it.
+- The first run of the simulator's 138 tests failed two that had expected a question about the lost removal. It now wins unasked.
+
+## What is left
+A former admin's removal of an ordinary member is void too, as it would have been without the loss. They are told only that they are out.
+If the swarm's line removed over 200 people at once, or no longer lists the fork, a lost addition is put to its admin as a question.
