@@ -1,6 +1,6 @@
 # A backup carries out old changes, and only one device repeated an invitation
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an earlier issue and the documents' caveats. A restored backup makes the changes that it had queued, if they never took effect and
 nothing has overtaken them. If the inviting device was lost, an invitation that expired unread never came again.
@@ -19,3 +19,9 @@ the changes that were waiting, unless the record lists them. So one that was onl
 `standing::a_copy_asks_before_…` and `groups/backup_makes_old_change` show these.
 
 **Left, and why it cannot be fixed.** A disk image, or a backup that is written into the old file, is bit for bit a device that has been offline. `standing::open_k17_…` shows it, and is expected to fail.
+
+## Asking by age
+The image cannot be told from an offline device, but it need not be: both can be asked. An addition, promotion or rename that is over 14 days old is now held. `standing::a_disk_image_does_not_make_…` had been expected to fail.
+A removal is not held, since that would leave somebody in while a returning admin has yet to see the question.
+
+The age is by the device's clock. The map's hour was the plan, but a device that has been offline for 15 days would stamp a new change with an old hour, and be asked at once. A wrong clock costs one needless question, or misses one.

@@ -34,3 +34,17 @@ sign the same bytes after Max has rightly removed her. Whatever puts Ann back pu
 
 The fix at first took `Lost` for a failure, so a new group's first record rested for 2 to 4 s on any shard that had ever had a loss. The clumsy worker found that,
 and `losses::a_loss_long_ago_does_not_slow_the_making_of_a_group` shows it.
+
+## With mirrors and receipts
+One swarm's loss now takes no record, so all of this is left only for a loss of the mirrors too. There the real admin sends their record with the swarm's receipt, and it replaces a disputed one.
+`losses::the_real_admin_overrules_a_former_one_who_insists` had been expected to fail.
+
+The plan was "of two rivals, the earlier receipt wins". Working through it showed three harms, and each narrowed the rule:
+
+| harm | rule |
+|---|---|
+| A stolen phone that holds any lost record would undo its own rightful removal | The device needs a claim that a former admin made every record since. The swarm needs the lost line to have changed the admin key |
+| A sound admin's removal in the replaced records would be undone, after they had vouched | The same claim |
+| Posts that were saved under the replaced records would open for nobody who had yet to fetch them | The swarm refuses once there is one |
+
+**Left.** So the former admin still wins by posting first, which `losses::open_k35_…` shows. Losing a saved post is worse than making a new group. To close it, a record must carry two lines' keys, and a member who has both must hand them to an admin.

@@ -24,3 +24,5 @@ an admin connects, and nothing else that a member holds names its members. Refus
 `roll::tests::open_k36_…`, in `swarmpost-group`, shows what is open, and is expected to fail.
 
 **Tried.** With no roll, only those whom the record names were let pass. The outsider was then refused, and so was a real member, whose posts would be lost. It was undone.
+
+Holding such posts on the device until a roll comes was weighed, and not built. Every real post would then wait for an admin who may never return.

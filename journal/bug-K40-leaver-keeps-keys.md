@@ -19,3 +19,13 @@ in the tree, which was not built. The same is left once a record has no room for
 
 **Test.** `standing::a_copy_of_a_leavers_home_reads_nothing_after_the_leave` in the simulator's tests of groups, which was expected to fail before, and `rider::tests` in
 `swarmpost-group`. On real processes: `known/k35c_leaver_reads_on`. `rider::tests::open_k40_…` shows what is left.
+
+## Two designs for large groups, by arithmetic only
+Riders are now called leave notes. Since mirrors, one swarm's loss no longer stops them.
+
+| design | note | cost |
+|---|---|---|
+| Public keys at every 64th and 1,024th leaf, and a leaf's own in its sealing | 11 kB for each reader, ten times a removal | Four leavers fill the record, so the bug returns at the fifth |
+| Each member gets the labels of every leaf but their own, from a tree of hashes. The new key mixes in the leaver's | 100 B, and even an altered program lacks the key | 32 B a member, so a full group passes 16 MiB. Every removal grows by a third. Two leavers together have both labels |
+
+Neither was built. The second is the better one, if records grow.

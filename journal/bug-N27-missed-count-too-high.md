@@ -1,6 +1,6 @@
 # N27: the count of missed mail was too high
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the device (a model).
 
@@ -28,3 +28,9 @@ The test is `a_held_file_that_may_have_expired_before_a_drop_…`.
 
 **What failed.** Marking first invitations was built: the device whose record gave out a seat said so in its invitation's stamp, and the reader trusted that. The newcomer's count was then right.
 But adding a member again gives a new seat, so that invitation was marked too, and N801 came back: three posts that had been missed went untold. A count that is too high is the lesser harm, so it was not landed.
+
+## The record says where a member began
+An admin's device hears from the swarm's turns how many posts there have been, and writes that beside each newcomer's leaf. Adding a member again leaves it alone, so N801 does not return. The script now passes.
+
+The number is not sealed: the swarm knows when a leaf was written. With the whole era beside it, a full group would by arithmetic have passed the record's 16 MiB, so it has two bytes of the era's hash.
+Those whom 0.4.0 added, or whose swarm has had a loss since, get the earlier rule.

@@ -58,5 +58,4 @@ An invitation was stored 0 to 20 ms after its record, so a node with both mailbo
 or 20,000 invitations, 64 at a time, would take seven minutes. A delay of minutes would hide far more, but a device is seldom online that long, and `--wait` could not wait for it.
 
 ## What is left
-After a restore, an admin who knew nothing of the lost records can build on the old one. Making the swarm prefer the longer branch would undo a change that had been reported done. So its branch stands,
-admins who knew better make their changes again, and members who knew of a lost removal hold their posts. A member who knew nothing posts as usual.
+After a restore, an admin who knew nothing of the lost records can build on the old one. Making the swarm prefer the longer branch would undo a change that had been reported done. So the two are [merged](group-merge.md).
