@@ -28,6 +28,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The store's encryption, with search in mind](store-encryption.md)
 - [Rows, IDs and the order of display](rows-and-ids.md)
 - [A message apart from its deliveries](deliveries.md)
+- [Sending lost mail again, and hiding where it goes](healing.md)
 - [What a home keeps, and what it says of it](a-home-at-rest.md)
 - [Repairing a worker's store](repair.md)
 - [Deleted records in free blocks](free-blocks.md)

@@ -17,6 +17,8 @@ save a message, and are restored. Every byte that the nodes, the operator's fold
 Whatever calls the second a loss calls the first one too. The sender knows, but has nothing signed to show, and a worker's word could be invented.
 A worker who holds a later map has such evidence, and is not yet told by it. Its guard may only be behind, so the worker would have to hand the map to the directory. That was not tried.
 
+**"No fix is possible" was wrong,** since the sender can be given something to show. [Its device now sends the mail again](healing.md), and proves the loss with a stub. What is left needs a sender who never returns.
+
 One member's later disk costs no mail, [before](bug-K4-later-disk-wins-without-new-history.md) `new-history` or [after](bug-N400-later-history-undoes-restore.md).
 
-**Test.** `the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_later_map`, in the operator's tests. `known/k4b_whole_restore_unnoticed` shows the case with no evidence, and is expected to fail.
+**Test.** `the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_later_map`, in the operator's tests. `known/k4b_whole_restore_unnoticed` has no evidence but the sender's.

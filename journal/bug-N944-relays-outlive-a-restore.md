@@ -1,6 +1,6 @@
 # N944: a restore of the directory and storage went unnoticed, since the relays had kept the map
 
-Status: fixed, where a status has seen the later mail
+Status: fixed
 
 **Found by** the tester of the operator's tools (a model).
 
@@ -13,4 +13,4 @@ That also notices [a restore of everything](bug-K4-whole-restore-unnoticed.md) w
 An index says nothing once the restored shard has passed it, so [the members are asked for the entry](bug-N1043-restart-passes-the-noted-commits.md) too.
 
 **Tests.** `the_status_sees_that_mail_is_gone_…`, in the operator's tests, and `regressions/operator/relays_outlive_a_restore`.
-`regressions/operator/relays_outlive_an_unseen_restore` shows the case with no evidence, and is expected to fail.
+`regressions/operator/relays_outlive_an_unseen_restore` has no evidence but the sender's, whose device [heals it](healing.md).

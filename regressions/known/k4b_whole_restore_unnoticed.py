@@ -1,7 +1,7 @@
-"""When every node is started on a backup and no command follows, the reader or the operator is told that saved mail is gone.
-Promises: B6, C9, O2. Control: the operator runs `new-history`."""
+"""When every node is started on a backup and no command follows, one sync of the sender brings the saved mail back. The reader and the
+operator are both told of the loss. Promises: B6, C9, O2. Control: the operator runs `new-history`."""
 
-from local_network import CONTROL, NET, Worker, need, verdict
+from local_network import CONTROL, NET, Worker, need, verdict, within
 from rig import back_up_everything, found, op, restore_everything, settle, told
 
 machines = sum(found(), [])
@@ -14,11 +14,12 @@ for name in "commits-seen", "entries-seen":
 restore_everything(machines)
 if CONTROL:
     op("network", "new-history", "--yes").must()
-status = settle("40s")
+settle("40s")
+sender("sync").must()
+is_operator_told = CONTROL or within(20, lambda: "mail was lost" in op("network", "status").out)
 fetched = reader("fetch")
 texts = [line["text"] for line in fetched.lines("message")]
-is_told = status.code != 0 or "restore" in status.out or "loss" in told(fetched)
 verdict(
-    "after the backup" in texts or is_told,
-    f"status exited {status.code}; fetch exited {fetched.code} with {texts} and the notes {told(fetched)}",
+    texts == ["after the backup"] and "loss" in told(fetched) and is_operator_told,
+    f"the status tells of it: {is_operator_told}; fetch exited {fetched.code} with {texts} and the notes {told(fetched)}",
 )

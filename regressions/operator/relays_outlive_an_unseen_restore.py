@@ -1,10 +1,11 @@
 """The directory and storage go back to backups, and the relays run on with a later map. No status has seen the later mail.
-Somebody must be told that it is gone. Promises: B6, O2, C9. Control: `new-history` is run."""
+One sync of its sender must bring it back, and the reader and the operator must both be told.
+Promises: B6, O2, C9. Control: `new-history` is run."""
 
 import signal
 
 from fleet import Machine, found, op, settle
-from local_network import CONTROL, NET, Worker, each, need, verdict
+from local_network import CONTROL, NET, Worker, each, need, verdict, within
 
 directory, relays, storage = found()
 machines = directory + storage
@@ -21,13 +22,15 @@ for name in "commits-seen", "entries-seen":
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
 each(Machine.restore, machines)
 each(Machine.start, machines)
-status = settle().code
+settle()
 if CONTROL:
     op("network", "new-history", "--yes").must()
     settle()
+sender("sync").must()
+is_operator_told = CONTROL or within(20, lambda: "mail was lost" in op("network", "status").out)
 fetched = reader("fetch")
-told = [line for machine in directory for line in machine.log().splitlines() if "WARN" in line]
+texts = [line["text"] for line in fetched.lines("message")]
 verdict(
-    status != 0 or "loss" in fetched.err,
-    f"the status exits {status}; fetch exits {fetched.code} with {len(fetched.lines('message'))} of 1 message and {fetched.err!r}; {told[-2:]}",
+    texts == ["after the backup"] and "loss" in fetched.err and is_operator_told,
+    f"the status tells of it: {is_operator_told}; fetch exits {fetched.code} with {texts} and {fetched.err!r}",
 )

@@ -1,13 +1,16 @@
 //! What lets a sender notice that saved mail has been lost, and prove it. All of it travels as extras of sends and probes.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extra, codec};
+use swarmpost_base::{Extra, Extras, codec};
 use swarmpost_map::{EpochName, Epochs, SavedAt};
 
 /// In a request. Only then does the reply have extras.
 pub const CHECKED: Extra<Checked> = Extra::new(0);
 /// In a request: the stub of mail that has been lost.
 pub const LOST: Extra<Stub> = Extra::new(1);
+/// In a probe: zeros that give it the size of a send. No node reads them.
+pub const FILLER: Extra<Bytes> = Extra::new(15);
 
 /// In a reply: for all that it calls saved.
 pub const STUB: Extra<Stub> = Extra::new(0);
@@ -21,6 +24,13 @@ pub struct Checked {
     pub epoch: EpochName,
     /// Whether to refuse the request in any other, so that lost mail can go ahead of it.
     pub is_required: bool,
+}
+
+/// What goes with heads. A shard in another epoch stores none, so they cannot pass mail that it has lost.
+///
+/// A first message requires that too, or the swarm could tell strangers from regular writers.
+pub fn requiring(epoch: EpochName) -> Extras {
+    Extras::default().with(CHECKED, &Checked { epoch, is_required: true })
 }
 
 /// A leader's word on where it saved some mail.

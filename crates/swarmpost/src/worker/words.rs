@@ -42,7 +42,12 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
 
 pub fn state(line: &Line) -> String {
     let latest = latest_state(line);
-    if line.resend.is_some() { format!("saved before; its resend is {latest}") } else { latest }
+    match (line.resend, &line.reason) {
+        (None, _) => latest,
+        (Some(LineState::Unknown), Some(reason)) if line.sending_again => format!("sending again: {reason}"),
+        _ if line.sending_again => format!("sending again, but {latest}"),
+        _ => format!("saved before; its resend is {latest}"),
+    }
 }
 
 fn latest_state(line: &Line) -> String {

@@ -20,6 +20,7 @@ mod calls;
 mod clones;
 mod copies;
 mod faults;
+mod fires;
 mod groups;
 mod healing;
 mod keys_folder;

@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{
-    MailboxId, MessageId, Moment, Now, Random, WallTime, limits::ACK_COPIES_MIN, limits::PART_BYTES_MAX,
-};
+use swarmpost_base::{MailboxId, MessageId, Moment, Now, Random, WallTime, limits::PART_BYTES_MAX};
 use swarmpost_client::engine::{Engine, Input, Output};
 use swarmpost_client::{Address, Draft, Event, Identity, Message, PageSeen, Receive, State, Store};
 use swarmpost_map::Pass;
@@ -58,7 +56,7 @@ struct Letter {
     is_saved: bool,
     /// When its sender last heard of it.
     settled_at: Duration,
-    /// Whether it was saved before a loss that the operator accepted.
+    /// Whether it was saved before a loss, which may have left a later one in place.
     is_given_up: bool,
 }
 
@@ -188,6 +186,7 @@ impl World {
     }
 
     /// What is not yet saved, or not yet delivered to a worker that reads its mailbox, unless it may have expired.
+    /// No loss excuses a letter, since its sender is back.
     pub(crate) fn overdue_letter(&self) -> Option<MessageId> {
         let reader_of = |letter: &Letter| {
             self.workers().filter(|worker| self.address(*worker).mailbox() == letter.to).last()
@@ -195,9 +194,7 @@ impl World {
         let is_overdue = |(id, letter): &(&MessageId, &Letter)| {
             let is_awaited =
                 reader_of(letter).is_some_and(|reader| !self.devices[reader.0].delivered.contains(id));
-            let survives =
-                || !letter.is_given_up || (letter.is_text && self.holders(**id).len() >= ACK_COPIES_MIN);
-            !letter.is_saved || (is_awaited && !self.may_have_expired(letter) && survives())
+            !letter.is_saved || (is_awaited && !self.may_have_expired(letter))
         };
         self.devices.iter().flat_map(|device| &device.letters).find(is_overdue).map(|(id, _)| *id)
     }

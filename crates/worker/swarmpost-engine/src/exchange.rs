@@ -1,6 +1,6 @@
 //! The one loop of ask, hear and retry, for work that has one request open at a time.
 
-use swarmpost_base::{Moment, NodeId};
+use swarmpost_base::{Extras, Moment, NodeId};
 use swarmpost_mail::Result;
 use swarmpost_wire::link::StreamId;
 use swarmpost_wire::mail::Reply;
@@ -13,6 +13,8 @@ use crate::retry::{Failure, Retry};
 #[derive(Default)]
 pub(crate) struct Exchange {
     pub retry: Retry,
+    /// What goes with each request.
+    pub extras: Extras,
     stream: Option<StreamId>,
 }
 
@@ -48,7 +50,7 @@ impl Exchange {
     /// Makes a request in place of any that is open. It stays unmade if it must wait its turn.
     pub(crate) fn ask(&mut self, network: &mut Network, now: Moment, ask: Ask) {
         self.close(network);
-        self.stream = network.ask(now, ask, &mut self.retry);
+        self.stream = network.ask(now, ask, &self.extras, &mut self.retry);
     }
 
     pub(crate) fn close(&mut self, network: &mut Network) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use swarmpost_base::Moment;
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
+use swarmpost_wire::custody::{CHECKED, requiring};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
@@ -166,6 +167,16 @@ impl Keeper {
         let mut answered = None;
         let exchange = if task.request.op.is_read() { &mut job.reads } else { &mut job.writes };
         self.revision += 1;
+        let (mailbox, stub) = (task.request.mailbox, report.word().and_then(|word| word.stub()));
+        if let Some((named, map)) = exchange.extras.get(CHECKED).zip(network.map().map())
+            && stub.is_none()
+            && exchange.awaits(&report)
+            && tx.custody(map).checked(&mailbox)? != named.epoch
+        {
+            // A new epoch is news, and no failure. The notice goes again, behind whatever was lost.
+            exchange.close(network);
+            return Ok(());
+        }
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Record(page) if !tx.groups().afford(task, &page)? => {
                 answered = Some(Answered::Done);
@@ -191,6 +202,11 @@ impl Keeper {
                 network.succeed(&mut job.writes.retry, 0);
             }
             answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal))?);
+        }
+        if let (Some(Answered::Done), Op::Send(heads), Some(stub), Some(map)) =
+            (answered, &task.request.op, stub, network.map().map())
+        {
+            heads.iter().try_for_each(|head| tx.custody(map).keep_notice(mailbox, head, stub))?;
         }
         match answered {
             Some(Answered::Done) => (job.is_refused, job.held_until) = (false, None),
@@ -278,6 +294,9 @@ impl Job {
             spare: !is_notice(&name),
         };
         let exchange = if is_read { &mut self.reads } else { &mut self.writes };
+        if let Some(map) = network.map().map().filter(|_| is_notice(&name)) {
+            exchange.extras = requiring(tx.custody(map).checked(&request.mailbox)?);
+        }
         exchange.ask(network, now, ask);
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod alive;
 mod budget;
 mod context;
+mod custodian;
 mod cuts;
 mod detector;
 mod dialler;
@@ -39,6 +40,7 @@ use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_map::{Contact, Duty, WorkerMap};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 
+use custodian::Custodian;
 use downloads::Downloads;
 use dropper::Dropper;
 use keeper::Keeper;
@@ -202,6 +204,8 @@ pub struct Engine {
     rest_until: Moment,
     /// When the work next needs the store, unless something stirs it before.
     work_at: Moment,
+    /// The device's clock when the work last ran.
+    wall: WallTime,
     revision: u64,
 }
 
@@ -212,6 +216,7 @@ struct Work {
     downloads: Downloads,
     dropper: Dropper,
     keeper: Keeper,
+    custodian: Custodian,
 
     /// After a failed commit, nothing is fetched until the store has shown room for so many bytes.
     room_needed: Option<usize>,
@@ -237,6 +242,7 @@ impl Engine {
             downloads: Downloads::new(),
             dropper: Dropper::default(),
             keeper: Keeper::default(),
+            custodian: Custodian::default(),
 
             room_needed: None,
         };
@@ -247,6 +253,7 @@ impl Engine {
             trouble: None,
             rest_until: Moment::default(),
             work_at: Moment::default(),
+            wall: WallTime(0),
             revision: 0,
         })
     }
@@ -309,8 +316,9 @@ impl Engine {
     /// Whether all that waits to be sent, changes to groups too, is saved or has been refused. An error says why waiting
     /// will not help.
     pub fn is_flushed(&self) -> Result<bool> {
-        let is_flushed =
-            self.work.keeper.is_flushed() && self.store.read(WallTime(0), |tx| tx.outgoing().is_settled())?;
+        let is_flushed = self.work.keeper.is_flushed()
+            && self.work.custodian.is_flushed()
+            && self.store.read(self.wall, |tx| tx.outgoing().is_settled())?;
         if is_flushed { Ok(true) } else { self.check_health().map(|()| false) }
     }
 
@@ -371,7 +379,11 @@ impl Engine {
 
     /// A number that changes whenever the store or the link has.
     pub fn revision(&self) -> u64 {
-        self.revision + self.work.keeper.revision + self.store.own_version() + self.work.network.revision()
+        self.revision
+            + self.work.keeper.revision
+            + self.work.custodian.revision
+            + self.store.own_version()
+            + self.work.network.revision()
     }
 
     /// Takes one input. The work that it calls for waits for [`Engine::flush`].
@@ -432,6 +444,7 @@ impl Engine {
     }
 
     fn work_through(&mut self, now: Now, out: &mut Vec<Output>) -> Result<()> {
+        self.wall = now.wall;
         loop {
             let ((), changes) = self.store.write(now.wall, |tx| self.work.run(tx, now.moment))?;
             self.work.network.note_commit();
@@ -464,15 +477,18 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, keeper, room_needed } = self;
+        let Self { network, reader, sender, downloads, dropper, keeper, custodian, room_needed } = self;
         network.load_needs(tx, now)?;
         network.save(tx)?;
+        custodian.follow_map(tx, network)?;
         while let Some((owner, report)) = network.next_report() {
+            custodian.overhear(tx, network, now, owner, &report)?;
             match owner {
                 Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
                 Owner::Reader(mailbox) => reader.hear(tx, network, now, mailbox, report)?,
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
                 Owner::Keeper(name) => keeper.hear(tx, network, now, name, report)?,
+                Owner::Custodian(shard) => custodian.hear(tx, network, now, shard, report)?,
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
@@ -480,7 +496,7 @@ impl Work {
         if relief != Relief::default() {
             let retries =
                 reader.retries().chain(sender.retries()).chain(downloads.retries()).chain(keeper.retries());
-            retries.for_each(|retry| retry.on_relief(now, &relief));
+            retries.chain(custodian.retries()).for_each(|retry| retry.on_relief(now, &relief));
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
         let may_fetch = room_needed.is_none();
@@ -488,6 +504,7 @@ impl Work {
             reader.advance(tx, network, now)?;
         }
         dropper.advance(tx, network, now)?;
+        custodian.advance(tx, network, now)?;
         if may_fetch {
             downloads.advance(tx, network, now)?;
         }
@@ -499,6 +516,7 @@ impl Work {
         self.reader.forget(now);
         self.dropper.forget();
         self.keeper.forget();
+        self.custodian.forget();
         (self.sender, self.downloads) = (Sender::new(), Downloads::new());
         self.network.forget_requests(now)
     }
@@ -512,6 +530,7 @@ impl Work {
             .chain(self.downloads.timers())
             .chain(self.dropper.timer())
             .chain(self.keeper.timers())
+            .chain(self.custodian.timers())
             .filter(|&at| at > now);
         let reads = self.reader.timers(&self.network).filter(|_| self.room_needed.is_none());
         jobs.chain(reads).fold(now + 10 * TRY_GAP_MAX, Moment::min).max(now)

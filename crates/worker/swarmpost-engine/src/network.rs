@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use swarmpost_base::limits::PART_BYTES_MAX;
-use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey, codec};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Random, SigningKey, codec};
 use swarmpost_map::{Duty, WorkerMap};
+use swarmpost_wire::custody::CHECKED;
 use swarmpost_wire::link::{
     Down, LinkId, Notice, Obstacle, Onion, Priority, Rates, StreamId, TWICE_BYTES_MAX, duty_of,
 };
@@ -383,13 +384,25 @@ impl Network {
 
     /// Sends an onion, by the link for its kind. If it must wait its turn, or has no path, this sets when it is next due and
     /// gives `None`.
-    pub(crate) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
-        let sealed = self.seal(now, ask, retry)?;
+    pub(crate) fn ask(
+        &mut self,
+        now: Moment,
+        ask: Ask,
+        extras: &Extras,
+        retry: &mut Retry,
+    ) -> Option<StreamId> {
+        let sealed = self.seal(now, ask, extras, retry)?;
         self.send(now, sealed, retry)
     }
 
     /// The first half of [`Network::ask`], which takes its turn and pays for it.
-    pub(crate) fn seal(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<Sealed> {
+    pub(crate) fn seal(
+        &mut self,
+        now: Moment,
+        ask: Ask,
+        extras: &Extras,
+        retry: &mut Retry,
+    ) -> Option<Sealed> {
         let (duty, mailbox) = (duty_of(&ask.request.op), &ask.request.mailbox);
         let Some((link, map)) = self.slots.link_mut(duty).zip(self.map_cache.map()) else {
             self.is_send_waiting |= duty == Duty::Send;
@@ -418,7 +431,7 @@ impl Network {
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
         let Ok((mut onion, reader)) =
-            swarmpost_onion::seal(&ask.request, ask.key, &paths, false, &mut self.random)
+            swarmpost_onion::seal_with(&ask.request, extras, ask.key, &paths, false, &mut self.random)
         else {
             self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.budget, &mut self.random);
             return None;
@@ -431,6 +444,7 @@ impl Network {
         let request = Request {
             owner: ask.owner,
             mailbox: *mailbox,
+            checked: extras.get(CHECKED).map(|checked| checked.epoch),
             is_read,
             priority: ask.priority,
             bytes: onion.payload.len(),

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
+use swarmpost_base::{MailboxId, MessageId, Moment, NodeId, ShardId};
+use swarmpost_map::EpochName;
 use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, Priority, StreamId};
 use swarmpost_wire::mail::Reply;
@@ -14,6 +15,7 @@ use swarmpost_wire::peer::QUEUE_WAIT_MAX;
 
 use crate::Output;
 use crate::budget::REQUEST_BYTES;
+use crate::custodian::Word;
 use crate::link::{Link, Owed};
 use crate::retry::{ANSWER_WAIT_MIN, AnswerTimer, Failure};
 use crate::timing::{self, FLEET_TRIP, HOLD, PROBE_GAP, SLACK};
@@ -38,6 +40,7 @@ pub(crate) enum Owner {
     Reader(MailboxId),
     Downloads(u64),
     Dropper,
+    Custodian(ShardId),
     Keeper(swarmpost_mail::social::TaskName),
 }
 
@@ -51,11 +54,17 @@ pub(crate) struct Report {
     pub news: News,
 }
 
+impl Report {
+    pub(crate) fn word(&self) -> Option<&Word> {
+        if let News::Reply { word, .. } = &self.news { Some(word) } else { None }
+    }
+}
+
 pub(crate) enum News {
     /// The guard has tried one more route.
     Spare,
     /// `alone` is the guard's word that no other route has been tried.
-    Reply { reply: Reply, alone: bool },
+    Reply { reply: Reply, alone: bool, word: Word },
     /// The start of a part, whose rest is on its way.
     Scrap { id: MessageId, index: u16, body: Vec<u8> },
     /// The timer has run out. An answer may still come.
@@ -67,6 +76,8 @@ pub(crate) enum News {
 pub(crate) struct Request {
     pub owner: Owner,
     pub mailbox: MailboxId,
+    /// The epoch that it names.
+    pub checked: Option<EpochName>,
     /// Otherwise it is a write: one small answer, to a request that may be large.
     pub is_read: bool,
     pub priority: Priority,
@@ -351,8 +362,9 @@ impl Requests {
         }
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, None);
         flight.excuse.trickle_bytes = 0;
-        self.reports
-            .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
+        self.reports.extend(replies.into_iter().map(|reply| {
+            flight.report(stream, News::Reply { reply, alone, word: Word::of(&flight.request) })
+        }));
         if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
             self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
         }

@@ -2,7 +2,7 @@
 //!
 //! Each mailbox has one job at a time for its heads, which always starts with the oldest, so that no retry can change
 //! their order. Parts go in jobs of their own, behind all text, enough at once to keep the link full.
-//! A mailbox with urgent mail goes before all others.
+//! A mailbox with urgent mail goes before all others. The parts of lost files go only while no new mail does.
 //!
 //! A relay could deliver a head by any route that it has been given, until that route has been used. So an attempt has
 //! certainly stored nothing only once each of its routes has brought a member's answer which says so.
@@ -10,7 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, Moment, NodeId};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId};
+use swarmpost_map::EpochName;
+use swarmpost_wire::custody::{Stub, requiring};
 use swarmpost_wire::link::{Priority, StreamId};
 use swarmpost_wire::mail::{ItemId, ItemKind, NotSaved, Op, Refusal, Reply};
 
@@ -27,6 +29,7 @@ const HEAD_JOBS_IN_FLIGHT: usize = 48;
 const PART_JOBS_IN_FLIGHT: usize = 24;
 /// One on the link and two behind it.
 const UNSENT_UPLOADS: usize = 3;
+const UNSENT_LOST_UPLOADS: usize = 1;
 /// A late attempt is kept beside its retry, and the first answer wins.
 const ATTEMPTS_OPEN: usize = 2;
 /// Past this, or what the link carries in a round trip, asking whether a body was saved beats sending it again.
@@ -42,6 +45,10 @@ pub(crate) struct Sender {
     /// Mailboxes that may have heads, or parts, that no job has taken.
     heads: Turns,
     parts: Turns,
+    /// Those whose next parts are of a lost file, or of a dummy.
+    lost_parts: Turns,
+    /// The last [`Tx::resend_allowance`].
+    allowance: u32,
     /// How many parts each mailbox has taken since it last refused one.
     parts_taken: BTreeMap<MailboxId, usize>,
     /// Groups whose posts are held, unless the mail that is being read says otherwise.
@@ -82,6 +89,8 @@ struct Attempt {
     parcels: Vec<Parcel>,
     /// Where the request goes. A queue of posts keeps its name when its group moves.
     mailbox: MailboxId,
+    /// The epoch that its heads require.
+    checked: Option<EpochName>,
     probe: bool,
     /// Whether it is a probe that only looks for a member that is up. Unless it fails, it counts as no try of the mail.
     is_opener: bool,
@@ -101,6 +110,8 @@ impl Sender {
             jobs_made: 0,
             heads: Turns::default(),
             parts: Turns::default(),
+            lost_parts: Turns::default(),
+            allowance: u32::MAX,
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
             refused_as_held: BTreeSet::new(),
@@ -141,6 +152,8 @@ impl Sender {
         if network.send_link().is_none() {
             return Ok(());
         }
+        let allowance = tx.resend_allowance()?;
+        self.stale |= std::mem::replace(&mut self.allowance, allowance) < allowance;
         if std::mem::take(&mut self.stale) {
             tx.outgoing().mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
             for job in self.jobs.values_mut() {
@@ -172,17 +185,7 @@ impl Sender {
             }
         }
         self.try_jobs(tx, network, now, &urgent, failing)?;
-        while let Some(mailbox) = self.parts.first()
-            && self.has_room(network, &urgent, &mailbox, true)
-        {
-            match self.untaken_parts(tx, network, now, &mailbox)? {
-                Some(parts) => {
-                    let id = self.add_job(mailbox, Some(parts));
-                    self.try_job(tx, network, now, id)?;
-                }
-                None => drop(self.parts.leave()),
-            }
-        }
+        self.add_part_jobs(tx, network, now, &urgent)?;
         if !self.held.is_empty() && reader.freshen(network, now) {
             for mailbox in std::mem::take(&mut self.held) {
                 if tx.outgoing().way(&mailbox)? == Way::Held {
@@ -199,6 +202,36 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    fn add_part_jobs(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        urgent: &BTreeSet<MailboxId>,
+    ) -> Result<()> {
+        while let Some(mailbox) = self.parts.first().or(self.lost_parts.first().filter(|_| !self.is_sending_new_mail()))
+            && self.has_room(network, urgent, &mailbox, true)
+            // New mail would wait behind whatever the link has been given.
+            && !(self.parts.is_empty() && network.unsent_uploads() >= UNSENT_LOST_UPLOADS)
+        {
+            match self.untaken_parts(tx, network, now, &mailbox)? {
+                Some((..0, _)) if self.parts.leave().is_some() => self.lost_parts.join(mailbox),
+                Some(parts) => {
+                    let id = self.add_job(mailbox, Some(parts));
+                    self.try_job(tx, network, now, id)?;
+                }
+                None => drop(self.parts.leave().or_else(|| self.lost_parts.leave())),
+            }
+        }
+        Ok(())
+    }
+
+    /// Mail that keeps failing does not count.
+    fn is_sending_new_mail(&self) -> bool {
+        let jobs = self.flying.iter().map(|id| &self.jobs[id]).filter(|job| !job.retry.is_persistent());
+        jobs.flat_map(|job| &job.attempts).flat_map(|attempt| &attempt.parcels).any(|parcel| parcel.place > 0)
     }
 
     fn jobs_for(&self, mailbox: MailboxId) -> impl Iterator<Item = (u64, &Job)> {
@@ -325,6 +358,7 @@ impl Sender {
     /// Makes a job's next attempt, or ends the job if nothing is left of it.
     fn try_job(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let job = self.jobs.get_mut(&id).expect("the caller has just seen it");
+        job.drop_outdated(tx, network)?;
         if job.use_up_spare(tx, network, now)? {
             self.flying.insert(id);
             return Ok(());
@@ -375,6 +409,9 @@ impl Sender {
         {
             items.push(ItemId { id: last.item.id, part: Some(index + 1) });
         }
+        let checked = if job.parts.is_none() { checked(tx, network, &mailbox)? } else { None };
+        let mut extras = checked.map_or_else(Extras::default, requiring);
+        tx.outgoing().disguise(&parcels[0], &mut request, &mut extras)?;
         let ask = Ask {
             owner: Owner::Sender(id),
             request,
@@ -383,7 +420,7 @@ impl Sender {
             aim: member.map_or(Aim::Leader, Aim::Only),
             spare: true,
         };
-        let Some(mut sealed) = network.seal(now, ask, &mut job.retry) else {
+        let Some(mut sealed) = network.seal(now, ask, &extras, &mut job.retry) else {
             let is_cheaper = job.retry.awaits_budget()
                 && !probe
                 && !job.is_thrifty
@@ -408,6 +445,7 @@ impl Sender {
             stream,
             parcels,
             mailbox,
+            checked,
             probe,
             is_opener,
             late: false,
@@ -456,6 +494,7 @@ impl Sender {
         let Some(place) = job.attempts.iter().position(|attempt| attempt.stream == report.stream) else {
             return Ok(());
         };
+        let stub = report.word().and_then(|word| word.stub());
         let (saved, failure, certain) = match report.news {
             News::Spare => {
                 job.routes += 1;
@@ -479,7 +518,7 @@ impl Sender {
                 network.succeed(&mut job.retry, 0);
                 return self.end_job(tx, network, id);
             }
-            News::Reply { reply, alone } => {
+            News::Reply { reply, alone, .. } => {
                 let (saved, failure) = job.attempts[place].interpret(reply);
                 let certain = alone && matches!(failure, Some(Failure::Declined(_)));
                 (saved, failure, certain)
@@ -499,7 +538,10 @@ impl Sender {
         if attempt.is_opener && (failure.is_some() || saved.contains(&true)) {
             tx.outgoing().count_route(&attempt.parcels, job.routes)?;
         }
-        let ([_, member], is_served) = (report.hops, failure.as_ref().is_none_or(Failure::is_want_of_room));
+        let is_outdated =
+            failure == Some(Failure::Declined(Refusal::OtherEpoch)) && attempt.is_outdated(tx, network)?;
+        let ([_, member], is_served) =
+            (report.hops, is_outdated || failure.as_ref().is_none_or(Failure::is_want_of_room));
         job.answerer = is_served.then_some(member);
         if is_served || saved.contains(&true) {
             self.alive.note(now, member);
@@ -512,10 +554,10 @@ impl Sender {
                 network.fail(now, &mut job.retry, failure, report.hops);
             }
             attempt.saved_before = saved.iter().take_while(|is_saved| **is_saved).count();
-            attempt
-                .parcels
-                .drain(..attempt.saved_before)
-                .try_for_each(|parcel| tx.outgoing().mark_saved(&parcel))?;
+            for parcel in attempt.parcels.drain(..attempt.saved_before) {
+                tx.outgoing().mark_saved(&parcel)?;
+                job.keep_stub(tx, network, attempt.mailbox, &parcel, stub)?;
+            }
             job.half_refused = Some(attempt);
             return Ok(());
         }
@@ -525,7 +567,10 @@ impl Sender {
         let bytes = attempt.parcels.iter().map(|parcel| parcel.item.body.len()).sum();
         for (index, parcel) in attempt.parcels.into_iter().enumerate() {
             match saved.get(attempt.saved_before + index) {
-                Some(true) => tx.outgoing().mark_saved(&parcel)?,
+                Some(true) => {
+                    tx.outgoing().mark_saved(&parcel)?;
+                    job.keep_stub(tx, network, attempt.mailbox, &parcel, stub)?;
+                }
                 _ => unsaved.push(parcel),
             }
         }
@@ -536,6 +581,7 @@ impl Sender {
             tx.outgoing()
                 .close_attempt(&unsaved, if certain { Verdict::NotStored } else { Verdict::Unknown })?;
             tx.outgoing().mark_taken(head, *other)?;
+            job.keep_stub(tx, network, attempt.mailbox, head, stub)?;
             unsaved.clear();
         }
         if unsaved.is_empty() {
@@ -559,9 +605,9 @@ impl Sender {
             job.retry.hurry(now);
             return Ok(());
         };
-        // A newer record is news, and no failure. The job goes on once that has been fetched.
+        // A new epoch or record is news, and no failure. The job goes on once a record has been fetched.
         if let Failure::Declined(refusal) = &failure
-            && tx.groups().take_as_news(&job.mailbox, refusal)?
+            && (is_outdated || tx.groups().take_as_news(&job.mailbox, refusal)?)
         {
             network.succeed(&mut job.retry, bytes);
             return Ok(());
@@ -603,6 +649,29 @@ impl Job {
             .into_iter()
             .chain(self.half_refused)
             .try_for_each(|attempt| attempt.abandon(tx, network))
+    }
+
+    /// Gives up attempts of an earlier epoch. Repeating their heads would put those ahead of any that it lost.
+    fn drop_outdated(&mut self, tx: &Tx, network: &mut Network) -> Result<()> {
+        for attempt in std::mem::take(&mut self.attempts) {
+            match attempt.is_outdated(tx, network)? {
+                true => attempt.abandon(tx, network)?,
+                false => self.attempts.push(attempt),
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_stub(
+        &self,
+        tx: &Tx,
+        network: &Network,
+        mailbox: MailboxId,
+        parcel: &Parcel,
+        stub: Option<Stub>,
+    ) -> Result<()> {
+        let both = stub.filter(|_| parcel.is_head()).zip(network.map().map());
+        both.map_or(Ok(()), |(stub, map)| tx.custody(map).keep(self.mailbox, mailbox, parcel, stub))
     }
 
     /// Sends a half-refused attempt by its spare route. Returns whether it has.
@@ -653,7 +722,15 @@ impl Job {
     }
 }
 
+fn checked(tx: &Tx, network: &Network, mailbox: &MailboxId) -> Result<Option<EpochName>> {
+    network.map().map().map(|map| tx.custody(map).checked(mailbox)).transpose()
+}
+
 impl Attempt {
+    fn is_outdated(&self, tx: &Tx, network: &Network) -> Result<bool> {
+        Ok(self.checked.is_some() && self.checked != checked(tx, network, &self.mailbox)?)
+    }
+
     fn is_question(&self) -> bool {
         self.parcels.iter().any(|parcel| parcel.is_question)
     }
@@ -674,6 +751,9 @@ impl Attempt {
                 (vec![true; saved.into()], Some(failure))
             }
             Reply::Probed(saved) if self.probe => (saved, None),
+            Reply::Probed(_) if self.parcels.iter().all(Parcel::is_dummy) => {
+                (vec![true; self.parcels.len()], None)
+            }
             Reply::Declined(refusal) => (Vec::new(), Some(Failure::Declined(refusal))),
             _ => (Vec::new(), Some(Failure::Unsettled)),
         }

@@ -13,8 +13,12 @@ use crate::{Outgoing, Parcel, Result, Row, State, stored};
 impl Outgoing<'_> {
     /// The heads to ask after before anything else goes to a mailbox. They have no bodies.
     pub fn questions(&self, mailbox: &MailboxId) -> Result<Vec<Parcel>> {
-        let mut questions = Vec::new();
-        for place in self.0.db.deliveries().asking(mailbox, BATCH_ITEMS_MAX / 2)? {
+        let (mut questions, mut places) =
+            (Vec::new(), self.0.db.deliveries().asking(mailbox, BATCH_ITEMS_MAX / 2)?);
+        if self.0.db.outbox().has_repeats()? && self.ready_heads(mailbox, 1)?.is_empty() {
+            places.extend(self.0.db.outbox().next_lost_file(mailbox, self.0.resend_allowance()?)?);
+        }
+        for place in places {
             let Some(row) = self.0.db.outbox().at(place)?.map(|queued| queued.row) else { continue };
             let question = |id, is_labelled| {
                 let item = Item { id, kind: ItemKind::Head { parts: 0 }, body: Bytes::new() };
@@ -35,9 +39,13 @@ impl Outgoing<'_> {
         if outbox.at(question.place)?.is_none() || !tx.db.deliveries().is_asking(row)? {
             return Ok(());
         }
-        if tx.db.deliveries().item(row)? != Some(question.item.id) {
+        if tx.db.deliveries().item(row)?.is_some_and(|item| item != question.item.id) {
             // It is the ID that the label spells, which may be this very message's.
             return found.map_or(Ok(()), |_| self.doubt(row));
+        }
+        let is_upload = question.place < 0 && found.is_none();
+        if is_upload && !tx.spend_allowance(outbox.record(row)?.as_ref().map_or(0, stored::parts))? {
+            return Ok(());
         }
         tx.db.deliveries().set_asking(row, false)?;
         let Some((found, (conversation, record))) = found.zip(self.message(row)?) else {
@@ -48,7 +56,8 @@ impl Outgoing<'_> {
         }
         if tx.is_same_message(&conversation, row, &record, found.id)? {
             tx.db.deliveries().note_saved(row)?;
-            if found.is_dropped && stored::manifest(&record).is_some() {
+            // Nobody has asked for a file that was only thought lost.
+            if found.is_dropped && question.place > 0 && stored::manifest(&record).is_some() {
                 return tx.take_next_item(row, &record, question.item.id);
             }
             self.doubt(row)?;

@@ -82,7 +82,7 @@ pub struct Entry {
     pub state: State,
     /// If it was saved and has been sent again: that delivery, until it is saved too.
     pub resend: Option<Delivery>,
-    /// Why, if it is [`State::Lost`]; or [`Loss::IdTaken`], if that is why its latest delivery is [`State::Failed`].
+    /// Why, if it is [`State::Lost`]; or why its latest delivery is [`State::Failed`], unless that is damage.
     pub loss: Option<Loss>,
     /// Its place in the order of delivery, once it has been delivered. See [`Tx::delivered_after`].
     pub delivery: Option<u64>,
@@ -297,7 +297,8 @@ impl Tx<'_> {
         let preview = if let Body::Chat { preview, .. } = &record.body { preview.clone() } else { None };
         let loss = match state {
             State::Lost => Some(self.db.messages().loss(row)?),
-            State::Failed => Some(self.db.messages().loss(row)?).filter(|loss| *loss == Loss::IdTaken),
+            State::Failed => Some(self.db.messages().loss(row)?)
+                .filter(|loss| matches!(loss, Loss::IdTaken | Loss::GivenUp)),
             _ => None,
         };
         let (state, resend) = if outgoing && phase != Phase::Done && self.db.deliveries().was_saved(row)? {

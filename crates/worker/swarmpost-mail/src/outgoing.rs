@@ -1,5 +1,7 @@
 //! What the engine takes from the outbox, and what it learns of each attempt. A head is sealed here, as it leaves.
 
+mod custody;
+
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
@@ -13,7 +15,7 @@ use crate::{Error, Event, Result, Row, State, Tx, is_want_of_room, stored};
 /// One item on its way out.
 #[derive(Clone)]
 pub struct Parcel {
-    /// Its message's stay in the outbox. Queueing the message again gives a new place.
+    /// Its message's stay in the outbox. Queueing the message again gives a new place. That of lost mail is negative.
     pub place: i64,
     /// Its message.
     pub row: Row,
@@ -28,7 +30,8 @@ pub struct Parcel {
 }
 
 impl Parcel {
-    fn is_head(&self) -> bool {
+    /// Otherwise it is a part.
+    pub fn is_head(&self) -> bool {
         matches!(self.item.kind, ItemKind::Head { .. })
     }
 
@@ -91,7 +94,7 @@ impl Outgoing<'_> {
 
     /// Whether all that is left has been turned down since [`Tx::retry_refused`].
     pub fn is_settled(&self) -> Result<bool> {
-        Ok(self.0.db.outbox().is_settled()?)
+        Ok(self.0.db.outbox().is_settled(self.0.resend_allowance()?)?)
     }
 
     /// Whether what waits for a mailbox can go now. Only a group's posts may not.
@@ -128,7 +131,7 @@ impl Outgoing<'_> {
 
     /// Shows as refused the posts whose way is held.
     pub fn hold(&self, mailbox: &MailboxId) -> Result<()> {
-        self.refuse(mailbox, 0, true, [], &Refusal::NotOwner)
+        self.refuse(mailbox, i64::MIN, true, [], &Refusal::NotOwner)
     }
 
     /// The request that sends parcels whose way is open, or only asks after them, and the key that signs its onion.
@@ -139,7 +142,8 @@ impl Outgoing<'_> {
         probe: bool,
     ) -> Result<(Request, Option<SigningKey>)> {
         let items = parcels.iter().map(Parcel::in_request);
-        let queue = mailbox;
+        let stood_for = parcels.first().map_or(Ok(None), |first| self.dummy_route(first.place))?;
+        let (queue, mailbox) = &stood_for.unwrap_or((*mailbox, *mailbox));
         let (mailbox, post) = match self.0.groups().route(queue)? {
             Some(Route::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
             _ => (*mailbox, None),
@@ -212,7 +216,8 @@ impl Outgoing<'_> {
         }
         let Some(tried) = outbox.is_part_tried(row, index)? else { return Ok(None) };
         let item = self.unless_damaged(row, |record, id| {
-            let body = self.0.db.files().part(row, index)?;
+            let body =
+                self.dummy_part(place, index)?.map_or_else(|| self.0.db.files().part(row, index), Ok)?;
             let opens =
                 stored::manifest(record).is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
             Ok(opens.then_some(Item { id, kind: ItemKind::Part { index }, body }))
@@ -336,13 +341,13 @@ impl Outgoing<'_> {
         if let Some(conversation) = self.0.db.messages().conversation(parcel.row)? {
             self.0.db.sent().saved(&conversation, parcel.item.id)?;
         }
-        self.0.may_be_answered(parcel.row)
+        if parcel.place < 0 { Ok(()) } else { self.0.may_be_answered(parcel.row) }
     }
 
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.
     pub fn mark_refused(&self, mailbox: &MailboxId, parcels: &[Parcel], refusal: &Refusal) -> Result<()> {
         let Some(first) = parcels.first() else { return Ok(()) };
-        let from = if first.is_question { 0 } else { first.place };
+        let from = if first.is_question { i64::MIN } else { first.place };
         self.refuse(mailbox, from, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
     }
 

@@ -28,6 +28,7 @@ mod salvage;
 mod seen;
 mod sent;
 mod settings;
+mod stubs;
 mod vault;
 
 use std::cell::RefCell;
@@ -60,6 +61,7 @@ pub use salvage::{Cell, Counts};
 pub use seen::Seen;
 pub use sent::{Meaning, Sent};
 pub use settings::Setting;
+pub use stubs::{StubId, Stubs};
 pub use vault::Vault;
 
 const STATEMENTS_CACHED: usize = 96;

@@ -69,7 +69,7 @@ pub enum Loss {
     Expired = 1,
     /// Another of the worker's devices dropped them.
     Dropped = 2,
-    /// The swarm gave them up after a failure.
+    /// The swarm gave them up after a failure. If the message is outgoing, the device no longer has them either.
     GivenUp = 3,
     /// They are not what the head announced.
     Wrong = 4,
@@ -374,6 +374,7 @@ impl Messages<'_> {
 
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
+        self.0.stubs().forget(row)?;
         ["noted", "lost", "deliveries", "messages"]
             .iter()
             .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))

@@ -22,6 +22,20 @@ const YIELDS: &str =
         AND earlier.place < outbox.place AND (earlier.refusal IS NULL OR NOT earlier.settled)
 ))";
 
+/// Whether a row is a lost file, or a dummy for one, that waits behind the new files for its mailbox.
+const GIVES_WAY: &str = "(outbox.place < 0 AND outbox.parts > 0 AND EXISTS (
+    SELECT 1 FROM outbox AS new WHERE new.mailbox = outbox.mailbox AND (new.parts > 0) = 1 AND new.place > 0
+))";
+
+/// A mailbox's lost files go one at a time. This selects from the first for the mailbox of row `own`.
+const FIRST_LOST_FILE: &str =
+    "FROM outbox WHERE mailbox = own.mailbox AND (parts > 0) = 1 AND +place < 0 ORDER BY +place LIMIT 1";
+
+/// Whether row `own` is a lost file that waits for a larger allowance than `?1`.
+fn awaits_allowance() -> String {
+    format!("(own.place < 0 AND own.parts > 0 AND (SELECT parts > ?1 AND {IS_ASKING} {FIRST_LOST_FILE}))")
+}
+
 /// How a message stands while it is in the outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -85,6 +99,46 @@ impl Outbox<'_> {
         self.upload_all(row, false)
     }
 
+    /// Puts what goes again at the place that its stub gives it, unless it is there. It is no longer urgent.
+    pub fn add_again(
+        &self,
+        place: i64,
+        row: Row,
+        conversation: &PublicKey,
+        record: &Record,
+        parts: u16,
+    ) -> Result<()> {
+        let sql =
+            "INSERT OR IGNORE INTO outbox (place, row, mailbox, parts, doubted, conversation, sealed, urgent)
+                   VALUES (?, ?, ?, ?, 1, ?, ?, 0)";
+        self.0
+            .run(sql, (place, row, record.mailbox.as_bytes(), parts, conversation.0, self.0.seal(record)))?;
+        self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
+        (0..parts)
+            .try_for_each(|part| self.0.run("INSERT OR IGNORE INTO uploads VALUES (?, ?, 0)", (row, part)))
+    }
+
+    /// The place of the lost file whose turn it is to ask what its swarm holds, if `allowance` covers its parts.
+    pub fn next_lost_file(&self, mailbox: &MailboxId, allowance: u32) -> Result<Option<i64>> {
+        let sql = format!(
+            "SELECT (SELECT iif(parts <= ?1 AND {IS_ASKING} AND NOT {GIVES_WAY}, place, NULL) {FIRST_LOST_FILE})
+             FROM (SELECT ?2 AS mailbox) AS own"
+        );
+        self.0.value(&sql, (allowance, mailbox.as_bytes()))
+    }
+
+    /// Whether a message is a lost file that waits for a larger `allowance`.
+    pub fn awaits_allowance(&self, row: Row, allowance: u32) -> Result<bool> {
+        let sql =
+            format!("SELECT EXISTS (SELECT 1 FROM outbox AS own WHERE row = ?2 AND {})", awaits_allowance());
+        self.0.value(&sql, (allowance, row))
+    }
+
+    /// Whether it holds any lost mail, or dummies.
+    pub fn has_repeats(&self) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM outbox WHERE place < 0)", [])
+    }
+
     /// Replaces a message's record, if it is here. It keeps its place.
     pub fn put(&self, row: Row, record: &Record) -> Result<()> {
         let sql = "UPDATE outbox SET sealed = ?, urgent = ? WHERE row = ?";
@@ -95,6 +149,7 @@ impl Outbox<'_> {
     pub fn remove(&self, row: Row) -> Result<Option<Queued>> {
         let queued = self.get(row)?;
         self.0.run("DELETE FROM outbox WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM deliveries WHERE row = ? AND row < 0", [row])?;
         self.0.run("DELETE FROM uploads WHERE row = ?", [row]).map(|()| queued)
     }
 
@@ -126,23 +181,27 @@ impl Outbox<'_> {
 
     /// The first `limit` messages.
     pub fn rows(&self, limit: u32) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM outbox ORDER BY place LIMIT ?", [limit])
+        self.0.column("SELECT row FROM outbox WHERE +row > 0 ORDER BY place LIMIT ?", [limit])
     }
 
     /// The messages for one mailbox, in order.
     pub fn rows_for(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM outbox WHERE mailbox = ? ORDER BY place", [mailbox.as_bytes()])
+        self.0.column(
+            "SELECT row FROM outbox WHERE mailbox = ? AND +row > 0 ORDER BY place",
+            [mailbox.as_bytes()],
+        )
     }
 
     /// How many messages it holds.
     pub fn count(&self) -> Result<u64> {
-        self.0.tally("outbox")
+        Ok(self.0.tally("outbox")?.saturating_sub(self.0.count("outbox WHERE row < 0")?))
     }
 
     /// How many of them are refused, how many are doubted, and how many parts wait.
     pub fn counts(&self) -> Result<[u64; 3]> {
-        let count = |stage: Stage| self.0.count(&format!("outbox WHERE {STAGE} = {}", stage as u8));
-        Ok([count(Stage::Refused)?, count(Stage::Unknown)?, self.0.count("uploads")?])
+        let count =
+            |stage: Stage| self.0.count(&format!("outbox WHERE +row > 0 AND {STAGE} = {}", stage as u8));
+        Ok([count(Stage::Refused)?, count(Stage::Unknown)?, self.0.count("uploads WHERE row > 0")?])
     }
 
     /// Every mailbox with mail here, longest waiting first.
@@ -163,7 +222,8 @@ impl Outbox<'_> {
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
         let sql = format!(
             "SELECT place, {IS_ASKING} OR EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
-             WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
+             WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} AND NOT {GIVES_WAY}
+             ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
@@ -191,7 +251,7 @@ impl Outbox<'_> {
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
         let sql = format!(
             "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
-             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT {IS_ASKING}
+             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT {GIVES_WAY} AND NOT {IS_ASKING}
              ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), limit as u32), |found| {
@@ -265,11 +325,12 @@ impl Outbox<'_> {
         self.0.run("UPDATE outbox SET part_routes = max(part_routes, ?) WHERE place = ?", (routes, place))
     }
 
-    /// Puts a refusal on a mailbox's messages from `place` on: those with parts, or `all`. Returns those that changed.
+    /// Puts a refusal on a mailbox's messages from `place` on, and on its lost files: those with parts, or `all`.
+    /// Returns those that changed.
     pub fn refuse(&self, mailbox: &MailboxId, place: i64, all: bool, refusal: &[u8]) -> Result<Vec<Row>> {
         self.0.column(
             "UPDATE outbox SET refusal = ?1, settled = 1
-             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4
+             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND (place >= ?4 OR place < 0 AND parts > 0)
                  AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
             (refusal, mailbox.as_bytes(), all, place),
         )
@@ -278,7 +339,7 @@ impl Outbox<'_> {
     /// Each message's row, and the mailbox that it is for.
     pub fn addressed(&self) -> Result<BTreeSet<(Row, MailboxId)>> {
         let read = |found: &rusqlite::Row| Ok((found.get(0)?, mailbox_id(found.get(1)?)));
-        Ok(self.0.rows("SELECT row, mailbox FROM outbox", [], read)?.into_iter().collect())
+        Ok(self.0.rows("SELECT row, mailbox FROM outbox WHERE +row > 0", [], read)?.into_iter().collect())
     }
 
     /// Asks for another try of all refused mail. Returns whether there is any.
@@ -293,9 +354,13 @@ impl Outbox<'_> {
         self.0.value(sql, [mailbox.as_bytes()])
     }
 
-    /// Whether all that is left has been turned down since [`Outbox::unsettle`].
-    pub fn is_settled(&self) -> Result<bool> {
-        self.0.value("SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE refusal IS NULL OR NOT settled)", [])
+    /// Whether all that is left has been turned down since [`Outbox::unsettle`], or waits for a larger `allowance`.
+    pub fn is_settled(&self, allowance: u32) -> Result<bool> {
+        let sql = format!(
+            "SELECT NOT EXISTS (SELECT 1 FROM outbox AS own WHERE (refusal IS NULL OR NOT settled) AND NOT {})",
+            awaits_allowance()
+        );
+        self.0.value(&sql, [allowance])
     }
 
     fn list(&self, filter: &str, params: impl Params) -> Result<Vec<Queued>> {

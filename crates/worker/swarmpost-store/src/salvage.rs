@@ -59,6 +59,8 @@ impl Transaction<'_> {
             counts.0.entry(name.to_string()).or_default();
         }
         self.migrate()?;
+        let unlisted = self.stubs().start_over()? as u64;
+        counts.0.entry("outbox".into()).and_modify(|count| *count = count.saturating_sub(unlisted));
         self.skip_lost_numbers(&counts)?;
         self.display().catch_up()?;
         self.feed().clear()?;

@@ -37,7 +37,8 @@ export function drawMessage({ row, from, from_name, text, written_at, state, res
     if (staying.length) throw new Error(`Deleted, but these files stay, and may still hold it: ${staying.join(", ")}`);
   });
   const unsent = ["queued", "unknown", "refused"].includes(resend ?? state);
-  if (resend && unsent) label += ", sending again";
+  if (resend && unsent) label += `, sending again${reason ? `: ${reason}` : ""}`;
+  if (resend === "failed" && reason) label = `Not sent again: ${reason}`;
   return make(
     "li",
     { id: `m${row}`, className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },

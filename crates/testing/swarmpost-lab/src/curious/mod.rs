@@ -4,12 +4,14 @@
 //! conditions than a real node has.
 
 mod guesses;
+mod resends;
 mod score;
 mod trial;
 
 use swarmpost_base::NodeId;
 use swarmpost_sim::Sighting;
 
+use resends::Resends;
 use score::Score;
 use trial::{Conditions, Trial};
 
@@ -22,7 +24,7 @@ pub struct Arguments {
     seed: u64,
 }
 
-/// Returns whether no relay paired senders with recipients better than by chance.
+/// Returns whether no relay paired senders with recipients better than by chance, and whether decoys covered resends.
 pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     let trials = std::thread::scope(|scope| {
         let runs =
@@ -52,8 +54,18 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     print("Guards name the workers whose own swarm is down", &guesses::workers_of_a_dead_swarm);
     print("Members name a message's author", &|trial| Some(guesses::authors(trial)));
     print("A guard finds the worker to whom it wrote 5,000 bytes", &guesses::marked_workers);
-    println!("\ncurious: {}", if unpaired { "PASSED" } else { "FAILED" });
-    unpaired
+    let resends = Resends::run(messages, seed);
+    println!("\nA send guard names the messages that went to a swarm which has burnt, of {}", resends.lost);
+    for (how, guesses) in [
+        ("every repeat", resends.every),
+        ("each worker's first", resends.first),
+        ("each worker's last", resends.last),
+    ] {
+        println!("  {how:<24} {guesses}");
+    }
+    let has_passed = unpaired && resends.are_covered();
+    println!("\ncurious: {}", if has_passed { "PASSED" } else { "FAILED" });
+    has_passed
 }
 
 fn best_relay(trial: &Trial, guess: fn(&Trial, &[Sighting]) -> Score) -> Score {

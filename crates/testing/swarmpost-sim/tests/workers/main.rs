@@ -1,6 +1,7 @@
 //! Faults that field workers meet, with the real client engine. Damage to its files is tested in the client's crate.
 
 mod catch_up;
+mod healing;
 mod liars;
 mod newest;
 mod outbox;

@@ -108,6 +108,8 @@ pub struct Line {
     pub state: LineState,
     /// If it was saved and has been sent again: how far that has come, until it is saved too.
     pub resend: Option<LineState>,
+    /// Whether it is in the outbox because the network has lost it.
+    pub sending_again: bool,
     /// Why its latest delivery was refused or has failed, or that it may have been delivered although it was cancelled.
     pub reason: Option<String>,
     /// Its file; or its text, if that is long and not here yet.
@@ -275,8 +277,11 @@ impl Tx<'_> {
         if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
             file.reason = Some("it comes once you have joined that group".into());
         }
+        let sending_again =
+            entry.resend.is_some() && self.db.outbox().get(entry.row)?.is_some_and(|it| it.place < 0);
         Ok(Line {
             file,
+            sending_again,
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: self.address_text(&entry.from)?,
@@ -292,6 +297,11 @@ impl Tx<'_> {
             resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),
             reason: match latest {
                 _ if hold.is_some() => hold,
+                State::Unknown if sending_again && self.awaits_allowance(entry.row)? => {
+                    Some(AWAITS_ALLOWANCE.to_owned())
+                }
+                State::Unknown if sending_again => Some(LOST.to_owned()),
+                State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 State::Refused(refusal) => Some(refusal.to_string()),
                 State::Abandoned => Some("it may have been delivered".to_owned()),
@@ -300,6 +310,10 @@ impl Tx<'_> {
         })
     }
 }
+
+const LOST: &str = "the network lost it";
+const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";
+const LOST_AND_DELETED: &str = "the network lost it, and its file is no longer on this device";
 
 impl File {
     fn of(entry: &Entry, whole: bool) -> Option<Self> {

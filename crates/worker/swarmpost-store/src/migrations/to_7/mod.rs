@@ -7,6 +7,7 @@ mod deliveries;
 mod feed;
 mod new_count;
 mod packing;
+mod stubs;
 
 use crate::{Result, Transaction};
 
@@ -18,6 +19,7 @@ pub(crate) const STEPS: &[Step] = &[
     account::STEP,
     packing::STEP,
     new_count::STEP,
+    stubs::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

@@ -1,0 +1,392 @@
+//! Saved mail that the network loses goes again by itself, once its sender is back.
+
+use swarmpost_base::ShardId;
+use swarmpost_client::social::{Line, LineState};
+use swarmpost_client::{Address, Identity, Row};
+use swarmpost_facts::Setting;
+use swarmpost_map::{NodeRole, Policy};
+use swarmpost_sim::{NetworkBackup, Sighted};
+
+use super::*;
+
+const DAY: Duration = Duration::from_hours(24);
+
+/// A sender, and a reader who is offline.
+fn pair(seed: u64, storage: usize) -> (World, Worker, Worker) {
+    pair_in(seed, Layout { storage, ..Layout::default() })
+}
+
+fn pair_in(seed: u64, layout: Layout) -> (World, Worker, Worker) {
+    let mut world = world_of(seed, Layout { shards: 4, segment_bytes: 1 << 20, ..layout });
+    world.watch_relays();
+    let (sender, reader) = (writer(&mut world), world.add_worker());
+    world.sync(&[sender, reader]);
+    world.set_online(reader, false);
+    (world, sender, reader)
+}
+
+fn shard_of(world: &World, address: Address) -> ShardId {
+    world.network().map.shard_of(&address.mailbox())
+}
+
+/// Somebody who never connects, in a shard that will do.
+fn somebody(world: &mut World, will_do: impl Fn(&World, ShardId) -> bool) -> Identity {
+    loop {
+        let identity = Identity::generate(world.random());
+        if will_do(world, shard_of(world, identity.address())) {
+            return identity;
+        }
+    }
+}
+
+fn finish(world: &mut World, sender: Worker) {
+    world.sync(&[sender]);
+    world.set_online(sender, false);
+    world.run(SECOND);
+}
+
+fn burn(world: &mut World, of: Worker) {
+    world.burn_swarm(shard_of(world, world.address(of)));
+    world.run(30 * SECOND);
+}
+
+fn restore(world: &mut World, backup: &NetworkBackup) {
+    world.restore_everything(backup);
+    world.settle();
+    world.run(5 * SECOND);
+}
+
+fn reboot(world: &mut World) {
+    world.all_nodes().into_iter().for_each(|node| world.power_cut(node));
+    world.end_faults();
+    world.settle();
+    world.run(5 * SECOND);
+}
+
+/// So that a device ignores the maps of a restored network.
+fn advance_the_map(world: &mut World) {
+    for number in 0..40 {
+        world.insist(world.setting(Setting::DnsName(Some(format!("relays{number}.example.org:443")))));
+        world.run(2 * SECOND);
+    }
+}
+
+fn times_saved(world: &World, sender: Worker, id: MessageId) -> usize {
+    outcomes(world, sender, id).iter().filter(|state| **state == State::Saved).count()
+}
+
+fn row_of(world: &World, sender: Worker, reader: Worker, id: MessageId) -> Row {
+    world.look(sender, |tx| tx.find(&world.address(reader).0, id, true)).unwrap()
+}
+
+fn line(world: &World, sender: Worker, row: Row) -> Line {
+    world.look(sender, |tx| tx.line(tx.entry(row)?))
+}
+
+/// The size of each request and reply that a worker's send guards have seen since so many sightings.
+fn seen_by_guard(world: &World, worker: Worker, since: usize) -> [Vec<usize>; 2] {
+    [Sighted::RequestFrom(worker), Sighted::ReplyTo(worker)].map(|what| {
+        let is_send_guard = |relay| world.network().map.relays[relay].duty == Duty::Send;
+        let seen =
+            world.sightings()[since..].iter().filter(|seen| seen.what == what && is_send_guard(&seen.relay));
+        seen.map(|seen| seen.bytes).collect()
+    })
+}
+
+fn uploaded_by_sync(world: &mut World, worker: Worker) -> usize {
+    let since = world.sightings().len();
+    finish(world, worker);
+    seen_by_guard(world, worker, since)[0].iter().sum()
+}
+
+#[test]
+fn a_sender_who_returns_after_20_days_heals_a_burnt_swarm_for_two_devices_and_revives_nothing_expired() {
+    // The directory counts no leap as time served, so days are short.
+    let day = 30 * SECOND;
+    let policy = Policy { retention: 14 * day, ..Policy::default() };
+    let (mut world, sender, reader) = pair_in(1, Layout { policy, ..Layout::default() });
+    let expired = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    world.run(19 * day);
+    let mut sent = Vec::from_iter((0..100).map(|_| text(&mut world, sender, reader)));
+    sent.push(file(&mut world, sender, reader, 200_000).0);
+    finish(&mut world, sender);
+    let other_device = world.restore_from_phrase(reader);
+    finish(&mut world, other_device);
+    burn(&mut world, reader);
+    world.run(20 * day);
+
+    world.sync(&[sender]);
+    world.sync(&[reader, other_device]);
+    assert_eq!([reader, other_device].map(|device| delivered(&world, device)), [sent.clone(), sent.clone()]);
+    reboot(&mut world);
+    world.crash_worker(sender);
+    world.sync(&[sender]);
+    assert_eq!([expired, sent[0], sent[100]].map(|id| times_saved(&world, sender, id)), [1, 2, 2]);
+}
+
+#[test]
+fn healed_mail_is_healed_again_by_a_sender_who_stays_online() {
+    let (mut world, sender, reader) = pair(2, 5);
+    world.set_receive(sender, Receive::Push);
+    let id = text(&mut world, sender, reader);
+    world.sync(&[sender]);
+    (0..2).for_each(|_| burn(&mut world, reader));
+    world.sync(&[reader]);
+    assert_eq!((delivered(&world, reader), times_saved(&world, sender, id)), (vec![id], 3));
+}
+
+#[test]
+fn a_sync_waits_for_a_large_map_that_comes_after_its_mail() {
+    let (mut world, sender, _) = pair(14, 10);
+    let members = world.network().map.members(shard_of(&world, world.address(sender))).to_vec();
+    let to = somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
+    let id = world.queue(sender, to, Message::text("lost"));
+    finish(&mut world, sender);
+    world.burn_swarm(shard_of(&world, to));
+    (0..30).for_each(|_| _ = world.join(NodeRole::Relay));
+    world.set_profile(sender, Profile::EDGE);
+    finish(&mut world, sender);
+    assert_eq!(times_saved(&world, sender, id), 2);
+}
+
+#[test]
+fn a_reboot_causes_no_resend_and_costs_a_send_no_request() {
+    let (mut world, sender, reader) = pair(3, 5);
+    let requests_of_a_send = |world: &mut World| {
+        let (since, id) = (world.sightings().len(), text(world, sender, reader));
+        world.crash_worker(sender);
+        finish(world, sender);
+        (id, seen_by_guard(world, sender, since)[0].len())
+    };
+    let (first, before) = requests_of_a_send(&mut world);
+    reboot(&mut world);
+    let (_, after) = requests_of_a_send(&mut world);
+    // The first of them looks for a member that is up.
+    assert_eq!((before, after, times_saved(&world, sender, first)), (2, 2, 1));
+}
+
+#[test]
+fn lost_mail_goes_before_new_mail_though_the_map_tells_nothing_and_the_operator_hears_of_it() {
+    let (mut world, sender, reader) = pair(4, 5);
+    let backup = world.backup_everything();
+    advance_the_map(&mut world);
+    let mut sent = vec![text(&mut world, sender, reader), text(&mut world, sender, reader)];
+    world.sync(&[sender]);
+    // Its member has just answered, so this goes with no probe, and is then tried until the network is back.
+    world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.power_cut(node));
+    sent.push(text(&mut world, sender, reader));
+    world.run(SECOND);
+    restore(&mut world, &backup);
+    await_outbox(&mut world, sender, MINUTE);
+    world.sync(&[reader]);
+    assert_eq!(delivered(&world, reader), sent);
+    let shard = shard_of(&world, world.address(reader));
+    wait(&mut world, "the proof", MINUTE, |world| {
+        world.network().map.proven_losses(world.network().roster.time()) == [shard]
+    });
+}
+
+#[test]
+fn a_sender_whose_map_is_of_a_lost_future_heals_at_a_sync_and_only_once() {
+    let (mut world, sender, reader) = pair(5, 5);
+    let backup = world.backup_everything();
+    reboot(&mut world);
+    advance_the_map(&mut world);
+    let id = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    restore(&mut world, &backup);
+    for _ in 0..3 {
+        world.crash_worker(sender);
+        finish(&mut world, sender);
+    }
+    assert!(world.engine(sender).map().version() > world.network().version);
+    world.sync(&[reader]);
+    assert_eq!((delivered(&world, reader), times_saved(&world, sender, id)), (vec![id], 2));
+}
+
+#[test]
+fn a_sender_who_never_reads_learns_of_a_restore_from_any_reply() {
+    let (mut world, sender, reader) = pair(6, 5);
+    let other =
+        somebody(&mut world, |world, shard| shard != shard_of(world, world.address(reader))).address();
+    let backup = world.backup_everything();
+    advance_the_map(&mut world);
+    let id = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    restore(&mut world, &backup);
+    world.crash_worker(sender);
+    world.queue(sender, other, Message::text("to somebody else"));
+    world.set_online(sender, true);
+    wait(&mut world, "the resend", MINUTE, |world| times_saved(world, sender, id) == 2);
+}
+
+#[test]
+fn an_invitation_is_healed_as_often_as_it_is_lost() {
+    let (mut world, admin, _) = pair(13, 10);
+    world.allow_groups();
+    let group = world.command(admin, |tx| tx.create_group("team")).unwrap();
+    world.sync(&[admin]);
+    let mailbox =
+        world.look(admin, |tx| tx.incoming().mailboxes()).iter().find(|one| one.shared).unwrap().mailbox;
+    let members = world.network().map.members(world.network().map.shard_of(&mailbox)).to_vec();
+    let identity = somebody(&mut world, |world, shard| world.network().map.members(shard) != members);
+    world.command(admin, |tx| tx.add_members(&group, &[identity.address()])).unwrap();
+    finish(&mut world, admin);
+    let invitee = world.add_worker_as(identity);
+    world.set_online(invitee, false);
+    for _ in 0..2 {
+        burn(&mut world, invitee);
+        finish(&mut world, admin);
+    }
+    world.sync(&[invitee]);
+    assert!(world.look(invitee, |tx| tx.conversations()).iter().any(|one| one.group.is_some()));
+}
+
+#[test]
+fn posts_are_healed_for_a_newcomer_and_shown_once_to_their_author() {
+    let (mut world, admin, member) = pair(7, 5);
+    world.allow_groups();
+    let (founder, person) = (world.address(admin), world.address(member));
+    world.command(member, |tx| tx.add_contact("founder", &founder)).unwrap();
+    let group = world.command(admin, |tx| tx.create_group("team")).unwrap();
+    world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+    world.sync(&[admin]);
+    for text in ["one", "two"] {
+        world.command(admin, |tx| tx.post(&group, Message::text(text), None)).unwrap();
+    }
+    finish(&mut world, admin);
+    burn(&mut world, member);
+    world.sync(&[admin]);
+    // With one swarm there is no mirror to speak for the record.
+    world.command(admin, |tx| tx.vouch_for_group(&group)).unwrap();
+    world.sync(&[admin]);
+    world.sync(&[member]);
+    for worker in [admin, member] {
+        let history = world.look(worker, |tx| tx.history(&group, None, 9));
+        assert_eq!(Vec::from_iter(history.into_iter().map(|entry| entry.message.text)), ["one", "two"]);
+    }
+    assert_eq!(world.look(admin, |tx| tx.summary()).outbox, 0);
+}
+
+#[test]
+fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
+    let (mut world, sender, reader) = pair(8, 5);
+    let ids = [
+        text(&mut world, sender, reader),
+        file(&mut world, sender, reader, 50_000).0,
+        text(&mut world, sender, reader),
+    ];
+    finish(&mut world, sender);
+    let [deleted, without_file, _] = ids.map(|id| row_of(&world, sender, reader, id));
+    world.command(sender, |tx| tx.delete(deleted).and_then(|()| tx.delete_file(without_file))).unwrap();
+    burn(&mut world, reader);
+    world.sync(&[sender]);
+    world.sync(&[reader]);
+    assert_eq!(delivered(&world, reader), [ids[2]]);
+    assert_eq!(world.command(sender, |tx| tx.take_failures()).unwrap(), [without_file]);
+    let Line { state, resend, reason, .. } = line(&world, sender, without_file);
+    assert_eq!((state, resend), (LineState::Saved, Some(LineState::Failed)));
+    assert!(reason.unwrap().contains("the network lost it"));
+}
+
+#[test]
+fn new_mail_goes_before_lost_files_and_their_cover() {
+    let (mut world, sender, reader) = pair(9, 10);
+    let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
+    let other = somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
+    let (lost, message) = file(&mut world, sender, reader, 2_000_000);
+    world.queue(sender, other, message);
+    finish(&mut world, sender);
+    burn(&mut world, reader);
+    world.set_profile(sender, Profile::GEO);
+    world.set_online(sender, true);
+    world.run(20 * SECOND);
+    let shown = line(&world, sender, row_of(&world, sender, reader, lost));
+    assert!(shown.sending_again && shown.state == LineState::Saved);
+
+    for to in [world.address(reader), other] {
+        let since = world.sightings().len();
+        let new = world.queue(sender, to, Message::file("new.jpg", vec![7; 500_000]));
+        wait(&mut world, "the new file", 5 * MINUTE, |world| is_saved(world, sender, new));
+        let bytes: usize = seen_by_guard(&world, sender, since)[0].iter().sum();
+        assert!(bytes < 700_000 && times_saved(&world, sender, lost) == 1, "{bytes}");
+    }
+    wait(&mut world, "the lost file", 10 * MINUTE, |world| times_saved(world, sender, lost) == 2);
+}
+
+#[test]
+fn low_data_mode_gives_lost_files_and_their_cover_a_megabyte_a_day_and_holds_no_text() {
+    let (mut world, sender, reader) = pair(10, 10);
+    let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
+    let other = somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
+    let (lost, message) = file(&mut world, sender, reader, 1_400_000);
+    let after = text(&mut world, sender, reader);
+    world.queue(sender, other, message);
+    finish(&mut world, sender);
+    world.command(sender, |tx| tx.set_low_data(true)).unwrap();
+    burn(&mut world, reader);
+    let files_by_day = [(); 4].map(|()| {
+        let bytes = uploaded_by_sync(&mut world, sender);
+        assert_eq!(times_saved(&world, sender, after), 2);
+        world.leap(DAY);
+        world.run(20 * SECOND);
+        bytes / 100_000
+    });
+    assert_eq!((files_by_day, times_saved(&world, sender, lost)), ([0, 14, 14, 0], 2));
+}
+
+#[test]
+fn a_send_guard_sees_the_same_of_a_worker_who_has_lost_nothing_and_no_dummy_is_stored() {
+    let (mut world, sender, reader) = pair(11, 10);
+    let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
+    let unlucky =
+        somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
+    let writers = [(sender, world.address(reader)), (writer(&mut world), unlucky)];
+    for (writer, to) in writers {
+        for message in
+            [Message::text("x".repeat(700)), Message::text("y"), Message::file("z", vec![0; 45_000])]
+        {
+            world.queue(writer, to, message);
+        }
+        finish(&mut world, writer);
+    }
+    world.burn_swarm(shard_of(&world, unlucky));
+    world.run(MINUTE);
+    let [cover, real] = writers.map(|(writer, _)| {
+        let since = world.sightings().len();
+        finish(&mut world, writer);
+        seen_by_guard(&world, writer, since)
+    });
+    assert!(cover == real && real[0].iter().sum::<usize>() > 45_000, "{cover:?} {real:?}");
+    world.crash_worker(sender);
+    assert_eq!(uploaded_by_sync(&mut world, sender), 0);
+    world.sync(&[reader]);
+    let mailbox = world.look(reader, |tx| tx.incoming().mailbox(&tx.identity().mailbox()));
+    assert_eq!(mailbox.unwrap().cursor.number, 3);
+}
+
+#[test]
+fn a_whole_restore_needs_no_cover() {
+    for is_declared in [false, true] {
+        let (mut world, sender, reader) = pair(12, 10);
+        let bystander = writer(&mut world);
+        file(&mut world, bystander, reader, 50_000);
+        finish(&mut world, bystander);
+        let backup = world.backup_everything();
+        text(&mut world, sender, reader);
+        finish(&mut world, sender);
+        restore(&mut world, &backup);
+        if is_declared {
+            world.start_new_history()
+        } else {
+            finish(&mut world, sender)
+        }
+        let shard = shard_of(&world, world.address(reader));
+        wait(&mut world, "word of it", MINUTE, |world| {
+            world.network().map.epochs(shard).last_loss().is_some()
+        });
+        world.run(5 * SECOND);
+        assert!(uploaded_by_sync(&mut world, bystander) < 1000);
+    }
+}

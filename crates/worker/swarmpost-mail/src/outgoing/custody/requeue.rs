@@ -1,0 +1,103 @@
+//! Puts lost mail, and the dummies that cover it, into the outbox. The engine then sends both alike.
+
+use std::collections::BTreeMap;
+
+use swarmpost_base::{MailboxId, PublicKey, limits::PART_BYTES_MAX};
+use swarmpost_store::{Body, Listed, Loss, Phase, Record, StubId};
+
+use super::{Custody, Saved};
+use crate::{Error, Event, Parcel, Result, Row, State, stored};
+
+/// By place in the outbox: a message's row, unless it is a notice, and its stub.
+pub(super) type Repeats = BTreeMap<i64, (Option<Row>, Saved)>;
+
+/// The stub that the dummy at a place in the outbox stands for, if it is a dummy's.
+pub(super) fn dummy_at(place: i64) -> Option<StubId> {
+    StubId::at(place).filter(|id| id.dummy_place() == place)
+}
+
+impl Parcel {
+    /// Whether it only looks like mail that goes again. See [`crate::Outgoing::disguise`].
+    pub fn is_dummy(&self) -> bool {
+        dummy_at(self.place).is_some()
+    }
+
+    /// Otherwise it is a dummy, or a notice that goes again.
+    pub(crate) fn is_message(&self) -> bool {
+        self.row.0 > 0
+    }
+}
+
+impl Custody<'_> {
+    pub(super) fn requeue(self, repeats: Repeats) -> Result<()> {
+        let tx = self.tx;
+        if !repeats.is_empty() {
+            tx.begin_allowance()?;
+        }
+        for (place, (row, saved)) in repeats {
+            let message = match row.map(|row| tx.listed(row)).transpose() {
+                Err(Error::Damaged(_) | Error::NoMessage) => continue,
+                message => message?,
+            };
+            let is_whole = message.as_ref().map_or(Ok(true), |it| tx.can_be_sent(it.row, &it.record))?;
+            match message {
+                Some(message) if dummy_at(place).is_none() => {
+                    self.requeue_message(place, &message, is_whole)?
+                }
+                _ if is_whole => self.queue_unlisted(place, saved)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn requeue_message(self, place: i64, message: &Listed, is_whole: bool) -> Result<()> {
+        let (tx, &Listed { row, ref conversation, ref record, .. }) = (self.tx, message);
+        if tx.db.outbox().get(row)?.is_some() {
+            return Ok(());
+        }
+        tx.db.deliveries().note_saved(row)?;
+        let state = if is_whole {
+            tx.db.messages().set_phase(row, Phase::UnderWay)?;
+            self.enter(place, row, conversation, record)?;
+            State::Unknown
+        } else {
+            tx.db.messages().lose(row, Loss::GivenUp)?;
+            State::Failed
+        };
+        tx.emit(Event::Outcome { row, mailbox: record.mailbox, id: record.id, state, attempts: 0 });
+        Ok(())
+    }
+
+    fn queue_unlisted(self, place: i64, saved: Saved) -> Result<()> {
+        let tx = self.tx;
+        let (mailbox, id, head) = match dummy_at(place) {
+            // Dummies have a queue of their own, so that no request mixes them with mail.
+            Some(_) => {
+                let queue = blake3::derive_key("swarmpost 5 queue of dummies", saved.queue.as_bytes());
+                (MailboxId(PublicKey(queue)), tx.random_id(), Some(vec![0; saved.head_bytes].into()))
+            }
+            None => (saved.queue, saved.item, saved.notice),
+        };
+        let record = Record {
+            mailbox,
+            id,
+            from: tx.identity().address().0,
+            device: 0,
+            sequence: 0,
+            written_at: tx.wall(),
+            stored_at: tx.wall(),
+            body: Body::Sealed { parts: saved.parts_bytes.div_ceil(PART_BYTES_MAX) as u16, head },
+            to: None,
+        };
+        self.enter(place, Row(place), &mailbox.0, &record)
+    }
+
+    /// A file asks first, since a member may have handed it over, and since low-data mode may have it wait.
+    fn enter(self, place: i64, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let (tx, parts) = (self.tx, stored::parts(record));
+        tx.changes.borrow_mut().outbox.push(record.mailbox);
+        tx.db.outbox().add_again(place, row, conversation, record, parts)?;
+        Ok(if parts > 0 { tx.db.deliveries().set_asking(row, true) } else { Ok(()) }?)
+    }
+}

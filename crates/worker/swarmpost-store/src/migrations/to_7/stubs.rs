@@ -1,0 +1,5 @@
+//! Custody of saved mail. What an earlier release sent has no stub.
+
+use super::Step;
+
+pub(super) const STEP: Step = Step { schema: include_str!("stubs.sql"), tallied: &[], convert: |_| Ok(()) };

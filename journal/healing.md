@@ -1,0 +1,54 @@
+# Sending lost mail again, and hiding where it goes
+
+**Problem.** A restore of every node (K4, N944) or a burnt swarm lost mail that its sender still held, and called saved. Resending it by hand under its ID healed both, once and in order.
+Shards now publish epochs and give stubs. This is the device's half: notice, resend, and tell the guard nothing.
+
+## Where lost mail waits
+
+It must pass new mail, keep its own order, and show in `outbox`.
+
+| option | why not |
+|---|---|
+| `Tx::resend`, at the back of the outbox | New texts pass it. The design's model counted 7,550 out of order in 340,000 without that rule |
+| Renumber the new mail behind it | A place names an attempt in flight, so an answer would settle the wrong message |
+| A queue of its own | `cancel`, `outbox`, repair and the sender would each need a second path |
+| **A negative place, derived from the stub's** | Chosen. Every query that sorts by place is right unchanged, and `place < 0` says "lost" with no new column |
+
+Lost notices go the same way, as the ciphertext that was first sent. Queueing them again as notices would have needed a rule for each kind: is this invitation still meant, is this word stale?
+The same bytes, late, are what the reader would have had with no loss. That showed a bug in the merge of groups: a leave acted on in both lines beat the lost addition that had followed it.
+
+## When the map is believed
+
+The first rule was: take the map's epochs on every connection, unless a reply's are later. After a restore the map in hand is of a lost future, so each connection would have called the healed mail lost again.
+Now a shard's row counts only when it has changed. A stale map is noticed by an epoch that it lacks, on a page of the worker's own mailbox, and each shard with stubs is then probed once.
+
+That missed a device which only sends: its reply showed an unpublished epoch and no loss, and the other shard's mail stayed lost. Such a reply now causes the probes too, if the member's map is older than the device's.
+
+Every send requires its epoch, and not only those with earlier mail in the mailbox. That bit would have told the swarm a stranger from a regular writer.
+It costs nothing as a rule, since the probe that opens a send already brings the epochs: 2 requests before a reboot, and 2 after.
+The proof goes on a probe of a made-up mailbox. On the resend it would have made that longer than its dummy.
+
+## Dummies
+
+| option | why not |
+|---|---|
+| Really resend the decoys' mail | It revives what has expired since, and a file that is there sends only its head, so files get no cover |
+| Store junk in made-up mailboxes | Nine swarms' worth of disk, and it spends the allowance for new mailboxes |
+| A sender of their own | Probes, batches, spares and retries would have to be copied exactly, and kept so |
+| **Unlisted rows in the outbox, turned into a padded probe as they leave** | Chosen. In the test, the guard sees the same sizes in the same order, both ways |
+
+The lost shard's surviving mail gets dummies too. Otherwise, after a loss of only the last hour, a mailbox whose old mail was not repeated would be the real one.
+
+A proven loss that began with most shards' epochs gets no cover. After an unnoticed restore each shard is proven in turn, and each message would have been repeated about ten times.
+
+## Low-data mode
+
+Holding lost files until the mode ends loses them for whoever never leaves it. A bucket that may go into debt lets 25 MiB go unasked on the first day. So the allowance adds up while a file waits: 1 MiB a day.
+The engine asked "is all settled?" at time 0, when nothing had added up, so `sync` ended before the file left. It now asks at the time of its last work.
+
+## Not done
+
+- Receipts. Without them every lost file is uploaded again, read or not: 4.3 MB a worker against 0.9 MB, in the model.
+- `delete` gives no warning that it ends custody. Without receipts it would warn every time.
+- A dummy's answer waits for a quorum and no fsync. No trial has measured whether a guard can time that.
+- A reader whose cursor is of a lost history reads the mailbox from its start, and not from the cut.
