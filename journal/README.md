@@ -87,6 +87,8 @@ One file for each decision: the problem, the options that were tried with their 
 ## Operating
 
 - [Planning the end state, and pacing only the way there](placement.md)
+- [Placement over sites](sites.md)
+- [Going on by itself when a site fails](site-failures.md)
 - [How many shards a new network gets](shard-count.md)
 - [Signing the result, and cutting updates from stamps](map-updates.md)
 - [Cards' serials, hosts and duties](cards.md)
