@@ -47,7 +47,14 @@ The case is also narrow. A swarm drops a dead voter after a minute, and then sur
 `site-fire` was scaled to 36 storage nodes, 260 workers and 45 sends a second, in the dev profile on a shared machine. Each column is one run. Every run kept all five promises.
 The figures are the send waits of workers on `mobile`, as median and p99 in seconds, in the 30 s after each strike.
 
-TABLE
+| strike, on one of five sites | placement alone | and slow sites avoided |
+|---|---|---|
+| none | 0.6, 1.5 | 0.6, 1.6 |
+| slow, with 20% loss | 1.1, 19.8 | 0.7, 21.5 |
+| unreachable by workers | 0.6, 3.3 | 0.6, 2.0 |
+| cut off from the other sites | 0.8, 31.4 | 0.7, 29.9 |
+| burnt | 0.6, 2.5 | 0.6, 2.2 |
+| all power, a host and a directory node | 0.6, 4.9 | 0.7, 5.3 |
 
 Avoiding a slow site's leaders and middles restores the median and **does nothing for the p99**. In these runs, workers whose guard stood in that site stayed with it.
 
