@@ -30,7 +30,7 @@ pub struct Patience {
 
 pub fn parse_wait(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let wait = seconds.or_else(|| humantime::parse_duration(text).ok());
+    let wait = seconds.or_else(|| swarmpost_base::durations::parse(text).ok());
     wait.ok_or_else(|| "give seconds, or a time such as 90s or 5m".to_owned())
 }
 
@@ -102,7 +102,7 @@ impl Patience {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let who = if client.link().is_some() { "the swarm" } else { "the relays" };
-        let wait = humantime::format_duration(self.timeout);
+        let wait = swarmpost_base::durations::format(self.timeout);
         let why = client.obstacle().map_or(", and `swarmpost doctor` may say why".into(), |obstacle| {
             format!(". The cause: {obstacle}")
         });

@@ -39,7 +39,10 @@ async fn every_metric_in_the_alerts_and_the_dashboard_exists_and_every_alert_has
     let queries = [alerts, include_str!("../../../../deploy/dashboard.json")].concat();
     let words = queries.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     for metric in words.filter(|word| word.starts_with("swarmpost_")) {
-        assert!(pages.contains(&format!("\n{metric}{{")), "no node has {metric}");
+        assert!(
+            pages.lines().any(|line| line.split(['{', ' ']).next() == Some(metric)),
+            "no node has {metric}"
+        );
     }
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(include_str!("../../../../docs/runbooks.md").contains(&format!("\n## {alert}\n")), "{alert}");

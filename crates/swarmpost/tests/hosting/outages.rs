@@ -28,19 +28,21 @@ async fn after_a_power_cut_the_status_names_the_dead_though_the_directory_has_no
     let dead = [nodes[0], fleet.storage()[0]];
     nodes.iter().for_each(|&node| fleet.network.node(node).pause().unwrap());
     nodes.iter().for_each(|&node| fleet.network.node(node).switch_off().unwrap());
-    for &node in nodes.iter().filter(|node| !dead.contains(node)) {
+    for &node in nodes.iter().filter(|node| !dead.contains(node) && **node != nodes[1]) {
         fs::remove_file(fleet.network.node(node).log_file()).unwrap();
         fleet.network.node(node).start().unwrap();
     }
-    fleet.await_finding("leaderless", &dead[..1]);
+    // With two of its three nodes, the directory would soon go on by itself.
+    fleet.await_finding("leaderless", &nodes[..2]);
     assert_eq!(fleet.await_finding("waiting", &dead[1..]), "failing");
     let list = fleet.expect("node list", 0, "");
     let silent =
         list.lines().filter(|line| line.contains("silent")).map(|line| line.split(' ').next().unwrap());
-    assert_eq!(silent.collect::<Vec<_>>(), dead.map(|node| node.to_string()));
+    assert_eq!(silent.collect::<Vec<_>>(), [nodes[0], nodes[1], dead[1]].map(|node| node.to_string()));
     let log = fleet.network.node(fleet.storage()[1]).log_file();
     assert!(!fs::read_to_string(&log).unwrap().contains("in service"));
 
+    fleet.network.node(nodes[1]).start().unwrap();
     fleet.expect(&format!("node declare-lost --timeout 60s {} {}", dead[0], dead[1]), 0, "Declared lost");
     save(&fleet.client(&person(1)), &letter(&bob, 1)).await;
     eventually("it says so", || fs::read_to_string(&log).unwrap().contains("in service")).await;

@@ -154,8 +154,10 @@ fn a_network_from_before_its_key_was_replaced_comes_back_without_a_directory_nod
     site.back_up(ALL);
     site.ok("network replace-key");
     site.restore(ALL);
-    site.start(ALL.filter(|node| *node != 3));
+    // With a leader, the status itself would hand the network to the present key.
+    site.start(ALL.filter(|node| ![2, 3].contains(node)));
     site.fails("network status --timeout 60s", 6, "answers only a key that has been replaced");
+    site.start([2]);
     site.ok("node declare-lost n3 --timeout 60s");
     site.ok("network new-history --yes --timeout 60s");
     site.ok("network pass rotate");

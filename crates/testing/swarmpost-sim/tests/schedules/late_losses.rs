@@ -65,3 +65,30 @@ fn a_directory_backup_with_times_from_a_fast_clock_takes_the_map_once_the_dead_a
     world.run(seconds(25));
     assert_has_the_fleets_map(&mut world);
 }
+
+#[test]
+fn members_on_backups_from_before_an_accepted_loss_do_not_hide_that_the_shard_is_stranded() {
+    for restored in [3, 4] {
+        let (mut world, mailbox, members) = swarm::<5>();
+        let backups = members.map(|node| world.backup(node));
+        for &node in &members[..3] {
+            world.power_cut(node);
+            world.wipe(node);
+        }
+        each(&mut world, &members[..3], World::start);
+        world.await_stranded(SHARD);
+        world.give_up(&[SHARD], &members[3..]);
+        world.insist(Request::AcceptLoss(vec![SHARD]));
+        world.run(seconds(30));
+        world.save_many(&mailbox, 3);
+        world.run(seconds(3));
+
+        each(&mut world, &members, World::power_cut);
+        members[..restored].iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+        each(&mut world, &members, World::start);
+        world.await_stranded(SHARD);
+        world.give_up(&[SHARD], &members[restored..]);
+        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+        world.heal();
+    }
+}
