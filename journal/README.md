@@ -43,6 +43,7 @@ One file for each decision: the problem, the options that were tried with their 
 
 - [A group's one state](groups.md)
 - [Changing the key of a group of 20,000](group-keys.md)
+- [Joining two lines of a group's records](group-merge.md)
 - [Records: where a shard keeps them](records.md)
 - [Mirrors: a record that outlives its swarm](mirrors.md)
 - [One state for a worker's devices](account-state.md)
@@ -124,7 +125,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
 - [A wholly restored network answers a replaced operator's key](bug-K38-replaced-key-after-a-whole-restore.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
-- [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
@@ -141,7 +141,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
-- [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
 - [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
@@ -156,7 +155,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [A leaver's keys worked until an admin connected](bug-K40-leaver-keeps-keys.md)
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
-- [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
@@ -169,6 +167,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Fixed
 
+- [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
+- [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
+- [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [A second `accept-loss` blanked a message that a running survivor held](bug-K1-second-accept-loss.md)
 - [Former members on backups acknowledged a send](bug-K2-former-members-acknowledge.md)
 - [Declaring a directory node lost could fork the directory's log](bug-K3-directory-log-forks.md)
