@@ -131,7 +131,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
 - [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
-- [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 
 ### Partly fixed
@@ -525,6 +524,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1210: a status from the monitor's folder misses a restore, on a network of the default size](bug-N1210-monitor-cannot-compare.md)
 - [N952: a clock that had been fast kept a restored directory from taking the fleet's map](bug-N952-fast-clock-stops-restored-directory.md)
 - [N1211: a later disk with an accepted loss wins while the other members are late](bug-N1211-later-disk-wins-while-members-are-late.md)
+- [N1212: a swarm whose members go back to before an accepted loss stops, and the status offers no way out](bug-N1212-backups-from-before-a-loss.md)
 - [N1220: an admin to whom the group was a request invited nobody again after a loss](bug-N1220-admin-of-a-request-invites-nobody.md)
 - [N1250: after the repair of a linked store, `delete` named only the link](bug-N1250-linked-store-stays-unnamed.md)
 - [N1251: a resent file that no longer fitted kept its sender's text out](bug-N1251-resent-file-blocks-text.md)
