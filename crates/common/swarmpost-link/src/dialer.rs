@@ -310,7 +310,7 @@ impl Session {
         events: &mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> io::Error {
         match &self.map_start[..] {
-            [] => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0),
+            _ if hello.map_version.is_none() => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0),
             start => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &(hello, MapStart::of(start)), 0),
         }
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];

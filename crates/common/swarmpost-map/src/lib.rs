@@ -37,7 +37,7 @@ pub use sites::{SiteId, check_site_name, members_per_site_max};
 pub use swarmpost_base::Extras;
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
-pub use worker::WorkerMap;
+pub use worker::{WorkerMap, without_annex};
 
 /// The version of updates, stored maps, invites, cards and the network file. See [`encode_with_tail`] for the next.
 pub const FORMAT: u8 = 2;

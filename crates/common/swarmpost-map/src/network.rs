@@ -6,7 +6,7 @@ use swarmpost_base::{NodeId, PublicKey, SigningKey, WallTime};
 
 use crate::changes::{AnnexChanges, Changes, MapPatch, RosterPatch};
 use crate::trust::{MAP_PURPOSE, Trust, digest, statement, with_tail};
-use crate::worker::WorkerUpdate;
+use crate::worker::{WorkerTail, WorkerUpdate};
 use crate::{
     Endorsement, FORMAT, Handover, History, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError,
     decode_with_tail, encode_with_tail, released,
@@ -137,7 +137,10 @@ impl Network {
             rest_digest: self.digests.1,
             endorsements: self.endorsements.clone(),
         };
-        encode_with_tail(FORMAT, &update, &self.annex_changes.for_worker(&self.map, from_version)).into()
+        let whole_digest =
+            Some(with_tail(self.digests.1, &self.map.annex)).filter(|whole| *whole != self.digests.1);
+        let tail = WorkerTail { annex: self.annex_changes.for_worker(&self.map, from_version), whole_digest };
+        encode_with_tail(FORMAT, &update, &tail).into()
     }
 
     /// One signed update for [`Network::updated`]. The one from 0 is also how a network is stored.

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NetworkId;
-use swarmpost_base::codec::DecodeError;
+use swarmpost_base::codec::{self, DecodeError};
 
 use crate::changes::{AnnexPatch, MapPatch};
 use crate::trust::{Trust, digest, statement, with_tail};
@@ -28,6 +29,23 @@ pub(crate) struct WorkerUpdate {
     /// Stands for the roster, which workers never see.
     pub rest_digest: [u8; 32],
     pub endorsements: Vec<Endorsement>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WorkerTail {
+    pub annex: AnnexPatch,
+    /// Stands for the roster and the annex, if that has rows.
+    pub whole_digest: Option<[u8; 32]>,
+}
+
+/// The same update for a worker of 0.4.0 or earlier, which cannot read an annex. Its signatures still hold.
+pub fn without_annex(update: Bytes) -> Bytes {
+    match decode_with_tail(FORMAT, &update) {
+        Ok((body, WorkerTail { whole_digest: Some(rest_digest), .. })) => {
+            codec::encode_versioned(FORMAT, &WorkerUpdate { rest_digest, ..body }).into()
+        }
+        _ => update,
+    }
 }
 
 impl WorkerMap {
@@ -64,7 +82,7 @@ impl WorkerMap {
 
     /// Verifies and applies what [`crate::Network::update_for_worker`] made. Returns whether the map is now newer.
     pub fn apply(&mut self, update: &[u8]) -> Result<bool, UpdateError> {
-        let (update, tail): (WorkerUpdate, AnnexPatch) = decode_with_tail(FORMAT, update)?;
+        let (update, tail): (WorkerUpdate, WorkerTail) = decode_with_tail(FORMAT, update)?;
         if update.map.version <= self.version() {
             return Ok(false);
         }
@@ -73,7 +91,7 @@ impl WorkerMap {
         }
         let mut map = self.map.as_deref().cloned().unwrap_or_default();
         update.map.apply(&mut map);
-        tail.apply(&mut map.annex, update.from);
+        tail.annex.apply(&mut map.annex, update.from);
         let statement = statement(digest(&map), with_tail(update.rest_digest, &map.annex));
         let signers = self.trust.verify(&map, &update.handovers, &statement, &update.endorsements)?;
         if map.shards.is_empty() {

@@ -138,18 +138,28 @@ pub struct MapStart {
 }
 
 impl MapStart {
+    /// Set in `bytes`. To a guard of 0.4.0 it is the start of some other update.
+    const READS_ANNEX: u32 = 1 << 27;
+
+    /// Whether the worker can read a map's annex. If so, it sends this with every hello that asks for a map.
+    pub fn reads_annex(self) -> bool {
+        self.bytes & Self::READS_ANNEX != 0
+    }
+
     /// Names these bytes.
     pub fn of(start: &[u8]) -> Self {
         let mut hash = [0; 16];
         blake3::Hasher::new().update(start).finalize_xof().fill(&mut hash);
-        Self { bytes: start.len() as u32, hash }
+        Self { bytes: start.len() as u32 | Self::READS_ANNEX, hash }
     }
 
     /// Leaves out of an update what the worker has of it, if it has any.
     pub fn shorten(self, notice: Notice) -> Notice {
+        let bytes = (self.bytes & !Self::READS_ANNEX) as usize;
+        let is_start = |start: &[u8]| bytes > 0 && Self::of(start).hash == self.hash;
         match notice {
-            Notice::Map(update) if update.get(..self.bytes as usize).map(Self::of) == Some(self) => {
-                Notice::MapRest(update.slice(self.bytes as usize..))
+            Notice::Map(update) if update.get(..bytes).is_some_and(is_start) => {
+                Notice::MapRest(update.slice(bytes..))
             }
             other => other,
         }

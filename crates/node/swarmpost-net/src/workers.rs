@@ -193,6 +193,7 @@ impl WorkerLinks {
         mut happened: Vec<MuxEvent>,
         stalls: u64,
     ) {
+        let reads_annex = map_start.is_some_and(MapStart::reads_annex);
         let mut news = vec![LinkEvent::Opened(hello)];
         let mut is_welcome = false;
         let close_gently = loop {
@@ -214,6 +215,10 @@ impl WorkerLinks {
                             is_welcome = true;
                             session.wire.mux.welcome();
                         }
+                        let notice = match notice {
+                            Notice::Map(update) if !reads_annex => Notice::Map(swarmpost_map::without_annex(update)),
+                            notice => notice,
+                        };
                         let notice = match map_start.take_if(|_| matches!(notice, Notice::Map(_))) {
                             Some(start) => start.shorten(notice),
                             None => notice,
