@@ -13,7 +13,10 @@ Counting every denied tombstone as a bad disk was rejected on paper: with two di
 
 The second case could not be shown again, with or without the founder among the two backups. Its test passes, and no change was made for it.
 
-**Left.** If `new-history` has not been run, or the move was already planned in the backup's map, the members see just what they would after a real move and two old disks. They wait, the status names the node to stop, and nothing is lost.
+**Second fix.** A tombstone keeps its log's jumps of the term. A holder that has committed anything since the restore has a term within one of those, or a later term at an earlier index, and the tombstone is then removed.
+The test is `members_that_have_run_since_a_restore_…`. It does not help if the restored log has outgrown the tombstone in both term and index, but that log then contradicts it by itself.
+
+**Left.** If the restored swarm has not yet run, and `new-history` has not been run or the move was already planned in the backup's map, the members see just what they would after a real move and two old disks. They wait, the status names the node to stop, and nothing is lost.
 They must wait. Suppose that the move was real, and was made by the leaver, the newcomer and two members that have since gone back to backups, while the other two were cut off. Those two old disks are within the promise,
 and the newcomer, which is only off, holds mail that was saved after the move. The five that run hold the same bytes as after the restore, so going on in one case loses mail in the other.
 The directory cannot settle it. A planned move may have ended while it was down. And if its map has no such move, it may have been restored alone, with every node that holds the later map off.

@@ -13,6 +13,8 @@ Sending a blank in its place was tried. The refill ended and the new member vote
 Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
 Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it.
 
-`accept-loss` now [gives such an entry up](bug-N654-backup-unpacked-over-the-folder.md), and the refill ends. Nothing does so unasked, since a member that was declared lost may still come back with it.
+`accept-loss` now [gives such an entry up](bug-N654-backup-unpacked-over-the-folder.md), and the refill ends. At first nothing did so unasked, since a member that was declared lost may still come back with it.
+With [custody](custody.md) such a member hands the entry over, and its sender resends it. So the directory now takes those steps itself, after `replace_after`.
+That stops the shard for a whole copy, and tells all its readers of a loss. A numbered blank, committed through the log, would do neither. It was not built: only an index knows the entry's mailbox and number, and every index may need that very replay.
 
-**Tests.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `open_k21_…` asks for a refill with no command, and is expected to fail.
+**Tests.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_that_blocks_a_refill_is_given_up_unasked_…` needs no command. `open_k21_…` asks for a refill with no new history, and is expected to fail.

@@ -14,7 +14,9 @@ This replaces a first fix, in which a middle synced before its own refusals. Tha
 **Tried, and not kept.** Holding every onion for an fsync. It worked, and took a local `send --wait` from 47 to 49 ms, but the changed timing failed three of the simulator's seeded tests.
 
 **Left.** A read, or a write that was not refused, can be opened a second time after a power cut. It does what the worker's own retry would, and the relay cannot open the answer.
-A member whose `keys` folder is on a full disk still refuses, so that `DiskFull` stays a refusal, and forgets that onion at a restart.
-The tester of links (a model) read in `replay.rs` that any other failed write of the record has the same effect. That was not shown, and is not mended.
+
+**Second fix.** A full or failing disk dropped the onion's tag, and the member refused all the same. After one failed fsync, the next refusal also took the record for synced.
+A refusal now writes its own onion's tag again, and is given only if that write and its fsync succeed. So that a full disk can still say so, 128 KiB are kept in reserve and spent a page at a time.
+The test is `a_replay_is_rejected_after_a_power_cut_once_…`, in `swarmpost-onion`.
 
 **Tests.** `liars::a_replay_of_a_refused_send_…` in the simulator, which failed without the fix. `open_k38_…` in `swarmpost-onion` is expected to fail.

@@ -1,6 +1,6 @@
 # N900: members that returned after `accept-loss` acknowledged mail, and then set it aside
 
-Status: fixed, unless the operator wrongly says that the nodes are switched off
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -22,8 +22,8 @@ That costs an operator whose middle is really dead one more word. A middle that 
 In the second it must save mail, since three members are reachable and mail needs no directory. So it does in the first. Outside, likewise, a site that is cut off looks like one that has burnt down, after which the loss must be acceptable.
 A lease from the directory would end that, but mail would then stop with the directory. One from a majority of the nodes would stop the surviving half of two sites, with no directory left to overrule it.
 
-**Not tried: bringing that mail back afterwards.** Either the members offer what they set aside to the new leader, or senders learn of losses from the map and send again. Both would put mail behind what was written later, could revive what has been dropped or has expired,
-and could deliver a group's posts under keys that it has since changed. The second also changes the map and the device's store.
+**Third fix: the mail comes back.** The members [hand over](custody.md) what they set aside, and senders learn of the loss from the map. Such mail stands behind what was written later. What the old log had dropped or expired is left out,
+and a post is taken only under the record that it was sealed for.
 
 **Tests.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`, and `no_loss_is_accepted_while_…`, in the operator's tests. `regressions/record/load/returning_members_acknowledge.py` first showed it. A schedule for the simulator passed without the first fix, since its probes have the newest map, and was dropped.
-`regressions/known/cut_off_site_acknowledges` shows what is left, and is expected to fail.
+`regressions/known/cut_off_site_acknowledges` and the seeds that fork a swarm show the third.
