@@ -139,7 +139,10 @@ impl HandOver {
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
         task.step = Step::Reading(cx.start_job(move || {
             let log = match log {
-                None => folder.open(shard, &name)?.map(|(log, _)| OldLog::new(log)),
+                None => match folder.open(shard, &name) {
+                    Err(swarmpost_log::Error::Unreadable(_)) => None,
+                    found => found?.map(|(log, _)| OldLog::new(log)),
+                },
                 opened => opened,
             };
             match log.filter(|log| !log.is_spent()) {

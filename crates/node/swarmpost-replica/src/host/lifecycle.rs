@@ -13,7 +13,7 @@ use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
-use super::set_aside::SET_ASIDE;
+use super::set_aside::{MARK, SET_ASIDE};
 use crate::group::{End, ShardCopy};
 use crate::identity::{History, Identity};
 use crate::incarnations::Incarnations;
@@ -306,6 +306,8 @@ impl Replicas {
         let disk = self.data.clone();
         Box::new(move || {
             if !disk.list(&folder(id))?.is_empty() {
+                // An operator may have put it back from there.
+                disk.remove(&format!("{}/{MARK}", folder(id))).ok();
                 let taken = disk.list(SET_ASIDE)?;
                 let name = (1..).map(|count| format!("{}-{count}", id.0)).find(|name| !taken.contains(name));
                 disk.rename(&folder(id), &format!("{SET_ASIDE}/{}", name.unwrap_or_default()))?;

@@ -12,7 +12,7 @@ use crate::{GroupId, History, Settings};
 
 pub const SET_ASIDE: &str = "set-aside";
 /// An empty file in the folder of a log whose group has all that it wants of it.
-const MARK: &str = "handed-over";
+pub const MARK: &str = "handed-over";
 
 /// The set-aside folder. It may go to any thread.
 #[derive(Clone)]
