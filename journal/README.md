@@ -63,6 +63,8 @@ One file for each decision: the problem, the options that were tried with their 
 
 ## Storage and replication
 
+- [Custody: the nodes' half](custody.md)
+- [The phases of an accepted loss](sealed-logs.md)
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The store](store.md)
 - [The index: sorted batches, and no trust](index.md)
@@ -156,7 +158,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
 - [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
@@ -166,6 +167,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Fixed
 
+- [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
 - [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
 - [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
