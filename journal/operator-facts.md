@@ -39,6 +39,13 @@ It began another history, which told workers of a loss and stopped every group. 
 So the directory's nodes keep the history's start in memory, and pass it to each other. While one of them has it, the directory has not been restored, and the command changes nothing.
 After all of them have stopped together, it begins a history as before.
 
+## What was to be deleted, and stays
+
+Once senders could prove a loss, the status's own signs of a restore were to go: the last map that a folder has seen, and each shard's last entry. Both stay, and no sign was added.
+
+- A worker who holds a lost map ignores the restored network's until `new-history`. If no mail was lost, only the folder's map can prompt that.
+- A proof needs a sender who returns. `restore_after_a_member_was_away`, `relays_outlive_a_restore` and `monitor_key_cannot_compare` require the status to tell with none, so no test as strict could replace them.
+
 ## Costs
 
 - Each command asks the directory for a digest, the status and the map first. One that finds no directory waits up to a tenth of its timeout longer.

@@ -422,29 +422,19 @@ fn a_swarm_past_two_bad_disks_serves_again_only_when_the_operator_accepts_the_lo
 }
 
 #[test]
-fn no_loss_is_accepted_while_the_lost_members_may_be_serving_with_a_silent_middle() {
-    for is_brought_back in [true, false] {
-        let mut site = Site::up(5);
-        let is_middle = |node: &usize| site.json(&format!("node show n{node}"))[0]["duty"] == "middle";
-        let middle = (4..=9).find(is_middle).unwrap();
-        [middle, 10, 11, 12].into_iter().for_each(|node| site.node(node).kill().unwrap());
-        site.add("storage", 3);
-        site.ok("network admit h15 h16 h17");
-        site.until(&format!("node declare-lost n{middle} n10 n11 n12"), "Declared lost");
-        site.start_from(15);
-        site.until("network accept-loss swarm1", "in 24 shards");
-        let named = format!("members (n10, n11, n12) and middles (n{middle}) are silent together");
-        site.fails("network accept-loss swarm1 --yes", 3, &named);
-        site.fails("network accept-loss swarm1", 3, &named);
-        site.fails("network accept-loss swarm1 --switched-off", 3, "add --yes");
-        if is_brought_back {
-            site.node(middle).start().unwrap();
-            site.until("network accept-loss swarm1 --yes", "Accepted");
-        } else {
-            site.ok("network accept-loss swarm1 --yes --switched-off");
-        }
-        site.until("check", "1 of 1 swarm");
-    }
+fn a_loss_is_accepted_though_a_middle_is_silent_too() {
+    let mut site = Site::up(5);
+    let is_middle = |node: &usize| site.json(&format!("node show n{node}"))[0]["duty"] == "middle";
+    let middle = (4..=9).find(is_middle).unwrap();
+    [middle, 10, 11, 12].into_iter().for_each(|node| site.node(node).kill().unwrap());
+    site.add("storage", 3);
+    site.ok("network admit h15 h16 h17");
+    site.until(&format!("node declare-lost n{middle} n10 n11 n12"), "Declared lost");
+    site.start_from(15);
+    site.until("network accept-loss swarm1", "in 24 shards");
+    site.fails("network accept-loss swarm1 --switched-off", 3, "add --yes");
+    site.ok("network accept-loss swarm1 --yes");
+    site.until("check", "1 of 1 swarm");
 }
 
 #[test]

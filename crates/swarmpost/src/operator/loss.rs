@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
+use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, ShardStatus, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::{Duty, NodeRole, NodeState};
+use swarmpost_map::{NodeRole, NodeState};
 use tokio::task::JoinSet;
 
 use super::swarms::{self, Swarm};
@@ -36,17 +36,11 @@ pub fn group(text: &str) -> Result<Group, String> {
     }
 }
 
-pub async fn accept(
-    session: Session,
-    group: Group,
-    confirmed: bool,
-    switched_off: bool,
-    output: Output,
-) -> anyhow::Result<()> {
+pub async fn accept(session: Session, group: Group, confirmed: bool, output: Output) -> anyhow::Result<()> {
     match group {
         Group::Directory => in_directory(session, confirmed, output).await,
-        Group::AllSwarms => in_all_swarms(session, confirmed, switched_off, output).await,
-        Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, switched_off, output).await,
+        Group::AllSwarms => in_all_swarms(session, confirmed, output).await,
+        Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, output).await,
     }
 }
 
@@ -158,13 +152,7 @@ pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow:
     }
 }
 
-async fn in_swarm(
-    mut session: Session,
-    id: SwarmId,
-    confirmed: bool,
-    switched_off: bool,
-    output: Output,
-) -> anyhow::Result<()> {
+async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |shard| shard.swarm == id).await?;
     let status = stop_blocked_shards(&mut session, status, id, confirmed).await?;
     let swarm = swarms::find(&status, id)?;
@@ -180,17 +168,12 @@ async fn in_swarm(
         words::some(&shards),
         100.0 * shards.len() as f64 / status.shards.len() as f64,
     );
-    let doubt = why_it_may_still_serve(&swarm, &status).filter(|_| !switched_off);
     if !confirmed {
         return Err(Exit::Refused.because(format!(
             "{id} is waiting: {}.\nBring the lost nodes or their disks back if you can.\n\
-             {risk}. To accept that, add --yes.{}",
+             {risk}. To accept that, add --yes.",
             swarm.why_waiting(),
-            doubt.map(|doubt| format!("\nAlso, {doubt}")).unwrap_or_default()
         )));
-    }
-    if let Some(doubt) = doubt {
-        return Err(Exit::Refused.because(doubt));
     }
     let outlook = revive_shards(&mut session, &shards).await?;
     let text = format!("Accepted. {risk}. {outlook}");
@@ -199,32 +182,22 @@ async fn in_swarm(
 }
 
 /// Shards that damage has blocked still save mail, so those are given up only by their swarm's name.
-async fn in_all_swarms(
-    mut session: Session,
-    confirmed: bool,
-    switched_off: bool,
-    output: Output,
-) -> anyhow::Result<()> {
+async fn in_all_swarms(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |_| true).await?;
     let stranded =
         |swarm: &Swarm<'_>| Vec::from_iter(swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard));
     let mut swarms = swarms::all(&status);
     swarms.retain(|_, swarm| !stranded(swarm).is_empty());
     let shards: Vec<_> = swarms.values().flat_map(stranded).collect();
-    let doubt =
-        swarms.values().find_map(|swarm| why_it_may_still_serve(swarm, &status)).filter(|_| !switched_off);
     if shards.is_empty() {
         return Err(Exit::Refused.because("no swarm is stranded; name one to learn why not"));
     } else if !confirmed {
         return Err(Exit::Refused.because(format!(
             "saved mail in {} (about {:.1}% of all mailboxes) is lost for good unless a running member holds it.\n\
-             Bring the lost nodes or their disks back if you can. To accept the loss, add --yes.{}",
+             Bring the lost nodes or their disks back if you can. To accept the loss, add --yes.",
             words::some(swarms.keys()),
             100.0 * shards.len() as f64 / status.shards.len() as f64,
-            doubt.map(|doubt| format!("\nAlso, {doubt}")).unwrap_or_default()
         )));
-    } else if let Some(doubt) = doubt {
-        return Err(Exit::Refused.because(doubt));
     }
     let outlook = revive_shards(&mut session, &shards).await?;
     for (id, swarm) in &swarms {
@@ -235,28 +208,6 @@ async fn in_all_swarms(
         output.result("loss_accepted", &json!({ "swarm": id, "shards": stranded(swarm) }), text)?;
     }
     check_none_is_left(status.shards.iter())
-}
-
-/// Enough silent members, with a middle that hears of no loss, would go on saving mail in the history that is given up.
-/// To them it looks as if the rest had failed, so only the operator can rule that out.
-fn why_it_may_still_serve(swarm: &Swarm<'_>, status: &Status) -> Option<String> {
-    let silent_members = |shard: &ShardStatus| -> BTreeSet<NodeId> {
-        let members = shard.copies.iter().map(|copy| &copy.node).chain(newcomers(shard, status));
-        members.copied().filter(|&member| status.node(member).is_none_or(|node| !node.up)).collect()
-    };
-    let quorums = swarm.with(&[Outlook::Stranded]).map(silent_members);
-    let members: BTreeSet<_> = quorums.filter(|silent| silent.len() > CRASHES_TOLERATED).flatten().collect();
-    let middles = status.nodes.iter().filter(|node| node.duty == Some(Duty::Middle) && !node.up);
-    let middles: Vec<_> = middles.map(|node| node.node).collect();
-    (!members.is_empty() && !middles.is_empty()).then(|| {
-        format!(
-            "members ({}) and middles ({}) are silent together. If they are only cut off, they will go on telling workers \
-             that mail is saved, and all of it will be lost.\n\
-             Bring the middles back. Or else see that they, or the members, stay off until their links are back, and add --switched-off.",
-            words::some(members),
-            words::some(middles)
-        )
-    })
 }
 
 /// The members that `shard` has begun to move to.

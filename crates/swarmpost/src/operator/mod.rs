@@ -140,8 +140,8 @@ pub enum NetworkCommand {
         /// Go ahead. Without this, it only says what may be lost
         #[arg(long)]
         yes: bool,
-        /// The silent nodes that it names are switched off or destroyed, and not just cut off
-        #[arg(long)]
+        /// Does nothing. Scripts for 0.4.0 give it
+        #[arg(long, hide = true)]
         switched_off: bool,
     },
 }
@@ -260,8 +260,8 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Monitor { listen } => {
             monitor::run(folder.open_to_look(output).await?, listen, output).await
         }
-        NetworkCommand::AcceptLoss { group, yes, switched_off } => {
-            loss::accept(folder.open(output).await?, group, yes, switched_off, output).await
+        NetworkCommand::AcceptLoss { group, yes, switched_off: _ } => {
+            loss::accept(folder.open(output).await?, group, yes, output).await
         }
     }
 }
