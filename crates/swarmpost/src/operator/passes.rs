@@ -5,7 +5,7 @@ use serde_json::json;
 use swarmpost_facts::Decision;
 use swarmpost_map::{Network, PassRecord};
 
-use super::{log, session::Session};
+use super::{going_back, log, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -67,8 +67,11 @@ async fn was_a_pass(session: &mut Session, network: &Network, number: u32) -> an
 
 pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {
     let mut network = session.noted_network().await?;
+    // An earlier release's folder has only its maps to go by, until its first merge.
+    let (rulings, maps) = (session.facts.rulings(), going_back::known_maps(&session).unwrap_or_default());
+    let is_revoked = |pass| rulings.revokes(pass) || maps.iter().any(|map| map.roster.has_revoked(pass));
     // It has gone back to a backup, and could not be told yet.
-    if network.roster.passes.iter().any(|pass| session.facts.rulings().revokes(pass)) {
+    if network.roster.passes.iter().any(is_revoked) {
         session.merge(Exit::Unreachable).await?;
         network = session.network().await?;
     }
