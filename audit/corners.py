@@ -1,10 +1,15 @@
 """Episodes in which no node fails, but workers act at awkward moments."""
 
 import json
+import os
 import random
 import signal
+import socket
+import sqlite3
+import struct
 import subprocess
 import time
+from contextlib import closing
 from pathlib import Path
 
 from check import VISIBLE_SECONDS
@@ -22,22 +27,38 @@ def lines(output: bytes) -> list[Json]:
 def cut_upload(sender: Device) -> None:
     """Kills a sync once some of its file is saved.
 
-    It runs in short steps and is paused for each look, which can take longer than the whole upload.
+    Its owner runs in short steps and is paused for each look, which can outlast the whole upload.
     """
-    with subprocess.Popen([*sender.line, "sync"], stdout=subprocess.DEVNULL) as upload:
+    quiet = subprocess.DEVNULL
+    with (
+        subprocess.Popen([*sender.line, "sync"], stdout=quiet) as upload,
+        socket.socket(socket.AF_UNIX) as line,
+    ):
+        while line.connect_ex(str(sender.home / "owner.socket")) and upload.poll() is None:
+            time.sleep(0.001)
+        peer = line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        owner = os.pidfd_open(struct.unpack("3i", peer)[0])
         try:
             while upload.poll() is None:
-                upload.send_signal(signal.SIGCONT)
+                signal.pidfd_send_signal(owner, signal.SIGCONT)
                 time.sleep(0.005)
-                upload.send_signal(signal.SIGSTOP)
-                try:
-                    rows = subprocess.check_output([*sender.line, "outbox"], timeout=1)
-                except subprocess.TimeoutExpired:
-                    continue  # It was paused with the store locked.
-                if not any(row["file"]["done_bytes"] == 0 for row in lines(rows)):
+                signal.pidfd_send_signal(owner, signal.SIGSTOP)
+                if has_saved_parts(sender.home):
                     break
         finally:
             upload.kill()
+            signal.pidfd_send_signal(owner, signal.SIGKILL)
+            os.close(owner)
+
+
+def has_saved_parts(home: Path) -> bool:
+    """It reads the store itself, since a command would wake the owner."""
+    question = "SELECT (SELECT count(*) FROM uploads) BETWEEN 1 AND count(*) - 1 FROM parts"
+    with closing(sqlite3.connect(f"file:{home}/mail.db?mode=ro", 0, uri=True)) as store:
+        try:
+            return bool(store.execute(question).fetchone()[0])
+        except sqlite3.OperationalError:
+            return False  # It was paused with the store locked.
 
 
 class Corners:

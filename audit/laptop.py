@@ -89,7 +89,8 @@ class Laptop:
     def back_up(self) -> None:
         self.note("is backed up")
         shutil.rmtree(self.backup_path, ignore_errors=True)
-        shutil.copytree(self.person.path, self.backup_path)
+        sockets = shutil.ignore_patterns("*.socket")
+        shutil.copytree(self.person.path, self.backup_path, ignore=sockets)
         self.backup = copy.deepcopy(self.memory)
         for name, line in self.memory.lines.items():
             self.beliefs.mail[name].is_backed_up |= line["state"] in UNSENT

@@ -1,6 +1,6 @@
 # K23 and N165: a process that was suspended, or had no link, stopped all sending
 
-Status: fixed by [one owner](one-owner.md), which replaced the fixes below
+Status: fixed by [one owner](one-owner.md), which replaced the fixes below. Only a frozen program that is itself the owner still holds a home
 
 **Found by** its caveat in the documents. N165 was found by the tester of the worker's commands (a model).
 

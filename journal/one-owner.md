@@ -35,6 +35,9 @@ the owner of somebody's `status` would have dialled outside it. So an owner has 
 A proxy that works is kept for a caller without one. A caller with a proxy still queues nothing while another is online without it. Exemptions are now compared as text, and not by the map's guards,
 which refuses a little more and needs no map.
 
+At first the owner judged that by its own list of callers, and the gap while they reconnect to a new one was thought too short to matter. The page's browser test hit it on its first run: going online
+with a proxy is just what replaces the owner. So a caller that dials directly holds a shared lock, which outlasts any owner.
+
 ## The socket
 
 | where | why not |

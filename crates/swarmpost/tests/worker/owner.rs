@@ -165,3 +165,16 @@ fn a_home_whose_path_is_too_long_for_a_socket_has_one_owner_which_its_copy_does_
     assert_eq!(client.call(Outbox { conversation: None }).unwrap().len(), 1);
     assert_eq!(texts(&copy.json(&["outbox"])), ["copy"]);
 }
+
+#[test]
+fn an_owner_keeps_no_lock_of_the_command_that_started_it() {
+    let world = World::stopped();
+    let (ann, lock) = (world.worker("ann"), world.path("job.lock"));
+    let mut job = std::process::Command::new("flock");
+    job.args([&lock, PROGRAM, "send", "--json-lines", "--home"]).arg(&ann.home);
+    let mut job = job.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    eventually(|| owner_of(&ann).is_some());
+    let _other = handle(&ann);
+    assert!(job.wait().unwrap().success());
+    File::open(lock).unwrap().try_lock().unwrap();
+}

@@ -49,6 +49,9 @@ fn nothing_is_queued_with_a_proxy_while_another_process_would_send_it_without() 
     use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{}", proxy.address));
     alice.fails(&["send", &bob.address, "round", "--wait"], 1, "without the proxy");
     alice.fails(&["group", "create", "pair", &bob.address], 1, "without the proxy");
+    // That has the owner replaced twice, and the follower has yet to find the last.
+    alice.run(&["fetch", "--timeout", "1"]);
+    alice.fails(&["send", &bob.address, "round", "--timeout", "0"], 1, "without the proxy");
     alice.ok(&["contact", "add", "Bob", &bob.address]);
     drop(direct);
     let _proxied = alice.start(&["fetch", "--follow"]);

@@ -9,7 +9,7 @@ use tokio::sync::broadcast;
 
 use crate::handle::Carrier;
 use crate::host::Host;
-use crate::owner::{self, Callers, Route, Wish};
+use crate::owner::{self, CallerId, Callers, Route, Wish};
 use crate::{
     Draft, Error, Event, Handle, Home, Identity, Invite, Options, Result, Row, Store, StoreMode, Tx,
 };
@@ -78,7 +78,12 @@ impl Client {
 
     /// Runs `work` in one transaction, which commits if it succeeds.
     pub fn write<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
-        self.host.with_driver(|driver| driver.with_core(|core, now| core.write(now.wall, work)))?
+        self.host.with_driver(|driver| {
+            let may_queue = driver.callers.may_queue(CallerId::FIRST);
+            let work =
+                |tx: &Tx| if may_queue { work(tx) } else { swarmpost_core::queueing_nothing(tx, work) };
+            driver.with_core(|core, now| core.write(now.wall, work))
+        })?
     }
 
     /// See [`crate::requests::MoveLog`].

@@ -135,7 +135,7 @@ impl Driver {
         if self.callers.is_barred(caller) {
             return Err(Error::RoundProxy);
         }
-        let may_queue = self.callers.may_queue(caller);
+        let may_queue = call.is_query() || self.callers.may_queue(caller);
         self.with_core(|core, now| core.call(now, may_queue, call))
     }
 

@@ -90,9 +90,8 @@ impl Handle {
             }))?),
             Carrier::Own(host) => {
                 let work = |driver: &mut crate::driver::Driver| {
-                    driver.with_core(|core, now| {
-                        request.carry_out(core, &Context { now, key, may_queue: true })
-                    })
+                    let may_queue = R::KIND != Kind::Command || driver.callers.may_queue(CallerId::FIRST);
+                    driver.with_core(|core, now| request.carry_out(core, &Context { now, key, may_queue }))
                 };
                 if R::KIND == Kind::Query { host.look(work)? } else { host.with_driver(work)? }
             }

@@ -1,19 +1,26 @@
 //! The worker's library: a durable outbox, mailboxes, guards and retries.
 //!
-//! A [`Home`] is a folder with a key and a [`Store`]. A [`Client`] works on one, on the tokio runtime. Inside it is an
-//! [`engine::Engine`], which has no socket, clock or randomness of its own, so that a simulator can drive the same code.
+//! A [`Home`] is a folder with a key and a [`Store`]. One process owns it, and a [`Handle`] makes [`requests`] of that. A
+//! [`Client`] is a handle whose own program is the owner.
 //!
 //! This crate contacts only relays, and never lets the device's wall clock shape what it asks or accepts.
 //!
 //! ```no_run
-//! # async fn example(to: swarmpost_client::Address) -> swarmpost_client::Result<()> {
-//! use swarmpost_client::{Client, Draft, Home, Message, Options};
+//! # async fn example() -> swarmpost_client::Result<()> {
+//! use swarmpost_client::feed::{Cursor, News, Topic};
+//! use swarmpost_client::requests::{Advance, ReadFeed};
+//! use swarmpost_client::{Handle, Home, Message};
 //!
-//! let client = Client::open(&Home::unlock("alice", None)?, Options::default())?;
-//! client.send(&Draft::to(to, Message::text("Back on Tuesday.")))?;
-//! client.sync().await?;
-//! for entry in client.read(|tx| tx.new_messages(100))? {
-//!     println!("{:?}", entry.message.text);
+//! let handle = Handle::connect(&Home::unlock("alice", None)?)?;
+//! handle.post("Bob", Message::text("Back on Tuesday."))?;
+//! handle.set_online(true);
+//! handle.sync().await?;
+//! let page = handle.call(ReadFeed { topic: Topic::Mail, cursor: Cursor::Reader("mine".into()), limit: 100 })?;
+//! for (token, news) in page.news {
+//!     if let News::Message(line, _) = news {
+//!         println!("{}: {:?}", line.from, line.text);
+//!     }
+//!     handle.call(Advance { reader: "mine".into(), to: token })?;
 //! }
 //! # Ok(()) }
 //! ```

@@ -157,7 +157,7 @@ fn once<T: Serialize + DeserializeOwned>(
 }
 
 /// Fails if `work` gives the links anything more to send or fetch.
-fn queueing_nothing<T>(tx: &Tx, work: impl FnOnce(&Tx) -> Result<T>) -> Result<T> {
+pub fn queueing_nothing<T, E: From<Error>>(tx: &Tx, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
     let queued = || {
         let (downloads, _) = tx.tables().files().wanted_totals()?;
         let unqueued = tx.unqueued()?.iter().filter(|one| one.problem.is_none()).count() as u64;
@@ -166,5 +166,5 @@ fn queueing_nothing<T>(tx: &Tx, work: impl FnOnce(&Tx) -> Result<T>) -> Result<T
     let ((old_mail, old_rest), value, (mail, rest)) = (queued()?, work(tx)?, queued()?);
     // Mail that leaves the outbox makes up for none that enters it.
     let is_more = mail.difference(&old_mail).count() as u64 + rest > old_rest;
-    if is_more { Err(Error::RoundProxy) } else { Ok(value) }
+    if is_more { Err(Error::RoundProxy.into()) } else { Ok(value) }
 }

@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -78,13 +78,16 @@ export class World {
   }
 
   /**
-   * Freezes a home's `swarmpost ui`, and returns what thaws it.
+   * Freezes a home's `swarmpost ui` with the owner that it has started, and returns what thaws them.
    * @param {string} home
    */
   pause(home) {
     const server = this.#servers.find(({ spawnargs }) => spawnargs.includes(home));
-    server?.kill("SIGSTOP");
-    return () => server?.kill("SIGCONT");
+    const threads = `/proc/${server?.pid}/task`;
+    const children = readdirSync(threads).map((thread) => readFileSync(`${threads}/${thread}/children`, "utf8"));
+    const all = `${server?.pid} ${children.join("")}`.trim().split(" ").map(Number);
+    all.forEach((one) => process.kill(one, "SIGSTOP"));
+    return () => all.forEach((one) => process.kill(one, "SIGCONT"));
   }
 
   /**

@@ -1,6 +1,7 @@
 //! What an owner's callers want of the links, and whose turn it is to print.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub(crate) struct Callers {
     /// The owner's.
     route: Route,
     is_detached: bool,
+    /// Set once other processes can call.
+    pub(super) home: Option<PathBuf>,
     all: BTreeMap<CallerId, (Route, Wish)>,
     last_id: u64,
     unable_since: Option<Moment>,
@@ -54,7 +57,7 @@ pub(crate) struct Callers {
 impl Callers {
     pub(crate) fn new(route: Route, wish: Wish, is_detached: bool) -> Self {
         let all = BTreeMap::from([(CallerId::FIRST, (route.clone(), wish))]);
-        Self { route, is_detached, all, last_id: 0, unable_since: None, turn: None }
+        Self { route, is_detached, home: None, all, last_id: 0, unable_since: None, turn: None }
     }
 
     pub(crate) fn add(&mut self, route: Route, wish: Wish) -> CallerId {
@@ -90,10 +93,8 @@ impl Callers {
 
     /// False if what a caller queues could leave round its proxy, at once or when that caller has gone.
     pub(crate) fn may_queue(&self, caller: CallerId) -> bool {
-        self.all.get(&caller).is_some_and(|(own, _)| match self.is_detached {
-            true => !self.online().any(|(route, _)| route.goes_round(own)),
-            false => !self.bars(own),
-        })
+        let is_gone_round = |own: &Route| self.home.as_ref().is_some_and(|home| own.is_gone_round(home));
+        self.all.get(&caller).is_some_and(|(own, _)| !self.bars(own) && !is_gone_round(own))
     }
 
     /// How to fetch so as to satisfy everybody, or `None` to be offline.

@@ -40,6 +40,7 @@ struct State {
     /// Those that no answer has followed.
     marks: Vec<Mark>,
     has_left: bool,
+    announced: Option<std::fs::File>,
 }
 
 impl Remote {
@@ -48,7 +49,13 @@ impl Remote {
             home: home.with_whole_path()?,
             program,
             route: Route::of_environment(),
-            state: Mutex::new(State { line: None, wish, marks: Vec::new(), has_left: false }),
+            state: Mutex::new(State {
+                line: None,
+                wish,
+                marks: Vec::new(),
+                has_left: false,
+                announced: None,
+            }),
             changes: watch::Sender::new(()),
             watching: Once::new(),
         };
@@ -115,8 +122,13 @@ impl Remote {
     }
 
     pub(crate) fn change_wish(&self, change: impl FnOnce(&mut Wish)) -> Result<Value> {
-        change(&mut self.state().wish);
-        let wish = self.state().wish;
+        let mut state = self.state();
+        change(&mut state.wish);
+        let wish = state.wish;
+        let announced =
+            wish.online_since.filter(|_| !state.has_left).and_then(|_| self.route.announce(self.home.path()));
+        let _until_hung_up = std::mem::replace(&mut state.announced, announced);
+        drop(state);
         self.order(Order::Wish(wish))
     }
 
@@ -127,6 +139,7 @@ impl Remote {
         if let Some(line) = state.line.take() {
             exchange(&line, &[], &Order::Leave).ok();
         }
+        state.announced = None;
     }
 
     pub(crate) fn changes(self: &Arc<Self>) -> watch::Receiver<()> {

@@ -13,6 +13,8 @@ mod protocol;
 mod route;
 
 mod serving;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use callers::{CallerId, Callers, Wish};
 pub(crate) use calling::Remote;

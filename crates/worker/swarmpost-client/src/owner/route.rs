@@ -1,9 +1,16 @@
 //! How a process would reach the network. An owner has the route of the caller that started it.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_link::{Dialer, ProxySetting};
+
+use crate::home::private;
+
+const PREFIX: &str = "direct";
+const SUFFIX: &str = ".lock";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {
@@ -33,6 +40,33 @@ impl Route {
     /// Whether this route may dial a guard directly that `other` would dial through its proxy.
     pub(super) fn goes_round(&self, other: &Self) -> bool {
         other.proxy.is_some() && (self.proxy.is_none() || !self.exempt.is_subset(&other.exempt))
+    }
+
+    /// A name for the guards that it may dial directly, if there are any.
+    fn file_name(&self) -> Option<String> {
+        let hash = blake3::hash(&swarmpost_base::codec::encode(&self.exempt)).to_hex();
+        match self.proxy {
+            None => Some(format!("{PREFIX}{SUFFIX}")),
+            Some(_) => (!self.exempt.is_empty()).then(|| format!("{PREFIX}-{}{SUFFIX}", &hash[..16])),
+        }
+    }
+
+    /// The lock that a caller holds while it is online. A new owner would not know of one that has yet to reconnect.
+    pub(super) fn announce(&self, home: &Path) -> Option<File> {
+        private().read(true).open(home.join(self.file_name()?)).ok().filter(|file| file.lock_shared().is_ok())
+    }
+
+    /// Whether a caller is online that may dial a guard directly which this route would not.
+    pub(super) fn is_gone_round(&self, home: &Path) -> bool {
+        let is_another = |name: &str| {
+            name.starts_with(PREFIX) && name.ends_with(SUFFIX) && self.file_name().as_deref() != Some(name)
+        };
+        let is_held = |file: File| matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        let is_announced = |entry: fs::DirEntry| {
+            entry.file_name().to_str().is_some_and(is_another)
+                && private().create(false).open(entry.path()).is_ok_and(is_held)
+        };
+        self.proxy.is_some() && fs::read_dir(home).into_iter().flatten().flatten().any(is_announced)
     }
 
     /// Whether it hides the device at least as well as `other`.

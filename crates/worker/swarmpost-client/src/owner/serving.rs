@@ -43,12 +43,13 @@ pub(crate) fn take_over(home: &Home, options: &Options, callers: impl Fn() -> Ca
 pub(super) fn own(
     home: &Home,
     options: Options,
-    callers: Callers,
+    mut callers: Callers,
     is_program: bool,
 ) -> Result<Option<Arc<Host>>> {
     let Some((ownership, door)) = Ownership::take(home.path(), is_program).map_err(at(home.path()))? else {
         return machine::claim(home.path()).map(|_| None);
     };
+    callers.home = Some(home.path().into());
     let runtime = tokio::runtime::Handle::current();
     let server = Arc::new(Server { secret: Secret::of(home), is_program, runtime, host: OnceLock::new() });
     let serving = server.clone();
