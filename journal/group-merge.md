@@ -45,8 +45,15 @@ The property tests run on real records: any order of devices that saw any amount
   of the former admin's ousting added X back. A device that also knew of X's real removal took that for a knowing addition. So a merge's own events count for nothing to a device that knows what it merged,
   and that device sifts the steps before it again.
 - An admin who was removed and added again was removed once more, since the end of their office was written as the event that had caused it. 256 random cases missed that, and a plain test of 151 steps found it.
+- Once devices resent lost notices, an old leave beat its leaver's lost return. Taking the two lines' leaves for one event cured that, but a real leave after the loss names the same membership, and would be undone. So leaves are not resent that way.
 - The first run of the simulator's 138 tests failed two that had expected a question about the lost removal. It now wins unasked.
 
 ## What is left
 A former admin's removal of an ordinary member is void too, as it would have been without the loss. They are told only that they are out.
 If the swarm's line removed over 200 people at once, or no longer lists the fork, a lost addition is put to its admin as a question.
+
+## Size
+The aim was to end below the 7,953 lines of `swarmpost-group/src` and `swarmpost-mail`'s `groups`. They have about 9,250. The guess that a union would be shorter than the guessing was wrong:
+`merge.rs` and `bridge.rs` have 480 lines for `fork.rs`'s 294. The rule itself is seven of those. The rest reads events out of records that name only 200 people, forget old steps, and may be unsigned.
+About 1,090 lines there are now the account's state, with contacts and blocks. Reading what earlier releases stored took 170 more, and the claim, held posts, first posts and mirrors are new work.
+Vouching could not go, since a restore of every node takes the mirrors too.

@@ -205,6 +205,7 @@ impl Keeper {
         }
         if let (Some(Answered::Done), Op::Send(heads), Some(stub), Some(map)) =
             (answered, &task.request.op, stub, network.map().map())
+            && task.is_repeatable
         {
             heads.iter().try_for_each(|head| tx.custody(map).keep_notice(mailbox, head, stub))?;
         }

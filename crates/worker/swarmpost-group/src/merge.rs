@@ -287,11 +287,7 @@ impl Union {
 
     fn hear(&mut self, key: (Address, Right), kind: EventKind, number: u32) {
         let mut lost = self.lost.get(&key).into_iter().flatten();
-        // A lost leave is sent again, so an admin may act on it in both lines.
-        let is_same_leave = kind == Left
-            && !self.swarm.contains_key(&key)
-            && lost.clone().next().is_some_and(|it| it.kind == Left);
-        if !is_same_leave && !lost.any(|fact| fact.number == number && fact.kind.gives() == kind.gives()) {
+        if !lost.any(|fact| fact.number == number && fact.kind.gives() == kind.gives()) {
             self.swarm.entry(key).or_default().push(Fact { kind, number, after: number - 1 });
         }
     }

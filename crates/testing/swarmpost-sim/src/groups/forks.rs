@@ -1,4 +1,6 @@
-//! Chapters in which a group changes hands, or a restore takes changes that its devices have seen to different extents.
+//! Chapters in which a group changes hands, or a loss takes changes that its devices have seen to different extents.
+
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -33,6 +35,33 @@ impl Story {
         self.vouch();
     }
 
+    /// The group's swarm burns after some changes. Posts must go before any admin connects, and nobody vouches.
+    pub(super) fn burnt_swarm(&mut self) {
+        self.world.wait_for("mirrors", Duration::from_secs(120), |world| {
+            world.network().roster.policy.feature_level > 1
+        });
+        let Some(followed) = self.admin_device().and_then(|admin| self.world.followed_group(admin)) else {
+            return;
+        };
+        (0..3).for_each(|_| self.change_seen_by_some());
+        let map = &self.world.network().map;
+        let nodes = map.members(map.shard_of(&followed.mailbox)).to_vec();
+        self.world.ledger.mailboxes.clear();
+        self.world.burn(followed.mailbox, nodes);
+        self.posts.clear();
+        self.away.clear();
+        for device in self.devices.clone() {
+            if !self.roll.admins.contains(&self.world.address(device)) {
+                self.post(device);
+                self.world.sync(&[device]);
+                if let [(_, why), ..] = &self.world.look(device, |tx| tx.groups_in_trouble())[..] {
+                    self.world.fail(format!("mirrors: on {device:?}, {why}"));
+                }
+            }
+        }
+        self.calm();
+    }
+
     /// Somebody is removed, added again and left as the only admin, and one of their devices sees only the removal.
     pub(super) fn return_as_only_admin(&mut self) {
         let Some(admin) = self.admin_device().filter(|_| self.changes.is_empty()) else { return };
@@ -56,7 +85,7 @@ impl Story {
         self.calm();
     }
 
-    pub(super) fn change_seen_by_some(&mut self) {
+    fn change_seen_by_some(&mut self) {
         self.away.clear();
         // A leave may have been seen by nobody who stays.
         let (Some(admin), true) = (self.admin_device(), self.changes.is_empty()) else { return };

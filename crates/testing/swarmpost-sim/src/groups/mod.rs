@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rusqlite::{Connection, backup::Backup};
-use swarmpost_base::{NodeId, Random, WallTime};
+use swarmpost_base::{MailboxId, NodeId, Random, WallTime};
 use swarmpost_client::engine::Engine;
 use swarmpost_client::{Error, Receive, Store, Tx};
+use swarmpost_directory::admin::Request as Order;
 use swarmpost_mail::Followed;
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Fetch, Item, Op, Reply, Request};
@@ -139,6 +140,18 @@ impl World {
             self.roll_back(node, backup);
         }
         nodes.into_iter().for_each(|node| self.start(node));
+    }
+
+    /// Destroys `nodes`, which hold `mailbox`, replaces them, and accepts the loss.
+    pub fn burn(&mut self, mailbox: MailboxId, nodes: Vec<NodeId>) {
+        self.disconnect_workers();
+        nodes.iter().for_each(|&node| self.destroy(node));
+        nodes.iter().for_each(|_| _ = self.join(NodeRole::Storage));
+        self.insist(Order::DeclareLost(nodes));
+        let stranded = self.await_stranded(self.network.map.shard_of(&mailbox));
+        self.give_up(&stranded, &[]);
+        self.admin(Order::AcceptLoss(stranded)).expect("stranded shards can be given up");
+        self.run(Duration::from_secs(120));
     }
 
     fn keepers(&self) -> Vec<NodeId> {

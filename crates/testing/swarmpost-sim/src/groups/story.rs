@@ -9,10 +9,12 @@ use swarmpost_client::social::GroupEventKind;
 use swarmpost_client::{Address, Error, Message, Receive, Row, State, Tx};
 
 use super::HomeBackup;
-use crate::{Outcome, Totals, Worker, World};
+use crate::{Layout, Outcome, Totals, Worker, World};
 
 const PEOPLE: usize = 5;
 const DEVICES_MAX: usize = 8;
+/// Those seeds take longer.
+const TWO_SWARMS_EVERY: u64 = 8;
 const DAY: Duration = Duration::from_hours(24);
 /// Long enough for a swarm to expire what is due.
 const EXPIRY_TIME: Duration = Duration::from_secs(5);
@@ -84,7 +86,9 @@ pub(super) struct Story {
 }
 
 pub(crate) fn simulate(seed: u64) -> Outcome {
-    let mut world = World::found(seed, World::layout_for_groups(), true);
+    let (layout, has_mirrors) = (World::layout_for_groups(), seed.is_multiple_of(TWO_SWARMS_EVERY));
+    let layout = if has_mirrors { Layout { storage: 10, shards: 4, ..layout } } else { layout };
+    let mut world = World::found(seed, layout, true);
     world.ledger.judges_pages = false;
     let mut story = Story::begin(world);
     for _ in 0..3 {
@@ -100,6 +104,7 @@ pub(crate) fn simulate(seed: u64) -> Outcome {
     }
     if story.world.failure.is_none() && !story.roll.admins.is_empty() {
         match story.world.random.random_range(0..7) {
+            _ if has_mirrors => story.burnt_swarm(),
             0..2 => story.comings_and_goings(),
             2 => story.declared_loss(),
             3..6 => story.forked_loss(),

@@ -270,9 +270,11 @@ fn a_loss_long_ago_does_not_slow_the_making_of_a_group() {
     lose(&mut world, Loss::Accepted, |_| {});
     let ann = world.add_worker();
     world.sync(&[ann]);
+    // A send that closely follows a fetch is put off at random, by up to 2.5 s.
+    world.run(Duration::from_secs(3));
     let group = world.command(ann, |tx| tx.create_group("team")).unwrap();
     let row = post(&mut world, ann, group, "hello");
-    assert!(await_saved(&mut world, ann, row) < Duration::from_secs(2));
+    assert!(await_saved(&mut world, ann, row) < Duration::from_secs(1));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Swarms keep each other's records. So after the loss of one, no admin need vouch.
 
 use swarmpost_base::{NodeId, SwarmId};
-use swarmpost_directory::admin::Request as Order;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Keeping;
 use swarmpost_wire::mail::{Op, Reply, Request};
@@ -48,20 +47,8 @@ fn record(world: &mut World, mailbox: MailboxId) -> (Held, Keeping) {
     (Held::default().followed_by(record, pages.into_iter().flat_map(|page| page.slots)), keeping)
 }
 
-/// Destroys `nodes`, replaces them, and accepts the loss.
-fn burn(world: &mut World, mailbox: MailboxId, nodes: Vec<NodeId>) {
-    world.disconnect_workers();
-    nodes.iter().for_each(|&node| world.destroy(node));
-    nodes.iter().for_each(|_| _ = world.join(NodeRole::Storage));
-    world.insist(Order::DeclareLost(nodes));
-    let stranded = world.await_stranded(world.network().map.shard_of(&mailbox));
-    world.give_up(&stranded, &[]);
-    world.admin(Order::AcceptLoss(stranded)).unwrap();
-    world.run(Duration::from_secs(120));
-}
-
 fn burn_home(world: &mut World, mailbox: MailboxId) {
-    burn(world, mailbox, nodes_of(world, &[swarm_of(world, mailbox)]));
+    world.burn(mailbox, nodes_of(world, &[swarm_of(world, mailbox)]));
 }
 
 #[test]
@@ -95,7 +82,7 @@ fn a_survivor_that_missed_a_removal_gets_it_from_the_mirrors() {
     let (before, _) = record(&mut world, mailbox);
     nodes.iter().for_each(|&node| world.kill(node));
     world.start(survivor);
-    burn(&mut world, mailbox, nodes);
+    world.burn(mailbox, nodes);
     let (after, keeping) = record(&mut world, mailbox);
     assert!(after == before && keeping.whole_in.is_some_and(|era| era.loss.is_some()), "{keeping:?}");
 }
@@ -108,7 +95,7 @@ fn a_record_that_loses_a_mirror_too_comes_back_but_is_not_called_whole() {
     world.run(Duration::from_secs(5));
     let (before, _) = record(&mut world, mailbox);
     let nodes = nodes_of(&world, &[swarm_of(&world, mailbox), other_swarms(&world, mailbox)[0]]);
-    burn(&mut world, mailbox, nodes);
+    world.burn(mailbox, nodes);
     let (after, keeping) = record(&mut world, mailbox);
     assert!(after == before && keeping.whole_in.is_none(), "{keeping:?}");
 }

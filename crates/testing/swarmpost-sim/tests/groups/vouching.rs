@@ -614,3 +614,21 @@ fn a_word_counts_though_the_device_that_fetched_it_has_dropped_it() {
     take_turns(&mut world, &[second, bob]);
     assert_eq!(texts(&world, second, group), ["both have vouched"]);
 }
+
+#[test]
+fn a_leave_after_the_loss_beats_a_lost_leave_and_return() {
+    let mut world = network(158);
+    let (group, [ann, absent, bob]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[absent]);
+    world.sync(&[absent]);
+    lose(&mut world, Loss::Restored, |world| {
+        make(world, bob, LEAVE, group, &[]);
+        take_turns(world, &[ann]);
+        make(world, ann, ADD, group, &[bob]);
+        world.sync(&[bob]);
+    });
+    rename(&mut world, absent, group);
+    make(&mut world, bob, LEAVE, group, &[]);
+    take_turns(&mut world, &[absent, ann, bob]);
+    assert!(!is_member(&world, ann, group, bob));
+}

@@ -135,8 +135,11 @@ impl Groups<'_> {
     }
 
     pub(super) fn notice_task(self, place: i64) -> Result<Option<Task>> {
+        let mut is_repeatable = true;
         let (mailbox, item) = match self.0.db.groups().notice(place)? {
             Some((_, Outgoing::Notice(to, id, notice))) => {
+                // The worker may be back by then. Their tracker repeats a leave for as long as it is meant.
+                is_repeatable = !matches!(*notice, Notice::Leave { .. });
                 let content = Content::Group(codec::encode_versioned(VERSION, &notice).into());
                 let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
                 let (to, stamp) =
@@ -148,7 +151,10 @@ impl Groups<'_> {
             }
             None => return Ok(None),
         };
-        Ok(Some(Task::new(TaskName::Notice(place), mailbox, Op::Send(vec![item]), None)))
+        Ok(Some(Task {
+            is_repeatable,
+            ..Task::new(TaskName::Notice(place), mailbox, Op::Send(vec![item]), None)
+        }))
     }
 
     pub(super) fn notice_answered(self, place: i64, refusal: Option<&Refusal>) -> Result<()> {

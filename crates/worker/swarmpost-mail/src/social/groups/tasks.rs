@@ -61,6 +61,8 @@ pub struct Task {
     pub request: Request,
     /// The key that signs its onion.
     pub key: Option<SigningKey>,
+    /// Whether the same bytes may be sent again after a loss.
+    pub is_repeatable: bool,
     pub(super) doubts: u32,
     pub(super) places: Vec<i64>,
     /// What answers that were cut have brought of a record.
@@ -73,6 +75,7 @@ impl Task {
             name,
             request: Request { mailbox, op },
             key,
+            is_repeatable: true,
             doubts: 0,
             places: Vec::new(),
             earlier: Vec::new(),
