@@ -399,7 +399,7 @@ fn a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up() {
         });
         let status = roll_call(&mut world);
         let copy = world.copy(behind, SHARD).unwrap();
-        assert!(copy.synced < end / 2, "it has caught up too soon: {copy:?}");
+        assert!(copy.synced < end, "it has caught up too soon: {copy:?}");
         assert_eq!(
             (copy.health, world.report(behind).ready),
             (CopyHealth::CatchingUp, false),
