@@ -18,6 +18,8 @@ Status: partly fixed
 So only what neither a person nor a program has had counts, up to 250 MB. The budget for strangers' files is not used, since people set that to 0 and still want text.
 Measuring reads every unseen row, so it is done only when enough messages have come to reach the limit at the largest size.
 
-**What is left.** A wrongly packed file of over 1 MiB is delivered until it is first read.
+**Fix for large files.** The client unpacks each on a thread, and it stays `Downloading` until then. That doubles the time spent unpacking it, about 0.2 s for each megabyte of a JPEG.
+
+**What is left.** If the program ends during that trial, the file is delivered untried. Trying again at each start would let a stranger's file that exhausts memory end every later run too.
 
 **Tests.** `a_file_that_its_sender_packed_wrongly_is_lost`, `a_sound_file_that_once_failed_to_unpack_is_not_thrown_away`, `a_file_that_cannot_be_unpacked_costs_only_itself`, `on_a_nearly_full_disk_strangers_text_waits_…` and `strangers_unseen_text_keeps_to_its_budget_…`.

@@ -33,3 +33,9 @@ A reader's row keeps the message's ID, and notes the item that its parts are und
 
 ## What stayed
 `labels.rs` was to lose most of its lines, and lost none. They recognise the IDs of earlier releases, and IDs that were printed as 32 digits and given back as labels. Both are documented.
+
+## Left to do
+- **Expired notices are counted as messages.** A page says only how many items are gone, and a device discounts only its own. The field guide says so, which is no fix.
+  A swarm could count notices apart, but would then learn who is being invited. A mailbox for notices would cost each catch-up another request.
+  A restored device could skip what its predecessor read, if the account's state held that cursor.
+- **K13** needs the number at which a mailbox's history forked. An epoch gives only an index of the shard's log, which a reader never sees.

@@ -94,6 +94,8 @@ fn a_file_that_cannot_be_unpacked_costs_only_itself() {
     drop(store);
     mallory.ok(&["sync"]);
     mallory.send(&bob.address, "after");
+    bob.ok(&["sync"]);
+    assert!(bob.json(&["history", &mallory.address]).iter().all(|line| line["file"]["state"] != "here"));
     let fetched = bob.run(&["--json", "fetch"]);
     assert_eq!(fetched.code, 0, "{}", fetched.stderr);
     assert!(texts(&fetched.lines()).contains(&"after".to_owned()));

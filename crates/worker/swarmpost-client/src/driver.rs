@@ -13,6 +13,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 use crate::engine::Output;
 use crate::owner::{CallerId, Callers};
 use crate::printed::{MARKS_MAX, MarkFile};
+use crate::trial::Trial;
 use crate::{Error, Event, GuardLinks, Observer, Options, Result, Usage, WallClock};
 
 /// The data used is recorded this often while it is worth a write, and otherwise seldom.
@@ -48,6 +49,7 @@ pub(crate) struct Driver {
     links: GuardLinks,
     pub callers: Callers,
     marks: Option<MarkFile>,
+    trial: Trial,
     online: bool,
     wall_clock: WallClock,
     observer: Option<Observer>,
@@ -67,6 +69,7 @@ impl Driver {
         changes: watch::Sender<()>,
     ) -> (Self, Inbox) {
         core.printed = marks.as_mut().map(MarkFile::read).unwrap_or_default();
+        core.engine.store().trials.take_over();
         if core.engine.used_tcp() {
             options.dialer.expect_tcp();
         }
@@ -79,6 +82,7 @@ impl Driver {
             links: GuardLinks::new(options.dialer, link_events),
             callers,
             marks,
+            trial: Trial::default(),
             online: false,
             wall_clock: options.wall_clock,
             observer: options.observer,
@@ -171,12 +175,13 @@ impl Driver {
         self.record_usage(now);
         let next = self.core.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
+        let trial = self.trial.advance(&mut self.core, now);
         self.callers.note_links(now.moment, || do_links_work(&self.core, now));
         if std::mem::replace(&mut self.revision, self.core.revision()) != self.revision {
             self.changes.send_replace(());
         }
 
-        next.into_iter().chain(self.callers.ends_at()).fold(now.moment + IDLE_WAIT, Moment::min)
+        next.into_iter().chain(trial).chain(self.callers.ends_at()).fold(now.moment + IDLE_WAIT, Moment::min)
     }
 
     fn act(&mut self, output: Output) {

@@ -39,6 +39,7 @@ mod overwriting;
 mod owner;
 mod preparing;
 mod printed;
+mod trial;
 mod wiping;
 mod wreck;
 

@@ -9,7 +9,7 @@ use crate::{Error, Result, Row, Tx, stored};
 /// The files that a person has asked for, the last first.
 const REQUESTED: Setting<Vec<Row>> = Setting::new("requested files");
 const REQUESTED_MAX: usize = 16;
-/// A file up to this size is unpacked before it is delivered. That holds the store, for 0.2 s at most.
+/// A file up to this size is tried at once, which holds the store for 0.2 s at most. Others go to [`crate::Trials`].
 const TRIED_BYTES_MAX: u32 = 1 << 20;
 
 /// A file whose parts are to be fetched.
@@ -87,8 +87,12 @@ impl Downloading<'_> {
 
     /// What a message lacks, if that is wanted.
     pub fn missing(&self, row: Row) -> Result<Option<MissingParts>> {
-        let Some(((_, manifest), id)) = self.may_go_on(row)?.zip(self.item(row)?) else { return Ok(None) };
+        let Some((manifest, id)) = self.may_go_on(row)?.zip(self.item(row)?) else { return Ok(None) };
         let held = self.0.db.files().indexes_held(row)?;
+        if held.len() == manifest.parts().into() {
+            let is_on_trial = self.0.trials().contains(row);
+            return if is_on_trial { Ok(None) } else { self.0.end_trial(row, true).map(|()| None) };
+        }
         let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
         let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
         Ok(Some(MissingParts { row, id, parts }))
@@ -125,36 +129,36 @@ impl Downloading<'_> {
     pub fn store_part(&self, row: Row, index: u16, body: Option<&[u8]>, resumed: bool) -> Result<()> {
         let files = self.0.db.files();
         files.remove_partial(row, index)?;
-        let Some((record, manifest)) = self.may_go_on(row)? else { return Ok(()) };
+        let Some(manifest) = self.may_go_on(row)? else { return Ok(()) };
         let loss = if body.is_some() { Loss::Wrong } else { Loss::Gone };
         let Some(body) = body.filter(|body| manifest.open_part(index, body).is_ok()) else {
             self.0.changes.borrow_mut().downloads = true;
             return if resumed { Ok(()) } else { self.0.lose(row, loss) };
         };
         files.add_part(row, index, body)?;
-        if files.parts_held(row)? == manifest.parts() { self.finish(row, &record, &manifest) } else { Ok(()) }
+        if files.parts_held(row)? == manifest.parts() { self.finish(row, &manifest) } else { Ok(()) }
     }
 
     /// A download is given up if its head is damaged on this device, and held if the disk has lost the room for it.
-    fn may_go_on(&self, row: Row) -> Result<Option<(Record, Manifest)>> {
+    fn may_go_on(&self, row: Row) -> Result<Option<Manifest>> {
         let (tx, files) = (self.0, self.0.db.files());
         let Some(download) = files.download(row)?.filter(|download| download.wanted) else { return Ok(None) };
         if tx.check_room(download.bytes_left).is_err() {
             return self.hold(row).map(|()| None);
         }
-        match tx.listed(row).map(|listed| (stored::manifest(&listed.record), listed.record)) {
-            Ok((Some(manifest), record)) => Ok(Some((record, manifest))),
+        match tx.listed(row).map(|listed| stored::manifest(&listed.record)) {
+            Ok(Some(manifest)) => Ok(Some(manifest)),
             Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => tx.lose(row, Loss::Damaged).map(|()| None),
             Err(error) => Err(error),
         }
     }
 
-    fn finish(&self, row: Row, record: &Record, manifest: &Manifest) -> Result<()> {
+    fn finish(&self, row: Row, manifest: &Manifest) -> Result<()> {
         let (tx, files) = (self.0, self.0.db.files());
-        // One part at a time, so that memory does not grow with a large file, which is unpacked only when it is read.
-        // A long text is listed with its conversation, so it must be known to unpack.
-        let is_tried = manifest.text_bytes > 0
-            || manifest.packing.is_some_and(|packing| packing.bytes <= TRIED_BYTES_MAX);
+        let is_deferred = manifest.text_bytes == 0
+            && manifest.packing.is_some_and(|packing| packing.bytes > TRIED_BYTES_MAX)
+            && tx.trials().add(row);
+        let is_tried = !is_deferred && (manifest.text_bytes > 0 || manifest.packing.is_some());
         let (mut hasher, mut whole) = (blake3::Hasher::new(), is_tried.then(Vec::new));
         for index in 0..manifest.parts() {
             let Ok(plaintext) = manifest.open_part(index, &files.part(row, index)?) else {
@@ -172,12 +176,7 @@ impl Downloading<'_> {
         if hasher.finalize() != manifest.digest || (!unpacks && manifest.text_bytes > 0) {
             return tx.lose(row, Loss::Wrong);
         }
-        files.remove_download(row)?;
-        if unpacks {
-            tx.deliver(row, record, manifest.unpacked_digest())
-        } else {
-            tx.note_unpacking(row, false)
-        }
+        if is_deferred { Ok(()) } else { tx.end_trial(row, unpacks) }
     }
 }
 

@@ -31,6 +31,7 @@ mod stored;
 mod take;
 #[cfg(test)]
 mod tests;
+mod trials;
 mod unread;
 mod urgent;
 
@@ -49,4 +50,5 @@ pub use repair::Salvage;
 pub use settings::{Summary, Usage};
 pub use store::{Changes, Disk, Store, Tx};
 pub use swarmpost_store::{Loss, Row, Setting};
+pub use trials::Trials;
 pub use urgent::is_want_of_room;

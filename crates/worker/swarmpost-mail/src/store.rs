@@ -10,7 +10,7 @@ use swarmpost_group::tracker::Pieces;
 use swarmpost_map::Invite;
 use swarmpost_store::{Database, Setting, Transaction, Vault};
 
-use crate::{Error, Event, Result};
+use crate::{Error, Event, Result, Trials};
 
 /// Set unless [`Tx::derive`] has yet to run.
 const DERIVED: Setting<()> = Setting::new("derived");
@@ -62,6 +62,8 @@ pub struct Store {
     identity: Identity,
     /// For each group.
     pieces: RefCell<BTreeMap<PublicKey, Pieces>>,
+    /// The large files that its host is to unpack.
+    pub trials: Trials,
     /// Dropped after the connection has closed.
     pub(crate) disk: Option<Box<dyn Disk>>,
 }
@@ -104,6 +106,7 @@ impl Store {
             database: Database::new(connection, Self::vault(&identity), random)?,
             identity,
             pieces: RefCell::default(),
+            trials: Trials::default(),
             disk: None,
         })
     }
@@ -304,6 +307,10 @@ impl Tx<'_> {
     /// Whether all that was deleted has been overwritten. That waits for any other process's open transaction.
     pub fn is_erased(&self) -> Result<bool> {
         Ok(self.disk().is_none() || self.db.is_erased()?)
+    }
+
+    pub(crate) fn trials(&self) -> &Trials {
+        &self.store.trials
     }
 
     pub(crate) fn disk(&self) -> Option<&dyn Disk> {

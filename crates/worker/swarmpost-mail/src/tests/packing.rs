@@ -40,20 +40,53 @@ fn a_packed_file_counts_in_the_budget_as_what_it_unpacks_to() {
     assert!(matches!(device.state(Row(1)), State::Held { .. }));
 }
 
-#[test]
-fn a_file_that_its_sender_packed_wrongly_is_lost() {
-    let (device, id) = (Device::new(), MessageId([1; 16]));
+fn receive_packed(device: &Device, file: Message, is_sound: bool) {
+    let id = MessageId([1; 16]);
     let to = Destination::Person(device.store.identity().address());
-    let packed = Draft::new(to.clone(), report()).pack().unwrap();
+    let packed = Draft::new(to.clone(), file).pack().unwrap();
     let (mut content, parts) = packed.seal_parts(&peer(), &device.mailbox().0, id);
     let swarmpost_envelope::Content::Chat { manifest: Some(manifest), .. } = &mut content else { panic!() };
-    manifest.packing.as_mut().unwrap().digest[0] ^= 1;
+    manifest.packing.as_mut().unwrap().digest[0] ^= u8::from(!is_sound);
     device
         .receive(0, &[swarmpost_envelope::seal_head(&peer(), &to, id, Stamp::default(), &content).unwrap()]);
     for (index, part) in (0..).zip(&parts) {
         device.with(|tx| tx.downloading().store_part(Row(1), index, Some(part), false));
     }
-    assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
+}
+
+fn large_report() -> Message {
+    Message::file("levels.csv", String::from_iter((0..200_000).map(|level| format!("{level}\n"))))
+}
+
+#[test]
+fn a_file_that_its_sender_packed_wrongly_is_lost() {
+    for file in [report(), large_report()] {
+        let device = Device::new();
+        receive_packed(&device, file, false);
+        assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
+    }
+}
+
+#[test]
+fn a_large_file_waits_for_its_trial_unless_that_was_cut_short() {
+    for (is_sound, is_cut) in [(true, false), (false, false), (true, true)] {
+        let device = Device::new();
+        let trials = &device.store.trials;
+        trials.take_over();
+        receive_packed(&device, large_report(), is_sound);
+        assert_eq!(
+            (device.wanted(), device.state(Row(1)), trials.first()),
+            (None, State::Downloading, Some(Row(1)))
+        );
+        trials.remove(Row(1));
+        if !is_cut {
+            device.with(|tx| tx.end_trial(Row(1), tx.content(Row(1)).is_ok()));
+        }
+        assert_eq!(
+            (device.wanted(), device.state(Row(1))),
+            (None, if is_sound { State::Delivered } else { State::Lost })
+        );
+    }
 }
 
 #[test]
