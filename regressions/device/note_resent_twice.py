@@ -1,7 +1,7 @@
 """A note to oneself that a second device has fetched and then sends again under its --id is once on its page. Promise: B3. Control: it has not fetched."""
 
 from local_network import CONTROL, Worker, up, verdict
-from page_kit import Page, befriend
+from page_kit import Page
 
 up()
 first = Worker()
@@ -11,6 +11,6 @@ if not CONTROL:
     second("fetch").must()
 second("send", first.address, "note", "--id", "n", "--wait").must()
 second("fetch").must()
-key = befriend(second, "notes", first)
+key = second("history").must().lines("conversation")[0]["key"]
 listed = [line["state"] for line in Page(second).ask(f"conversations/{key}?limit=9")[1]]
 verdict(len(listed) == 1, f"its history has {listed}")

@@ -95,7 +95,13 @@ impl Device {
         let senders = BTreeSet::from_iter(site.correspondence.senders[worker].iter().chain(&earlier));
         Ok(self.client.write(|tx| {
             senders.into_iter().try_for_each(|&sender| {
-                tx.add_contact(&format!("contact {sender}"), &plan.population.identity(sender).address())
+                // A real device would have put them on its list long before the measured time.
+                let address = plan.population.identity(sender).address();
+                swarmpost_client::social::testing::add_unlisted_contact(
+                    tx,
+                    format!("contact {sender}"),
+                    &address,
+                )
             })
         })?)
     }

@@ -81,3 +81,13 @@ pub fn nonce(tx: &Tx, group: &PublicKey) -> Result<Option<[u8; 16]>> {
 pub fn list_sums(tx: &Tx) -> Result<Option<[u8; 32]>> {
     Ok(tx.groups().list_record()?.record().map(|signed| signed.record.sums))
 }
+
+/// The mailbox whose record is the list of `me`.
+pub fn list_mailbox(me: &swarmpost_envelope::DeviceKeys) -> MailboxId {
+    swarmpost_group::account::AccountRecord::of(me).mailbox()
+}
+
+/// Names a person on this device alone.
+pub fn add_unlisted_contact(tx: &Tx, name: String, person: &Address) -> Result<()> {
+    tx.set_name(&person.0, Some(name))
+}
