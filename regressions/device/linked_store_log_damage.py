@@ -4,6 +4,7 @@ import subprocess
 import time
 
 from local_network import CONTROL, Worker, need, spawn, up, verdict
+from owner import crash
 
 up()
 worker, friend = Worker(), Worker()
@@ -15,7 +16,7 @@ time.sleep(2)
 for text in "abcdef":
     friend.send(worker.address, text)
 time.sleep(2)
-page.kill()
+crash(worker.home, page.pid)
 page.wait()
 log = store.resolve().with_name(f"{store.resolve().name}-wal")
 need(log.stat().st_size > 50_000, "the log is short")

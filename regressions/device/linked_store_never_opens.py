@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from local_network import CONTROL, Worker, spawn, up, verdict
+from owner import crash
 
 up()
 worker, other = Worker(), Worker()
@@ -15,7 +16,7 @@ def crash_follower_after(act) -> None:
     follower = spawn("--home", worker.home, "fetch", "--follow", stdout=subprocess.DEVNULL)
     time.sleep(3)
     act()
-    follower.kill()
+    crash(worker.home, follower.pid)
     follower.wait()
 
 

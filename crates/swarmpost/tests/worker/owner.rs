@@ -53,8 +53,9 @@ fn each_command_takes_effect_once_however_often_its_owner_is_killed() {
             for _ in 0..20 {
                 eventually(|| owner_of(&ann).is_some());
                 std::thread::sleep(std::time::Duration::from_millis(rand::random_range(100..200)));
-                kill_process(owner_of(&ann).unwrap(), Signal::KILL).unwrap();
-                std::thread::sleep(std::time::Duration::from_millis(100));
+                let owner = owner_of(&ann).unwrap();
+                kill_process(owner, Signal::KILL).unwrap();
+                eventually(|| owner_of(&ann) != Some(owner));
             }
         });
         while !killer.is_finished() {

@@ -237,7 +237,8 @@ test("a file goes out whole, and in low-data mode comes in only on request", asy
   await page.getByLabel("Original").check();
   await write("For your report");
   await message("For your report").getByText("Saved").waitFor();
-  assert.deepEqual(readFileSync(jonas.run("fetch").at(-1).path), readFileSync(photo));
+  const report = jonas.run("fetch").find(({ text }) => text === "For your report");
+  assert.deepEqual(readFileSync(report.path), readFileSync(photo));
 
   await button("Me").click();
   await page.getByLabel("Low-data mode").click();
