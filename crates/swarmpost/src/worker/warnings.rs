@@ -7,7 +7,7 @@ use swarmpost_base::WallTime;
 use swarmpost_client::feed::{Cursor, News, Page, Token, Topic};
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{GroupEventKind, Owed};
-use swarmpost_client::{Error, Handle, Row};
+use swarmpost_client::{Error, Handle, Loss, Row};
 
 use super::owed;
 use super::words::{count, time};
@@ -17,7 +17,7 @@ use crate::output::Output;
 const EXPIRY_WARNING: Duration = Duration::from_hours(4 * 24);
 const EXPIRY_REMINDER: Duration = Duration::from_hours(24);
 
-const LOSS: &str = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
+const LOSS: &str = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has, and the rest as its senders connect; ask for anything that does not come";
 
 /// Says each thing once, however often it is asked to look.
 pub struct Warnings {
@@ -165,6 +165,9 @@ pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
     Ok(match client.call(ask::IsIdTaken { row })? {
         true => {
             format!("not sent; another of your devices has sent a different message under the ID of #{row}")
+        }
+        false if client.call(ask::GetEntry { row }).is_ok_and(|entry| entry.loss == Some(Loss::GivenUp)) => {
+            format!("lost by the network and not sent again; the file of #{row} is no longer on this device")
         }
         false => {
             "damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`".into()

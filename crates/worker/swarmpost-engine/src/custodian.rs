@@ -94,7 +94,10 @@ impl Custodian {
             if self.followed.replace(map.version).is_some() {
                 self.take_new_link();
             }
-            (self.is_stale, self.awaits_map_until) = (true, None);
+            if self.awaits_map_until.take().is_some() {
+                self.compare_at = self.compare_at.and(Some(Moment::default()));
+            }
+            self.is_stale = true;
             tx.custody(map).follow_map()?;
         }
         Ok(())

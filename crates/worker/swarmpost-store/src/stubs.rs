@@ -90,7 +90,10 @@ impl Stubs<'_> {
     /// The same for a message's.
     pub(crate) fn forget(&self, row: Row) -> Result<()> {
         let mut places = self.0.column("SELECT place FROM stubs WHERE row = ?", [row])?.into_iter();
-        places.try_for_each(|place| self.remove(StubId(place)))
+        // That row too would show where a deleted message went.
+        let sql = "DELETE FROM shards WHERE shard = (SELECT shard FROM stubs WHERE row = ?1)
+                   AND NOT EXISTS (SELECT 1 FROM stubs WHERE shard = shards.shard AND row IS NOT ?1)";
+        places.try_for_each(|place| self.0.run(sql, [row]).and_then(|()| self.remove(StubId(place))))
     }
 
     /// Every shard that has stubs.

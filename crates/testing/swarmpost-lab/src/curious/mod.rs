@@ -60,6 +60,7 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
         ("every repeat", resends.every),
         ("each worker's first", resends.first),
         ("each worker's last", resends.last),
+        ("repeated after two fires", resends.recurring),
     ] {
         println!("  {how:<24} {guesses}");
     }

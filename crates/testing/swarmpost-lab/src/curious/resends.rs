@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use swarmpost_base::ShardId;
+use swarmpost_base::{ShardId, limits::SWARM_MEMBERS_MAX};
 use swarmpost_client::{Identity, Message, Receive};
 use swarmpost_map::Duty;
 use swarmpost_sim::{Layout, Sighted, Worker, World};
@@ -32,6 +32,8 @@ pub struct Resends {
     /// It names only the first that each worker repeats, or only the last.
     pub first: Guesses,
     pub last: Guesses,
+    /// The swarm burns again, and it names those that are repeated both times.
+    pub recurring: Guesses,
     /// How many messages the swarm had. A guard that recognises each repeat names them all.
     pub lost: usize,
 }
@@ -39,25 +41,25 @@ pub struct Resends {
 impl Resends {
     pub fn run(messages: usize, seed: u64) -> Self {
         let layout = Layout {
-            storage: 5 * SWARMS,
+            storage: SWARM_MEMBERS_MAX * SWARMS,
             shards: SWARMS as u32,
             segment_bytes: 1 << 20,
             ..Layout::default()
         };
         let (mut world, mut found) = (World::new(seed, layout), Self::default());
         let writers = Vec::from_iter((0..messages / MESSAGES_EACH).map(|_| write(&mut world)));
-        world.burn_swarm(ShardId(0));
-        world.run(Duration::from_secs(5));
-        for (worker, is_lost) in writers {
-            world.watch_relays();
-            visit(&mut world, worker);
-            let relays = &world.network().map.relays;
-            let seen = world.sightings().iter().filter(|seen| seen.what == Sighted::RequestFrom(worker));
-            let sends = seen.filter(|seen| relays[&seen.relay].duty == Duty::Send && seen.bytes > SIZE_STEP);
-            let named = Vec::from_iter(sends.map(|seen| is_lost[(seen.bytes - 1) / SIZE_STEP - 1]));
-            named.iter().for_each(|is_right| found.every.add(*is_right));
-            named.first().into_iter().for_each(|is_right| found.first.add(*is_right));
-            named.last().into_iter().for_each(|is_right| found.last.add(*is_right));
+        let [once, twice] = [(); 2].map(|()| {
+            world.burn_swarm(ShardId(0));
+            world.run(Duration::from_secs(5));
+            Vec::from_iter(writers.iter().map(|(worker, _)| repeats(&mut world, *worker)))
+        });
+        for (((_, is_lost), once), twice) in writers.iter().zip(once).zip(twice) {
+            once.iter().for_each(|named| found.every.add(is_lost[*named]));
+            once.first().into_iter().for_each(|named| found.first.add(is_lost[*named]));
+            once.last().into_iter().for_each(|named| found.last.add(is_lost[*named]));
+            once.iter()
+                .filter(|named| twice.contains(named))
+                .for_each(|named| found.recurring.add(is_lost[*named]));
             found.lost += is_lost.iter().filter(|is_lost| **is_lost).count();
         }
         found
@@ -65,7 +67,8 @@ impl Resends {
 
     /// Whether the guard saw every resend, and learned no more from them than the decoys allow.
     pub fn are_covered(&self) -> bool {
-        self.every.right >= self.lost && ![self.every, self.first, self.last].iter().any(Guesses::beat_bound)
+        self.every.right >= self.lost
+            && ![self.every, self.first, self.last, self.recurring].iter().any(Guesses::beat_bound)
     }
 }
 
@@ -81,6 +84,16 @@ fn write(world: &mut World) -> (Worker, [bool; MESSAGES_EACH]) {
     }
     visit(world, worker);
     (worker, people.map(|to| map.members(map.shard_of(&to.mailbox())) == map.members(ShardId(0))))
+}
+
+/// Which of their messages a worker's send guard sees again at their next visit, in order.
+fn repeats(world: &mut World, worker: Worker) -> Vec<usize> {
+    world.watch_relays();
+    visit(world, worker);
+    let relays = &world.network().map.relays;
+    let seen = world.sightings().iter().filter(|seen| seen.what == Sighted::RequestFrom(worker));
+    let sends = seen.filter(|seen| relays[&seen.relay].duty == Duty::Send && seen.bytes > SIZE_STEP);
+    sends.map(|seen| (seen.bytes - 1) / SIZE_STEP - 1).collect()
 }
 
 fn visit(world: &mut World, worker: Worker) {
@@ -114,7 +127,9 @@ mod tests {
     #[test]
     fn a_send_guard_that_knows_every_repeat_is_right_one_time_in_ten() {
         let found = Resends::run(400, 1);
-        assert!(found.are_covered() && found.lost > 10, "{}; {}; {}", found.every, found.first, found.last);
+        println!("{}; {}; {}; {}", found.every, found.first, found.last, found.recurring);
+        assert!(found.are_covered() && found.lost > 10);
+        assert_eq!(found.recurring.all, found.every.all);
         assert!(found.every.all < 300, "{} are more than ten swarms' messages", found.every.all);
     }
 }

@@ -2,10 +2,11 @@
 
 use swarmpost_base::ShardId;
 use swarmpost_client::social::{Line, LineState};
-use swarmpost_client::{Address, Identity, Row};
+use swarmpost_client::{Address, Identity, Row, Tx};
 use swarmpost_facts::Setting;
-use swarmpost_map::{NodeRole, Policy};
+use swarmpost_map::{EpochName, Epochs, NodeRole, Policy};
 use swarmpost_sim::{NetworkBackup, Sighted};
+use swarmpost_wire::custody::Stub;
 
 use super::*;
 
@@ -219,6 +220,51 @@ fn a_sender_who_never_reads_learns_of_a_restore_from_any_reply() {
     world.queue(sender, other, Message::text("to somebody else"));
     world.set_online(sender, true);
     wait(&mut world, "the resend", MINUTE, |world| times_saved(world, sender, id) == 2);
+}
+
+#[test]
+fn a_slow_reply_from_before_a_reboot_causes_no_resend() {
+    let (mut world, sender, reader) = pair(15, 5);
+    let to = world.address(reader);
+    reboot(&mut world);
+    let earlier = world.network().map.epochs(shard_of(&world, to));
+    reboot(&mut world);
+    let id = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    let map = world.network().map.clone();
+    world
+        .command(sender, |tx| tx.custody(&map).hear(&to.mailbox(), EpochName::default(), earlier, false))
+        .unwrap();
+    finish(&mut world, sender);
+    assert_eq!(times_saved(&world, sender, id), 1);
+}
+
+/// The test plays a part of the old swarm that still answers.
+#[test]
+fn what_a_given_up_swarm_acknowledges_after_the_map_has_told_of_that_goes_again() {
+    for has_sent_its_epochs in [false, true] {
+        let (mut world, sender, reader) = pair(16, 5);
+        burn(&mut world, reader);
+        // With the epochs of the old swarm, this one would seem lost, and so bring the true ones back.
+        let first = (!has_sent_its_epochs).then(|| text(&mut world, sender, reader));
+        finish(&mut world, sender);
+        let (id, map) = (text(&mut world, sender, reader), world.network().map.clone());
+        let mailbox = world.address(reader).mailbox();
+        let acknowledge = |tx: &Tx| {
+            let (outgoing, custody, mut stub) = (tx.outgoing(), tx.custody(&map), Stub::default());
+            if has_sent_its_epochs {
+                custody.hear(&mailbox, custody.checked(&mailbox)?, Epochs::default(), true)?;
+            }
+            let head = outgoing.head_parcel(&mailbox, outgoing.ready_heads(&mailbox, 1)?[0])?.unwrap();
+            stub.saved.index = 9;
+            outgoing.mark_saved(&head).and_then(|()| custody.keep(mailbox, mailbox, &head, stub))
+        };
+        world.engine(sender).store().write(world.wall(), acknowledge).unwrap();
+        world.crash_worker(sender);
+        finish(&mut world, sender);
+        world.sync(&[reader]);
+        assert_eq!(delivered(&world, reader), Vec::from_iter(first.into_iter().chain([id])));
+    }
 }
 
 #[test]

@@ -200,6 +200,8 @@ fn a_fetch_succeeds_though_the_swarm_lost_the_end_of_what_was_shown() {
         world.set_online(alice, true);
         wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).contains(&sent[102]));
         world.set_online(alice, false);
+        // Otherwise he would send them again.
+        world.command(bob, |tx| tx.delete_conversation(&to.0)).unwrap();
         // The ledger knows of no restore, so it would take the numbers that are used again for a fault.
         world.allow_groups();
         world.restore_swarms(&backups);
@@ -213,7 +215,7 @@ fn a_fetch_succeeds_though_the_swarm_lost_the_end_of_what_was_shown() {
 
 #[test]
 fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_survived_and_what_is_new() {
-    for seed in 80..84 {
+    for (seed, is_healed) in (80..84).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = world(seed, 8, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::EDGE), writer(&mut world));
         world.set_online(alice, false);
@@ -225,6 +227,12 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
         world.set_online(alice, true);
         wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).contains(&sent[419]));
         world.set_online(alice, false);
+        if is_healed {
+            // The ledger knows of no restore, so it would expect his mail in its first place.
+            world.allow_groups();
+        } else {
+            world.set_online(bob, false);
+        }
         world.run(5 * SECOND);
         world.restore_swarms(&backups);
         let carol = writer(&mut world);
@@ -235,7 +243,8 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
         let in_order = [sent, later].concat();
         let by_row = world.look(alice, |tx| tx.new_messages(500)).into_iter().map(|entry| entry.id).collect();
         assert_eq!([delivered(&world, alice), by_row], [in_order.clone(), in_order]);
-        assert_eq!(world.look(alice, |tx| tx.summary()).losses, 1);
+        // Bob's proof is a second sign of it.
+        assert!((1..=1 + u64::from(is_healed)).contains(&world.look(alice, |tx| tx.summary()).losses));
     }
 }
 

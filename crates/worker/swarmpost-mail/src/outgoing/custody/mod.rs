@@ -120,7 +120,17 @@ impl Custody<'_> {
             let published = self.published(shard);
             let known = match stubs.shard::<Known>(shard)? {
                 // A reply may have said otherwise since, and after a restore the map in hand is the one that is wrong.
-                Some(known) if known.published == published.published => continue,
+                Some(known) if known.published == published.published => {
+                    // Or the reply came from a part of the swarm that was cut off, and has been given up.
+                    if published
+                        .epochs
+                        .last_loss()
+                        .is_some_and(|loss| known.epochs.after(loss.name).is_none())
+                    {
+                        stubs.set_doubted(shard, true)?;
+                    }
+                    continue;
+                }
                 Some(known) if known.epochs.is_later_than(&published.epochs) => {
                     Known { published: published.published, ..known }
                 }
@@ -128,7 +138,6 @@ impl Custody<'_> {
             };
             self.check(shard, known, &mut repeats)?;
         }
-
         self.cover(self.shards().map(|shard| (shard, self.map.epochs(shard))), &mut repeats)?;
         self.tx.mend_allowance()?;
         self.requeue(repeats)
