@@ -26,16 +26,23 @@ Line = tuple[Event, ...]
 def lines(ranks: Ranks, length: int) -> Iterator[Line]:
     for by in (one for one in PEOPLE if ranks[one] == ADMIN and length):
         for person in PEOPLE.replace(by, ""):
-            for rank in {OUT: [MEMBER], MEMBER: [OUT, ADMIN], ADMIN: [OUT, MEMBER]}[ranks[person]]:
+            for rank in {OUT: [MEMBER], MEMBER: [OUT, ADMIN], ADMIN: [OUT, MEMBER]}[
+                ranks[person]
+            ]:
                 event = Event(by, person, rank, rank < ranks[person])
                 yield (event,)
-                yield from ((event, *rest) for rest in lines(ranks | {person: rank}, length - 1))
+                yield from (
+                    (event, *rest) for rest in lines(ranks | {person: rank}, length - 1)
+                )
 
 
 def union(*both: Line) -> Ranks:
     """Where both lines speak of a person, the lower rank wins."""
     last = [{event.person: event.rank for event in line} for line in both]
-    return {one: min((ranks[one] for ranks in last if one in ranks), default=START[one]) for one in PEOPLE}
+    return {
+        one: min((ranks[one] for ranks in last if one in ranks), default=START[one])
+        for one in PEOPLE
+    }
 
 
 def authorized(line: Line, other: Line) -> Line:
@@ -51,20 +58,32 @@ def authorized(line: Line, other: Line) -> Line:
 
 def unanswered(line: Line, other: Line, wins: Callable[[Event], bool]) -> Line:
     answers = {(event.person, event.by) for event in other if event.ends}
-    return tuple(event for event in line if not event.ends or event[:2] not in answers or wins(event))
+    return tuple(
+        event
+        for event in line
+        if not event.ends or event[:2] not in answers or wins(event)
+    )
 
 
 def duel(wins: Callable[[Event], bool]) -> Callable[[Line, Line], Ranks]:
-    return lambda lost, fork: union(unanswered(lost, fork, wins), unanswered(fork, lost, wins))
+    return lambda lost, fork: union(
+        unanswered(lost, fork, wins), unanswered(fork, lost, wins)
+    )
 
 
 RULES: dict[str, Callable[[Line, Line], Ranks]] = {
     "every removal wins": union,
     "mutual removals cancel": duel(lambda _: False),
     "the longer serving wins": duel(lambda event: event.by < event.person),
-    "each line voids the other's ousted": lambda lost, fork: union(authorized(lost, fork), authorized(fork, lost)),
-    "the swarm's line judges the lost": lambda lost, fork: union(authorized(lost, fork), fork),
-    "the lost line judges the swarm's": lambda lost, fork: union(lost, authorized(fork, lost)),
+    "each line voids the other's ousted": lambda lost, fork: union(
+        authorized(lost, fork), authorized(fork, lost)
+    ),
+    "the swarm's line judges the lost": lambda lost, fork: union(
+        authorized(lost, fork), fork
+    ),
+    "the lost line judges the swarm's": lambda lost, fork: union(
+        lost, authorized(fork, lost)
+    ),
 }
 
 every = list(lines(START, 2))
@@ -77,7 +96,11 @@ for name, rule in RULES.items():
             after, sound = rule(lost, fork), authorized(fork, lost)
             earned = union(lost, sound)
             harm["no admin"] += ADMIN not in after.values()
-            harm["lost removal undone"] += any(one.ends and after[one.person] > before[one.person] for one in lost)
+            harm["lost removal undone"] += any(
+                one.ends and after[one.person] > before[one.person] for one in lost
+            )
             harm["ousted admin has a say"] += after != rule(lost, sound)
-            harm["sound admin put out"] += any(earned[one] == ADMIN > after[one] for one in PEOPLE)
+            harm["sound admin put out"] += any(
+                earned[one] == ADMIN > after[one] for one in PEOPLE
+            )
     print(name, dict(harm))

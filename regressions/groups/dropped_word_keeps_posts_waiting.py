@@ -29,4 +29,6 @@ need(vouched.lines("group_changed")[0]["in_force"], "the word was not given")
 codes = [device("sync").code for device in (laptop, second, member)]
 
 posted = member("send", "team", "both have vouched", "--wait", "--timeout", 10)
-verdict(posted.code == 0, f"both admins have vouched with exit 0, the syncs exit {codes}, and the post exits {posted.code}")
+verdict(
+    posted.code == 0, f"both admins have vouched with exit 0, the syncs exit {codes}, and the post exits {posted.code}"
+)
