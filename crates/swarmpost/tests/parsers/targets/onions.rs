@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use rand::SeedableRng;
-use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, codec};
+use swarmpost_base::{Extras, MailboxId, MessageId, NodeId, Random, SigningKey, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_onion::{Hop, Keyring, Path};
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op, Page, Refusal, Reply, Request};
@@ -105,7 +105,9 @@ impl Target for ReplyStreams {
             Reply::part_so_far(reader.unfinished());
         }
         assert!(
-            read.iter().zip(&written).all(|(reply, encoded)| codec::decode(encoded).as_ref() == Ok(reply))
+            read.iter()
+                .zip(&written)
+                .all(|(reply, encoded)| Extras::decode_after(encoded).is_ok_and(|(own, _)| *reply == own))
         );
         assert!(reader.read(0, &middle.circuit.wrap(input)).is_err(), "a middle forged a reply");
         assert!(reader.read(0, input).is_err(), "a guard forged a reply");
