@@ -37,9 +37,9 @@ test("nothing that a browser records lets another caller in", async (context) =>
 });
 
 test("a note to oneself shows once, and goes whole", async (context) => {
-  const { me, page, answer, button, message, open, write } = await start(context);
+  const { me, page, answer, button, message, write } = await start(context);
   me.run("send", me.address, "Fuel on Friday");
-  await open("Fuel on Friday");
+  await page.locator("nav li", { hasText: "Fuel on Friday" }).locator(".name").click();
   await message("Fuel on Friday").getByText("Saved").waitFor();
   assert.equal(me.run("fetch").length, 1);
   await write("Tyres");

@@ -22,8 +22,8 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const IDLE_LOOK_GAP: Duration = Duration::from_secs(15);
 /// With gaps that grow, these take half a minute.
 const CONNECT_TRIES: u32 = 75;
-/// An order that ends every owner which gets it is not given for ever.
-const ORDER_TRIES: u32 = 8;
+/// A store or an order that ends every owner is not tried for ever.
+const DEATHS_MAX: u32 = 8;
 
 pub(crate) struct Remote {
     home: Home,
@@ -70,7 +70,7 @@ impl Remote {
 
     /// Starts one if there is none, or if that is of an earlier release.
     fn find_owner(&self, wish: Wish) -> Result<Line> {
-        let (folder, mut started) = (|| self.home.path().to_owned(), None);
+        let (folder, mut started, mut deaths) = (|| self.home.path().to_owned(), None, 0);
         for tries in 0..CONNECT_TRIES {
             let purpose =
                 Purpose::Call { route: self.route.clone(), wish, has_started_it: started.is_some() };
@@ -83,7 +83,14 @@ impl Remote {
                 Err(error) if error.kind() == ErrorKind::TimedOut => return Err(Error::Frozen(folder())),
                 _ => {}
             }
-            started = detached::start(&self.program, &self.home, &self.route, wish)?;
+            started = match detached::start(&self.program, &self.home, &self.route, wish) {
+                Err(Error::Closed) if deaths == DEATHS_MAX => return Err(keeps_ending()),
+                Err(Error::Closed) => {
+                    deaths += 1;
+                    None
+                }
+                started => started?,
+            };
             if started.is_none() {
                 thread::sleep(tries * TRY_GAP);
             }
@@ -97,7 +104,7 @@ impl Remote {
         if state.has_left {
             return Err(Error::Closed);
         }
-        for _ in 0..ORDER_TRIES {
+        for _ in 0..DEATHS_MAX {
             let is_new = state.line.is_none();
             let line = state.line.take().map_or_else(|| self.find_owner(state.wish), Ok)?;
             match exchange(&line, if is_new { &state.marks } else { &[] }, &order) {
@@ -118,7 +125,7 @@ impl Remote {
                 Err(_) => thread::sleep(HEAD_START),
             }
         }
-        Err(Error::Stalled("the process that owns this home keeps ending, perhaps for lack of memory".into()))
+        Err(keeps_ending())
     }
 
     pub(crate) fn change_wish(&self, change: impl FnOnce(&mut Wish)) -> Result<Value> {
@@ -156,6 +163,10 @@ impl Drop for Remote {
     fn drop(&mut self) {
         self.leave();
     }
+}
+
+fn keeps_ending() -> Error {
+    Error::Stalled("the process that owns this home keeps ending, perhaps for lack of memory".into())
 }
 
 fn exchange(line: &Line, marks: &[Mark], order: &Order) -> io::Result<Result<Value>> {

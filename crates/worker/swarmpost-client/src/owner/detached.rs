@@ -25,6 +25,8 @@ struct Start {
 }
 
 /// Runs `program owner`. Returns the pipe that keeps it alive until this caller has connected, unless another owns the home.
+///
+/// It fails with [`Error::Closed`] if the process ends without a word.
 pub(super) fn start(program: &Path, home: &Home, route: &Route, wish: Wish) -> Result<Option<ChildStdin>> {
     let mut command = Command::new(program);
     // It may outlive this process, and must keep none of its pipes or folders open.
@@ -53,7 +55,7 @@ pub(super) fn start(program: &Path, home: &Home, route: &Route, wish: Wish) -> R
         }
     };
     thread::Builder::new().spawn(move || child.wait()).map_err(at(program))?;
-    Ok(answer.unwrap_or(Ok(false))?.then_some(input))
+    Ok(answer.unwrap_or(Err(Error::Closed))?.then_some(input))
 }
 
 /// What a program does when [`crate::Handle::connect_with`] has started it with the argument `owner`.

@@ -1,4 +1,4 @@
-//! A caller that meets an owner of another release.
+//! A caller that meets an owner of another release, or one that cannot run.
 
 use swarmpost_map::testing::TestNetwork;
 
@@ -26,4 +26,11 @@ fn call_owner_of(release: [u32; 3]) -> (Error, bool) {
 fn an_earlier_owner_is_replaced_and_a_later_one_is_left_alone() {
     assert!(matches!(call_owner_of([0, 4, 9]), (Error::File { path, .. }, true) if path.ends_with("absent")));
     assert!(matches!(call_owner_of([99, 0, 0]), (Error::NewerProgram(_), false)));
+}
+
+#[test]
+fn an_owner_that_dies_at_each_start_is_not_taken_for_another_program() {
+    let (folder, invite) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, 1, 5, 1).invite);
+    let home = Home::create(folder.path(), Identity::from_seed([1; 32]), &invite, None).unwrap();
+    assert!(Handle::connect_with(&home, "false").err().unwrap().to_string().contains("keeps ending"));
 }
