@@ -1,7 +1,7 @@
 //! A story's change that was queued long ago, and the questions that devices ask.
 
 use rand::RngExt;
-use swarmpost_client::social::Owed;
+use swarmpost_client::social::{Owed, Word};
 use swarmpost_client::{Address, State, Tx};
 
 use super::story::{Kind, Story};
@@ -60,11 +60,14 @@ impl Story {
     pub(super) fn answer_questions(&mut self) -> bool {
         let mut is_answered = false;
         for device in self.present() {
+            let group = self.group;
+            if self.has_gone_back && self.world.look(device, |tx| tx.own_word(&group)) == Word::Asked {
+                is_answered |= self.attempt(device, |tx| tx.vouch_for_group(&group)).is_some();
+            }
             let mut owed = self.world.look(device, |tx| tx.owed(Some(&self.group)));
             owed.retain(|owed| owed.held);
             if !owed.is_empty() {
                 self.release_posts(device, &owed);
-                let group = self.group;
                 self.world.note(format_args!("{device:?} gives up {} held changes", owed.len()));
                 let is_of_posts = |owed: &Owed| owed.text.starts_with("sending");
                 let is_confirmed = owed.iter().all(is_of_posts) && self.world.random.random_bool(0.5);

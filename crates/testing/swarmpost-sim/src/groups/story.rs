@@ -77,6 +77,8 @@ pub(super) struct Story {
     pub posts: Vec<Post>,
     /// Whether any leaver has agreed that the group may close.
     pub may_be_closed: bool,
+    /// Whether every swarm has been restored unannounced. A sender may prove that at any time, and admins must then vouch.
+    pub has_gone_back: bool,
     /// The first members, whose lists have their contacts' names.
     pub listed: BTreeSet<Address>,
     /// Those who have given the group a contact's name.
@@ -104,7 +106,7 @@ pub(crate) fn simulate(seed: u64) -> Outcome {
     }
     if story.world.failure.is_none() && !story.roll.admins.is_empty() {
         match story.world.random.random_range(0..7) {
-            _ if has_mirrors => story.burnt_swarm(),
+            _ if has_mirrors && !story.has_gone_back => story.burnt_swarm(),
             0..2 => story.comings_and_goings(),
             2 => story.declared_loss(),
             3..6 => story.forked_loss(),
@@ -159,6 +161,7 @@ impl Story {
             unsettled: BTreeSet::new(),
             posts: Vec::new(),
             may_be_closed: false,
+            has_gone_back: false,
             backups: Vec::new(),
             acts: 0,
         };
@@ -268,6 +271,7 @@ impl Story {
         self.devices.clone().into_iter().for_each(|device| self.world.set_online(device, false));
         self.world.note(format_args!("restore the swarm"));
         self.world.restore_swarms(&backups);
+        self.has_gone_back = true;
         self.acts += 1;
         self.posts.clear();
         let mut members = self.devices.clone();
