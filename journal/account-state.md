@@ -28,6 +28,10 @@ So such a name is claimed only in a record that the swarm takes, or when the wor
 
 One sealed blob would hide the count, but each new contact would upload everything: 310 kB for 2,000 contacts, against one slot of 156 bytes. Slots also let a device keep kinds of fact that it does not know.
 
+## The list before the mail
+
+At first a restored device asked for both at once. Whatever a blocked sender had sent in 14 days was then shown if the mail came first. The mail now waits one round trip, once in a device's life.
+
 ## Left out
 
 - **Whether the worker has answered a stranger.** It would write to the list with each first message, which would help to pair the two mailboxes.

@@ -111,6 +111,8 @@ impl Keeper {
         now: Moment,
         is_mail_leaving: bool,
     ) -> Result<()> {
+        reader.awaits_list &=
+            !self.jobs.get(&TaskName::List).is_some_and(|job| job.is_refused || job.keeps_failing());
         if std::mem::take(&mut self.is_hurried) {
             tx.groups().look_again()?;
         }

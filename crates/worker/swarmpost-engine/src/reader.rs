@@ -33,6 +33,8 @@ const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
     pub stale: bool,
+    /// Whether the device has been restored, and waits to hear whom the worker knows and has blocked.
+    pub awaits_list: bool,
     receive: Receive,
     readings: BTreeMap<MailboxId, Reading>,
     lookout: Lookout,
@@ -47,6 +49,7 @@ impl Reader {
     pub(crate) fn new() -> Self {
         Self {
             stale: true,
+            awaits_list: false,
             receive: Receive::Manual,
             readings: BTreeMap::new(),
             lookout: Lookout::default(),
@@ -112,9 +115,12 @@ impl Reader {
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
-        let readings = self.readings.values().filter(|_| network.link().is_some());
-        let looks =
-            self.lookout.exchanges.values().filter(|_| network.link().is_some() && !self.is_mail_coming());
+        let readings = self.readings.values().filter(|_| network.link().is_some() && !self.awaits_list);
+        let looks = self
+            .lookout
+            .exchanges
+            .values()
+            .filter(|_| network.link().is_some() && !self.awaits_list && !self.is_mail_coming());
         let reads = readings.flat_map(|reading| {
             reading
                 .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default(), &self.cuts)
@@ -134,12 +140,13 @@ impl Reader {
 
     /// Makes the requests that are due.
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
+        self.awaits_list = (self.stale || self.awaits_list) && tx.groups().awaits_list()?;
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
         self.cuts.note_link(now, network.link());
         // What has just been heard may end a reading, and the next run then knows.
-        if network.link().is_none() || tx.incoming().has_changed() {
+        if network.link().is_none() || self.awaits_list || tx.incoming().has_changed() {
             return Ok(());
         }
         let modes: Vec<_> = self.readings.values().map(|reading| self.mode(reading)).collect();

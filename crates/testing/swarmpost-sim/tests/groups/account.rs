@@ -109,3 +109,38 @@ fn three_devices_end_alike_and_a_name_leads_only_to_somebody_it_was_chosen_for()
         }
     }
 }
+
+#[test]
+fn a_restored_device_shows_nothing_that_a_blocked_sender_had_sent() {
+    for seed in 340..348 {
+        let mut world = world(seed);
+        let [laptop, pest] = [(); 2].map(|()| world.add_worker());
+        let [reader, sender] = [laptop, pest].map(|worker| world.address(worker));
+        world.command(laptop, |tx| tx.set_blocked(&sender, true)).unwrap();
+        world.sync(&[laptop]);
+        post(&mut world, pest, reader.0, "unwanted");
+        world.sync(&[pest]);
+        let phone = world.restore_from_phrase(laptop);
+        world.sync(&[phone]);
+        assert_eq!(texts(&world, phone, sender.0), [""; 0], "{seed}");
+    }
+}
+
+#[test]
+fn a_restored_device_gets_its_mail_while_the_swarm_of_its_list_is_down() {
+    let mut world = World::new(shifted(348), Layout { storage: 10, shards: 2, ..World::layout_for_groups() });
+    world.allow_groups();
+    let map = world.network().map.clone();
+    let swarm = |mailbox| map.members(map.shard_of(&mailbox));
+    let list = |me: &Identity| swarmpost_client::social::testing::list_mailbox(me);
+    let me = (0..)
+        .map(|seed| Identity::from_seed([seed; 32]))
+        .find(|me| swarm(list(me)) != swarm(me.mailbox()))
+        .unwrap();
+    let (laptop, friend) = (world.add_worker_as(me.clone()), world.add_worker());
+    post(&mut world, friend, me.address().0, "hello");
+    world.sync(&[friend]);
+    swarm(list(&me)).iter().for_each(|&node| world.kill(node));
+    let (phone, sender) = (world.restore_from_phrase(laptop), world.address(friend));
+    world.wait_for("the mail", Duration::from_secs(5), |world| texts(world, phone, sender.0) == ["hello"]);
+}

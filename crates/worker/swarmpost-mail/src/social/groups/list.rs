@@ -81,6 +81,7 @@ impl Groups<'_> {
 
     /// Has the list read by a device that knows nothing of it.
     pub(super) fn search_for_list(self) -> Result<()> {
+        self.0.changes.borrow_mut().mailboxes = true;
         self.change_list(|state| state.search = Search::List).and_then(|()| self.read_list_again())
     }
 
@@ -112,6 +113,11 @@ impl Groups<'_> {
     /// Whether the device has been restored, and has yet to hear what the list says.
     pub(in crate::social) fn is_list_unread(self) -> Result<bool> {
         Ok(matches!(self.list_state()?.search, Search::List | Search::Spare))
+    }
+
+    /// Whether mail should wait for the list, which says whom the worker knows and has blocked.
+    pub fn awaits_list(self) -> Result<bool> {
+        Ok(self.list_state()?.search == Search::List)
     }
 
     pub(super) fn is_list_in_doubt(self) -> Result<bool> {
