@@ -180,7 +180,12 @@ fn a_device_that_finds_no_group_after_a_loss_says_so_in_its_first_fetch_and_its_
 
 #[test]
 fn mail_that_was_shown_early_keeps_its_rows_and_its_order_when_the_swarm_loses_it() {
-    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(lose_what_was_shown);
+    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(|counts| lose_what_was_shown(counts, false));
+}
+
+#[test]
+fn mail_that_is_healed_fills_in_around_what_was_shown_early() {
+    [(120, 135), (10, 135)].into_iter().for_each(|counts| lose_what_was_shown(counts, true));
 }
 
 #[test]
@@ -220,7 +225,7 @@ fn flush_tries_a_refused_invitation_again() {
 }
 
 /// Of 130 messages the swarm keeps the first few, and then gets more.
-fn lose_what_was_shown((kept, all): (usize, usize)) {
+fn lose_what_was_shown((kept, all): (usize, usize), is_healed: bool) {
     let mut world = World::running();
     let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
     let sent: Vec<_> = (0..all).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
@@ -246,12 +251,15 @@ fn lose_what_was_shown((kept, all): (usize, usize)) {
     assert!(bob.status()["new"].as_u64() < Some(30));
     bob.environment.clear();
 
+    if !is_healed {
+        alice.ok(&["delete", "--conversation", &bob.address]);
+    }
     copy_disks(&mut world, &restored, "backup", "data");
     send(&sent[130..], &bob.address);
 
     let printed = bob.json(&["fetch"]);
     let mut expected = sent.clone();
-    expected.retain(|text| !sent[kept..130].contains(text) || texts(&early).contains(text));
+    expected.retain(|text| is_healed || !sent[kept..130].contains(text) || texts(&early).contains(text));
     assert!(texts(&printed) == expected && texts(&history(&bob, "200")) == expected, "{kept} of {all}");
     let is_unmoved =
         |shown: &Value| printed.iter().any(|line| row(line) == row(shown) && line["id"] == shown["id"]);

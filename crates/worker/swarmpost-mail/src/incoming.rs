@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, WallTime};
 use swarmpost_envelope::{Content, DeviceKeys, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
 use swarmpost_store::{Keys, Left, Mailbox, Place, Setting, Unopened};
@@ -22,6 +23,17 @@ pub(crate) const FORMATS_TRIED: Setting<[u8; 2]> = Setting::new("formats tried")
 
 /// The start of the last history of maps that the device knew.
 pub(crate) const HISTORY: Setting<u64> = Setting::new("history of maps");
+
+/// For each mailbox: the signs of its last loss, until it has been read to its end.
+const SIGNS: Setting<Vec<Sign>> = Setting::new("signs of loss");
+
+/// What shows a loss. One loss may show in every way, and is told once.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Sign {
+    Mark,
+    Cursor,
+    Map,
+}
 
 /// The digest of each head in a page, if it could be opened.
 pub type Digests = Vec<Option<[u8; 32]>>;
@@ -105,7 +117,7 @@ impl Incoming<'_> {
         if let Some(mark) = page.loss
             && mailbox.loss.replace(mark.0) != Some(mark.0)
         {
-            self.note_loss(&mut mailbox)?;
+            self.note_loss(&mut mailbox, Sign::Mark)?;
             self.doubt_ahead(name, page)?;
         }
         let awaited = self.awaited(name, Some(page))?;
@@ -126,13 +138,14 @@ impl Incoming<'_> {
             self.leave_behind(&mailbox, &awaited, is_end)?;
         }
         if awaited.has_lost.get() {
-            self.note_loss(&mut mailbox)?;
+            self.note_loss(&mut mailbox, Sign::Cursor)?;
         }
         tx.db.mailboxes().put(&mailbox)?;
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;
         }
         if is_end && mailbox.losses > 0 {
+            tx.db.remove_setting(signs_of(name))?;
             self.lose_unmet_files(name)?;
         }
         if page.end {
@@ -150,7 +163,7 @@ impl Incoming<'_> {
         if cursor_of(&mailbox) == cursor {
             mailbox.rewind();
             mailbox.repeated_through = 0;
-            self.note_loss(&mut mailbox)?;
+            self.note_loss(&mut mailbox, Sign::Cursor)?;
             self.0.changes.borrow_mut().mailboxes = true;
             self.0.db.ahead().doubt(name)?;
             self.0.forget_crowding(name)?;
@@ -166,7 +179,7 @@ impl Incoming<'_> {
         let known: Option<u64> = self.0.db.setting(HISTORY)?;
         if start > known.unwrap_or(first) {
             for mut mailbox in self.0.db.mailboxes().reading()? {
-                self.note_loss(&mut mailbox)?;
+                self.note_loss(&mut mailbox, Sign::Map)?;
                 self.0.db.mailboxes().put(&mailbox)?;
             }
         }
@@ -317,11 +330,18 @@ impl Incoming<'_> {
         Ok(())
     }
 
-    fn note_loss(&self, mailbox: &mut Mailbox) -> Result<()> {
-        mailbox.losses += 1;
+    fn note_loss(&self, mailbox: &mut Mailbox, sign: Sign) -> Result<()> {
+        let signs = self.0.setting(signs_of(&mailbox.name))?.filter(|signs| !signs.contains(&sign));
+        if signs.is_none() {
+            mailbox.losses += 1;
+            self.0.emit(Event::Loss { mailbox: mailbox.name });
+        }
+        // No page need follow a map, so that sign would stay, and hide the next loss.
+        if sign != Sign::Map {
+            self.0.set_setting(signs_of(&mailbox.name), &[signs.unwrap_or_default(), vec![sign]].concat())?;
+        }
         // Those numbers may be other items' now.
         self.0.db.mailboxes().set_gone_through(&mailbox.name, 0)?;
-        self.0.emit(Event::Loss { mailbox: mailbox.name });
         self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
         self.0.groups().hear_of_loss(&mailbox.name)
     }
@@ -345,6 +365,10 @@ impl Incoming<'_> {
             Keys::Group(key) => self.0.groups().opening_keys(key)?,
         })
     }
+}
+
+fn signs_of(mailbox: &MailboxId) -> Setting<Vec<Sign>> {
+    SIGNS.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
 }
 
 /// Opens a head with the first of `keys` that it is sealed with.

@@ -243,8 +243,7 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
         let in_order = [sent, later].concat();
         let by_row = world.look(alice, |tx| tx.new_messages(500)).into_iter().map(|entry| entry.id).collect();
         assert_eq!([delivered(&world, alice), by_row], [in_order.clone(), in_order]);
-        // Bob's proof is a second sign of it.
-        assert!((1..=1 + u64::from(is_healed)).contains(&world.look(alice, |tx| tx.summary()).losses));
+        assert_eq!(world.look(alice, |tx| tx.summary()).losses, 1);
     }
 }
 

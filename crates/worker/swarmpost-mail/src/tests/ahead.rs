@@ -216,8 +216,8 @@ fn what_was_shown_keeps_its_row_and_its_place_wherever_the_swarm_is_cut_back() {
         let in_gap = if is_told || loss.is_some() { 0 } else { 4 - kept.min(4) };
         let order = (1..=kept.clamp(1, 4)).chain(8..8 + in_gap).chain(5..=7).chain(8 + in_gap..=14);
         device.assert_order(order, &early);
-        let signs = u64::from(is_told) + u64::from(loss.is_some());
-        assert_eq!(device.with(|tx| tx.summary()).losses, signs.max((kept < 7).into()));
+        let has_sign = is_told || loss.is_some() || kept < 7;
+        assert_eq!(device.with(|tx| tx.summary()).losses, u64::from(has_sign));
     }
 }
 
