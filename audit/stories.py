@@ -73,7 +73,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--released", type=Path, help="release 0.1.0's, for the upgrades")
-    parser.add_argument("--previous", type=Path, help="release 0.2.0's, for the rolling upgrade")
+    parser.add_argument("--previous", type=Path, help="release 0.4.0's, for the rolling upgrade")
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
     parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
     parser.add_argument(

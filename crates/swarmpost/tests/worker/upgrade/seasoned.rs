@@ -114,7 +114,13 @@ fn the_operators_settings_passes_keys_and_eviction_still_hold() {
     let then = |command| lines(&fs::read(path(&format!("said/network/{command}"))).unwrap());
     let now = |operator, command| lines(&operate(&path(operator), command).stdout);
     for command in ["network set", "network pass list"] {
-        assert_kept(&then(command).into(), &now("network", command).into(), command);
+        let mut expected = then(command);
+        // It is no setting: it rises once every node has been upgraded.
+        expected[0]
+            .get_mut("feature_level")
+            .into_iter()
+            .for_each(|level| *level = swarmpost_wire::report::FEATURE_LEVEL.into());
+        assert_kept(&expected.into(), &now("network", command).into(), command);
     }
     let column =
         |lines: Vec<Value>, name| Vec::from_iter(lines.iter().map(|line| line.get(name).unwrap().clone()));
