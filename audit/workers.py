@@ -75,7 +75,8 @@ class Device:
         done = self.run(*words, text=letter.text)
         ended = now()
         attachment.unlink(missing_ok=True)
-        state = json.loads(done.stdout)["state"] if done.stdout else done.stderr.decode()
+        line = json.loads(done.stdout) if done.stdout else {"state": done.stderr.decode()}
+        state = line.get("resend") or line["state"]  # The exit code is that of this sending.
         what = (letter.to, letter.label, digest(letter.text, letter.file))
         outcome = (done.returncode, state, done.stderr.decode())
         send = Send(self.name, self.owner, *what, began, ended, *outcome)

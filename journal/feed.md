@@ -21,3 +21,6 @@ It proved needless: a read applies the marks in a transaction that is rolled bac
 
 **Two plain `fetch`es** take turns. Claiming each line would cost a round trip for each. The turn is a lease of three seconds instead, and a line is looked up again once its page is 100 ms old.
 A `fetch` that is suspended between that look and its mark can have that one line printed twice.
+
+**Measured** (dev profile, busy machine). A reader that was killed ten times handled all 20,000 messages once, in order. With a million that `fetch` had never printed, as for somebody who only uses the page,
+`status` took 82 ms and `sync` 1,154, since they counted and listed them. A count that triggers keep made that 18 and 27 ms.

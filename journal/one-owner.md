@@ -12,7 +12,7 @@ K23's gave N245, N800, N981 and N1149. None of it could work in a browser, which
 |---|---|
 | The first command itself | Ctrl-Z or Ctrl-C on that command stops everybody. That is K23 again, and worse |
 | A service that stays | Somebody must install it, and it keeps a locked home's key in memory with nobody there |
-| **A detached process that ends with its last caller** | Each lone command starts one more process |
+| **A detached process that ends with its last caller** | Each lone command starts one more process. With opening and closing the store that takes 10 ms: `address` takes 15, and `phrase`, which needs no owner, 5 |
 
 The last caller is answered only once the store is closed, since people and scripts copy `mail.db` straight after a command.
 
@@ -50,3 +50,8 @@ with a proxy is just what replaces the owner. So a caller that dials directly ho
 Both ends prove that they hold the store's key, so an open home serves nobody who lacks its passphrase. The proof covers the lock file's inode: otherwise a copy of a home would have called the original's owner.
 
 The encoding is CBOR. Postcard cannot carry a request whose type is not yet known, and JSON has no bytes. Connections block, with a thread each, so that calls stay plain functions.
+
+## What the tests had assumed
+
+Scripts that killed or paused a command to crash or freeze a device no longer did so. Some failed, and `k6_wal_loses_queued_mail` would have passed with no log to harm. They now strike the owner too.
+`upgrade_under_load` kills each start at its first write, and a caller then tried for 30 s and blamed another program. It now stops after eight deaths, and says what it saw.
