@@ -61,7 +61,7 @@ pub enum GroupCommand {
     },
     /// Make a group's held changes after all. `swarmpost outbox` says why each is held
     Confirm(Own),
-    /// Give up a group's held changes. Posts that were held behind a removal then go, to that person too
+    /// Give up a group's held changes. Posts that were held behind a removal then go, to that person too; those from before you were added again are cancelled
     Cancel(Own),
     /// Send the posts that wait for one group to another
     MovePosts {

@@ -58,7 +58,8 @@ export async function listOwed() {
 find("button", "confirm-held").onclick = attempt(() => act("confirm_changes", { key: openKey }));
 find("button", "cancel-held").onclick = attempt(async () => {
   const key = openKey;
-  const question = "Give up what is held? Posts that wait behind a removal then go, to that person too.";
+  const question =
+    "Give up what is held? Posts that wait behind a removal then go, to that person too. Those from before you were added again are cancelled.";
   if (await ask(question, "Give up")) await act("cancel_changes", { key });
 });
 find("button", "vouch").onclick = attempt(async () => {
