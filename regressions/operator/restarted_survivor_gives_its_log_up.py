@@ -4,7 +4,7 @@ just been restarted. Promises: O11, B6. Control: it is not restarted."""
 import shutil
 import signal
 
-from fleet import found, settle
+from fleet import found, op, settle
 from local_network import CONTROL, need, within
 from refill import begin_refill, mend_and_judge, set_aside
 
@@ -12,7 +12,7 @@ readers, founder, survivor = begin_refill(found()[2])
 founder.switch_off(signal.SIGKILL)
 shutil.rmtree(founder.folder / "data")
 founder.start()
-need(within(60, lambda: "is taken back" in survivor.log()), "the survivor took no log back")
+need(within(60, lambda: "accept the loss" in op("network", "status").out), "the shards are not stranded again")
 settle("10s")
 if not CONTROL:
     before = set_aside(survivor)
