@@ -14,6 +14,25 @@ use crate::custody::{Custody, FEATURE_LEVEL_MIN};
 use crate::ledger::Fault;
 
 const SPENT_MAX: usize = 64;
+/// How many declared losses a restore may have undone, for a stub from after them to prove it.
+const UNDONE_LOSSES_MAX: usize = 8;
+const LASTING_BYTES: usize = 16;
+
+/// The part of a shard's key that no loss changes.
+pub(super) fn lasting_key(custody: &Custody) -> &[u8] {
+    &custody.stub_key[..LASTING_BYTES]
+}
+
+fn next_key(key: &[u8; 32]) -> [u8; 32] {
+    let mut next = blake3::derive_key("swarmpost next stub key 1", key);
+    next[..LASTING_BYTES].copy_from_slice(&key[..LASTING_BYTES]);
+    next
+}
+
+fn is_since_last_declared_loss(stub: &Stub, custody: &Custody) -> bool {
+    let keys = std::iter::successors(Some(custody.stub_key), |key| Some(next_key(key)));
+    keys.take(1 + UNDONE_LOSSES_MAX).any(|key| stub.is_made_with(&key))
+}
 
 impl Desk<'_> {
     /// The last in the log, committed or not.
@@ -59,6 +78,10 @@ impl Desk<'_> {
             };
             custody.epochs.begin(epoch, self.rules().retention);
             custody.mark.take_if(|_| age.history != custody.age.history);
+            if age != custody.age {
+                // This loss covers every stub so far, which must not prove it a second time after the next election.
+                custody.stub_key = next_key(&custody.stub_key);
+            }
             (custody.term, custody.age) = (term, age);
         }
         self.propose(&Command::Custody(Box::new(custody))).map(drop)
@@ -88,7 +111,7 @@ impl Desk<'_> {
         let is_proof = |(custody, stub): &(&Custody, Stub)| {
             custody.epochs.is_news_of_loss(stub.saved)
                 && !custody.spent.contains(&stub.saved.epoch)
-                && stub.is_made_with(&custody.stub_key)
+                && is_since_last_declared_loss(stub, custody)
         };
         let Some((custody, stub)) = self.custody().zip(extras.get(LOST)).filter(is_proof) else {
             return Ok(());
