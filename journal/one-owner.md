@@ -55,3 +55,8 @@ The encoding is CBOR. Postcard cannot carry a request whose type is not yet know
 
 Scripts that killed or paused a command to crash or freeze a device no longer did so. Some failed, and `k6_wal_loses_queued_mail` would have passed with no log to harm. They now strike the owner too.
 `upgrade_under_load` kills each start at its first write, and a caller then tried for 30 s and blamed another program. It now stops after eight deaths, and says what it saw.
+
+## What is left
+
+- Windows' named pipes have no timeouts, so noticing a frozen owner there needs a watchdog. Nothing has been built for it.
+- A browser still needs its own waits around `Fetch` and its own preparing of photos: those are in `Handle`, which uses tokio.
