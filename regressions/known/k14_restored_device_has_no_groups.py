@@ -13,7 +13,8 @@ if not CONTROL:
     restore_everything(machines)
     op("network", "new-history", "--yes").must()
     settle().must()
-at(admin, "sync").must()
+# The group's first post was lost too, and goes again only once the admin has vouched.
+need(at(admin, "sync").code == (0 if CONTROL else 4), "the admin did not sync")
 early = member.restored()
 at(early, "sync")
 is_invited = bool(early("group", "list").must().lines("group"))  # The admin need only connect for that.
