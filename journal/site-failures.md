@@ -58,6 +58,16 @@ The figures are the send waits of workers on `mobile`, as median and p99 in seco
 
 Avoiding a slow site's leaders and middles restores the median and **does nothing for the p99**. In these runs, workers whose guard stood in that site stayed with it.
 
+| p99, in seconds, with slow sites avoided | 3 sites | 5 | 8 |
+|---|---|---|---|
+| send wait: none; slow; cut off; burnt | 1.0; 22.6; 31.4; 2.0 | as above | 1.6; 12.7; 23.5; 2.4 |
+| catch-up of 20 workers: calm | 15.9 | 17.6 | 18.5 |
+| unreachable; burnt | 22.9; 22.4 | 18.8; 19.2 | 20.0; 25.8 |
+| slow; cut off | **40.2; 58.5** | **40.1; 46.9** | **38.6; 45.5** |
+
+The last row misses the target of 15 s over calm. The run with three sites had no power cut. With eight, the host that never returned was in a swarm of five, which took no mail for 56.2 s:
+3 s without power, 6.4 s to elect the directory, and a `replace_after` of 45 s. Its senders' back-off made the longest wait 75 s.
+
 ## Copies between sites
 
 Each node works out from the map how many leaders in its site are filling members in each other one, and takes that share of one budget. It needs no messages. Backing off on queueing delay would need no setting,
