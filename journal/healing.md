@@ -37,6 +37,16 @@ The proof goes on a probe of a made-up mailbox. On the resend it would have made
 | A sender of their own | Probes, batches, spares and retries would have to be copied exactly, and kept so |
 | **Unlisted rows in the outbox, turned into a padded probe as they leave** | Chosen. In the test, the guard sees the same sizes in the same order, both ways |
 
+The trial in `swarmpost-lab curious` burns one swarm of 16 twice. Each of a worker's eight messages has its own size, so the guard recognises every repeat. Right guesses, with 400 messages:
+
+| | every repeat | each worker's first | repeated after both fires |
+|---|---|---|---|
+| No decoys | 26 of 26 | 19 of 19 | 26 of 26 |
+| Drawn afresh at each loss | 26 of 253 | 3 of 50 | 26 of 156 |
+| **From the worker's secret** | 26 of 245 | 5 of 50 | 26 of 245 |
+
+The first trial had 80 members, and the burnt swarm held two shards. Their 18 decoys were all the others, so it could not tell chosen decoys from repeating everything.
+
 The lost shard's surviving mail gets dummies too. Otherwise, after a loss of only the last hour, a mailbox whose old mail was not repeated would be the real one.
 
 A proven loss that began with most shards' epochs gets no cover. After an unnoticed restore each shard is proven in turn, and each message would have been repeated about ten times.
@@ -46,9 +56,17 @@ A proven loss that began with most shards' epochs gets no cover. After an unnoti
 Holding lost files until the mode ends loses them for whoever never leaves it. A bucket that may go into debt lets 25 MiB go unasked on the first day. So the allowance adds up while a file waits: 1 MiB a day.
 The engine asked "is all settled?" at time 0, when nothing had added up, so `sync` ended before the file left. It now asks at the time of its last work.
 
+## What healing broke
+
+- **A sync ended before its map came.** A guard holds a large update back until the first mail has gone. A sync whose first page names a newer map now waits for it, for 20 s at most.
+- **One loss was told twice,** by the reader's cursor and by the mark that the sender's proof drew. Different signs within one catch-up now count once.
+  A proof that comes after the reader has caught up is still a second warning.
+- **A proof undid a `group vouch`.** `new-history` begins two epochs, and a stub from before the restore looked like a loss in the second. 2 of 150 stories of groups failed. A declared loss now changes the stubs' key.
+
 ## Not done
 
 - Receipts. Without them every lost file is uploaded again, read or not: 4.3 MB a worker against 0.9 MB, in the model.
 - `delete` gives no warning that it ends custody. Without receipts it would warn every time.
 - A dummy's answer waits for a quorum and no fsync. No trial has measured whether a guard can time that.
+- No test shows the need for `drop_outdated`, which gives up a late attempt of an earlier epoch.
 - A reader whose cursor is of a lost history reads the mailbox from its start, and not from the cut.
