@@ -234,6 +234,9 @@ fn a_founder_that_damage_holds_up_asks_the_survivor_at_every_tick() {
     world.wait_for("the survivor to join", seconds(5), |world| {
         world.copy(other, SHARD).is_some_and(|copy| copy.history > 0)
     });
+    // The answer to a request that has got through may still be on its way.
+    world.filter_frames(move |from, to, _| ![(best, other), (other, best)].contains(&(from, to)));
+    world.run(Duration::from_millis(50));
     hide_requests(&mut world);
     world.run(seconds(3));
     assert!(is_damaged(&world));

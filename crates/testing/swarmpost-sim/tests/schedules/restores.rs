@@ -346,6 +346,8 @@ fn assert_waits_for_advice(world: &mut World, advice: &str) {
 fn restored_from_before_an_accepted_loss(is_alone: bool) -> (World, Mailbox, NodeId, Backup) {
     let (mut world, mailbox, [wiped @ .., founder]) = swarm::<5>();
     let backup = world.backup_everything();
+    // Its map must stay later than those in which the restored network publishes its epochs.
+    (0..5).for_each(|_| _ = world.add_pass());
     world.save_many(&mailbox, 30);
     world.set_copy_pace(20_000);
     each(&mut world, &wiped, World::power_cut);
