@@ -57,3 +57,7 @@ The aim was to end below the 7,953 lines of `swarmpost-group/src` and `swarmpost
 `merge.rs` and `bridge.rs` have 480 lines for `fork.rs`'s 294. The rule itself is seven of those. The rest reads events out of records that name only 200 people, forget old steps, and may be unsigned.
 About 1,090 lines there are now the account's state, with contacts and blocks. Reading what earlier releases stored took 170 more, and the claim, held posts, first posts and mirrors are new work.
 Vouching could not go, since a restore of every node takes the mirrors too.
+
+## A group of 60,000
+The first try had sent 5.7 MB of its 14 MB record after a minute. Each of its 400 pieces read the whole archive, and cut and hashed the whole upload again. The pieces now stay in memory between requests,
+and on a far busier machine the record and 14,000 invitations were saved in that minute.

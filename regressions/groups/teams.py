@@ -28,7 +28,9 @@ def attend(*workers: Worker) -> list[int]:
     codes = []
     for worker in workers:
         synced = worker("sync")
-        need(synced.code in (0, 3), f"sync exited with {synced.code}: {synced.err[-200:]}")
+        # A lost post that is being sent again is never called refused, though it waits for the admins too.
+        resend_waits = synced.code == 4 and "`group vouch`" in synced.err
+        need(synced.code in (0, 3) or resend_waits, f"sync exited with {synced.code}: {synced.err[-200:]}")
         codes.append(synced.code)
         for name in re.findall(r"Warning: (.+?): .*wait for you as its admin", synced.err):
             vouched = worker("group", "vouch", name, "--wait")
