@@ -61,3 +61,8 @@ Vouching could not go, since a restore of every node takes the mirrors too.
 ## A group of 60,000
 The first try had sent 5.7 MB of its 14 MB record after a minute. Each of its 400 pieces read the whole archive, and cut and hashed the whole upload again. The pieces now stay in memory between requests,
 and on a far busier machine the record and 14,000 invitations were saved in that minute.
+
+## Checked
+- Stories 600,000 to 601,099, of the 25,000 that were wanted. Two failed. In 600,240 a sender proved an undeclared restore, and the story had no admin vouch. With the story mended, it and 600,303 pass.
+- Four loads of teams on real processes made 1,418 changes, through two restores and a lost swarm. One post stayed held: the load answered a question only with a `confirm` that its author could no longer give.
+- `regressions/groups/locked_out_after_redo` once reached no verdict, in five runs, since the admin's post was not saved. The cause was not found.
