@@ -117,7 +117,9 @@ class Ledger:
             letters = [self.letters[s.label] for s in sights if s.label in self.letters]
             letters = [each for each in letters if each.author != device.partition(".")[0]]
             for first, second in combinations(letters, 2):
-                if first.box == second.box and first is not second:
+                # Lost mail that goes again takes a new place among other authors' mail.
+                may_have_moved = second.given_up and first.author != second.author
+                if first.box == second.box and first is not second and not may_have_moved:
                     orders[first.label, second.label] = device
                     if second.saved < first.written:
                         yield Violation("ordered", f"{device} showed {first} before {second}")

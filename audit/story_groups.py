@@ -183,7 +183,10 @@ def lost_removal(town: Town, _: random.Random) -> None:
     at_once(bob.catch_up, cat.catch_up)
     restore_machines(fleet, keepers(fleet), "before")
     fleet.settle()
-    # A member puts it back, with the admin away.
+    # A member puts it back, with the admin away. His lost post proves the loss, so he must choose.
+    bob.run("sync")
+    bob.run("sync")
+    bob.change("join", "team")
     bob.deliver("team")
     bob.deliver(cat)
     town.expect(dan.send("team", 5).saved == NEVER, "a lost removal is put back")
