@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rusqlite::{Connection, OpenFlags, config::DbConfig};
+use rusqlite::{Connection, MAIN_DB, OpenFlags, config::DbConfig};
 use swarmpost_base::system_random;
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
@@ -134,6 +134,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Scratch => Connection::open_with_flags(path, flags)?,
     };
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    let is_file_writable = !connection.is_readonly(MAIN_DB)?;
     let (pragmas, cache_kib) = match mode {
         // On macOS a plain fsync stops at the drive's cache.
         StoreMode::Shared => ("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON", PAGE_CACHE_KIB),
@@ -145,7 +146,12 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         "{pragmas}; PRAGMA cache_size = -{cache_kib}; PRAGMA journal_size_limit = {LOG_BYTES_KEPT}"
     ))?;
     let is_older = pragma(&connection, "user_version")? < 3;
-    // That read has opened the log. The program may change its working folder.
+    // SQLite takes a damaged write version for a later SQLite's, and silently turns read-only.
+    if is_file_writable && connection.is_readonly(MAIN_DB)? {
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        return Err(Error::Damaged("its header forbids writing".into()));
+    }
+    // The first read has opened the log. The program may change its working folder.
     let whole_path = std::path::absolute(path).map_err(at(path))?;
     if mode == StoreMode::Shared && has_foreign_log(&connection, &whole_path) {
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;

@@ -140,7 +140,11 @@ impl Transaction<'_> {
         if ours?.into_iter().collect::<BTreeSet<_>>() != model?.into_iter().collect() {
             return damaged("the definitions of its tables have changed");
         }
-        // SQLite defines the table of row numbers itself, so only using it shows a damaged definition.
+        // SQLite defines the table of row numbers itself. With a letter in the other case, it can be read but not added to.
+        let sql = "SELECT EXISTS (SELECT 1 FROM sqlite_schema WHERE sql = 'CREATE TABLE sqlite_sequence(name,seq)')";
+        if !self.value::<bool>(sql, [])? {
+            return damaged("the definition of its row numbers has changed");
+        }
         self.messages().last_row()?;
         let report: String = self.value("PRAGMA integrity_check(1)", [])?;
         if report != "ok" {

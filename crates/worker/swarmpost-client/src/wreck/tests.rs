@@ -365,8 +365,11 @@ fn w11_damage_to_the_header_or_the_schema_costs_nothing() {
     let schema = (0..bytes.len())
         .filter(|&at| bytes[at..].starts_with(b"CREATE TABLE"))
         .flat_map(|at| [at - 2, at + 15, at + 30]);
-    for at in (0..108).chain(schema) {
-        let (_copy, home, salvage) = scene.damaged(edit(|bytes| bytes[at] ^= 1 << random.random_range(0..8)));
+    // SQLite's own check passes these, and they only stop writes: the write version, and a letter's case.
+    let sequence = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"sqlite_sequence("));
+    let quiet = sequence.map(|at| (at, 5)).chain([(18, 0)]);
+    for (at, bit) in (0..108).chain(schema).map(|at| (at, random.random_range(0..8))).chain(quiet) {
+        let (_copy, home, salvage) = scene.damaged(edit(|bytes| bytes[at] ^= 1 << bit));
         assert!(salvage.as_ref().is_none_or(Salvage::is_whole), "byte {at}: {salvage:?}");
         let owner = scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
         assert!(contents(&owner) == scene.before, "byte {at}");
