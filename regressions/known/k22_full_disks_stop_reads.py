@@ -10,7 +10,12 @@ from rig import Machine, found, noise, op, say
 _, _, members = found(disk="200m")
 sender, reader = Worker(), Worker()
 need(sender.send(reader.address, noise(3_000)), "a send was not saved")
-logs = [member.largest_entry()[0] for member in members]
+time.sleep(1)
+# Other logs may have larger entries by now. A second send shows which log is the reader's.
+sizes = [{log: log.stat().st_size for log in member.data.glob("groups/*/*.segment")} for member in members]
+need(sender.send(reader.address, noise(3_000)), "a send was not saved")
+time.sleep(1)
+logs = [max((log.stat().st_size - size, log) for log, size in before.items())[1] for before in sizes]
 
 
 def slack():
