@@ -10,6 +10,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The first seconds of a link, and its queue](first-seconds.md)
 - [Filling a bad link without burying small messages](congestion-control.md)
 - [Driving QUIC ourselves, and simulating the real transport](real-transport.md)
+- [Tests that judged luck](limits-and-luck.md)
 - [Telling a dead guard from a bad link](failure-detector.md)
 - [One budget for failure, and knocks before dials](knocks-and-budget.md)
 - [Retries: who repeats a lost request, and when](retries.md)

@@ -9,7 +9,7 @@ own swarm is still put off. That test took "not put off" to mean "with the first
 Two of the five medians already held every run to its first limit.
 
 **Open.** Eight limits that are only targets are missed on some or all seeds. [The simulator's page](../docs/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
-The two tests of 25 groups have always judged medians, and chance fails them on some other seeds.
+The two tests of 25 groups have always judged medians, and chance fails them on some other seeds. [Five tests now judge a spread](limits-and-luck.md).
 
 Three of them came with [the probe before a send](bug-N540-lying-middle-delivers-refused.md).
 

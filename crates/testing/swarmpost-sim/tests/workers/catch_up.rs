@@ -35,7 +35,7 @@ fn open_n521_a_restored_key_killed_again_and_again_spends_one_mailbox_of_bytes()
 
 #[test]
 fn a_restored_key_killed_again_and_again_spends_no_more_than_it_did() {
-    assert_always_within((2..22).map(mailboxes_fetched_between_kills), 1.40);
+    assert_spread(on_seeds(2..34, mailboxes_fetched_between_kills), 1.345, &[(1.40, 6), (1.65, 0)]);
 }
 
 fn mailboxes_fetched_between_kills(seed: u64) -> f64 {
@@ -127,7 +127,8 @@ fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
 
 #[test]
 fn a_guard_that_loses_power_in_mid_download_costs_a_few_round_trips() {
-    assert_usually_within((34..43).map(wait_for_mail_after_a_guard_dies), 3 * SECOND, 3 * SECOND);
+    let waits = on_seeds(34..66, |seed| wait_for_mail_after_a_guard_dies(seed).as_secs_f64());
+    assert_spread(waits, 2.3, &[(3.0, 5), (4.5, 0)]);
 }
 
 fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {

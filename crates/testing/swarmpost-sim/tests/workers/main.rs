@@ -7,6 +7,7 @@ mod newest;
 mod outbox;
 mod reaching;
 mod rough_links;
+mod spread;
 mod storms;
 
 use std::fmt::Debug;
@@ -17,6 +18,8 @@ use swarmpost_base::MessageId;
 use swarmpost_client::{Event, Message, Receive, State};
 use swarmpost_map::Duty;
 use swarmpost_sim::{Layout, Profile, Worker, World};
+
+use spread::{assert_spread, on_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);

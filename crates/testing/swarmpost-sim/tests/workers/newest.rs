@@ -91,17 +91,18 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
 
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
-    let runs: Vec<_> = (50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)).collect();
-    for (figure, (limit, worst)) in [(3.5, 5.0), (2.5, 4.2), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate()
-    {
-        assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
-    }
+    let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, 2500, 20));
+    let [newest, live, send, all] = [0, 1, 2, 3].map(|figure| runs.iter().map(move |run| run[figure]));
+    assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 1), (7.0, 0)]);
+    assert_spread(live, 2.6, &[(3.5, 4), (4.2, 1), (6.0, 0)]);
+    assert_spread(send, 2.95, &[(2.5, 17), (4.0, 6), (9.0, 0)]);
+    assert_spread(all, 1.09, &[(1.4, 0)]);
 }
 
 #[test]
-#[should_panic(expected = "misses its limits")]
+#[should_panic(expected = "misses the target")]
 fn open_n521_live_mail_passes_a_backlog_on_a_satellite_in_two_seconds() {
-    assert_usually_within((50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)[1]), 2.0, 3.0);
+    assert_always_within((50..82).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)[1]), 2.0);
 }
 
 #[test]

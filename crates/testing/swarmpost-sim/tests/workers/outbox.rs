@@ -116,27 +116,31 @@ fn a_large_body_is_not_sent_again_when_only_its_acknowledgment_was_lost() {
 
 #[test]
 fn a_slow_upload_is_never_taken_for_a_lost_one() {
-    assert_usually_within((21..26).map(bytes_of_a_slow_upload), 390_000, 396_500);
+    let (bytes, overtaking): (Vec<_>, Vec<_>) = on_seeds(21..85, slow_upload).into_iter().unzip();
+    assert_spread(bytes.iter().map(|bytes| *bytes as f64), 387_000.0, &[(396_500.0, 7), (412_000.0, 0)]);
+    assert_spread(overtaking.iter().map(Duration::as_secs_f64), 8.6, &[(12.0, 13), (30.0, 0)]);
 }
 
 #[test]
 #[should_panic(expected = "misses the target")]
 fn open_n521_a_slow_upload_always_takes_under_390_kb() {
-    assert_always_within((21..101).map(bytes_of_a_slow_upload), 390_000);
+    assert_always_within((21..101).map(|seed| slow_upload(seed).0), 390_000);
 }
 
-fn bytes_of_a_slow_upload(seed: u64) -> u64 {
+/// The bytes sent, and how long a text took to overtake the photo.
+fn slow_upload(seed: u64) -> (u64, Duration) {
     let mut world = world(seed, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::AWFUL), writer(&mut world));
     let before = world.traffic(alice);
     let (photo, _) = file(&mut world, alice, bob, 300_000);
     world.run(20 * SECOND);
     let note = text(&mut world, alice, bob);
-    wait(&mut world, "the text to overtake", 12 * SECOND, |world| is_saved(world, alice, note));
+    let overtaking = wait(&mut world, "the text to overtake", MINUTE, |world| is_saved(world, alice, note));
+    assert!(!is_saved(&world, alice, photo));
     wait(&mut world, "the photo", 3 * MINUTE, |world| is_saved(world, alice, photo));
     let after = world.traffic(alice);
     assert_eq!(after.attempts, before.attempts);
-    after.up_bytes - before.up_bytes
+    (after.up_bytes - before.up_bytes, overtaking)
 }
 
 #[test]

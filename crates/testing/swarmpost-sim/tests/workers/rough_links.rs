@@ -10,35 +10,36 @@ fn guards_in_use(world: &World, worker: Worker) -> [Option<swarmpost_base::NodeI
 
 #[test]
 fn an_hour_of_outages_is_ridden_out_on_the_same_links() {
-    assert_always_within(bytes_up_in_an_hour_of_outages(), 88_000);
+    let runs = on_seeds(700..732, |seed| bytes_up_in_an_hour_of_outages(seed) as f64);
+    let [satellite, edge] = [0, 1].map(|link| runs.iter().copied().skip(link).step_by(2));
+    assert_spread(satellite, 86_000.0, &[(88_000.0, 5), (102_000.0, 0)]);
+    assert_spread(edge, 93_500.0, &[(96_000.0, 5), (110_000.0, 0)]);
 }
 
 #[test]
 #[should_panic(expected = "misses the target")]
 fn open_n521_an_hour_of_outages_is_ridden_out_for_few_bytes() {
-    assert_always_within(bytes_up_in_an_hour_of_outages(), 59_999);
+    assert_always_within((700..702).map(bytes_up_in_an_hour_of_outages), 59_999);
 }
 
-fn bytes_up_in_an_hour_of_outages() -> impl Iterator<Item = u64> {
-    (700..).zip(SLOW_LINKS).map(|(seed, profile)| {
-        let mut world = world(seed, 9, 5);
-        let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
-        let (guards, before) = (guards_in_use(&world, alice), world.traffic(alice));
-        while world.time() < 60 * MINUTE {
-            for (is_dark, spell) in [(true, 8 * SECOND..20 * SECOND), (false, 40 * SECOND..80 * SECOND)] {
-                let spell = world.random().random_range(spell);
-                world.set_dark(alice, is_dark);
-                world.run(spell);
-            }
+fn bytes_up_in_an_hour_of_outages(seed: u64) -> u64 {
+    let (mut world, profile) = (world(seed, 9, 5), SLOW_LINKS[seed as usize % 2]);
+    let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
+    let (guards, before) = (guards_in_use(&world, alice), world.traffic(alice));
+    while world.time() < 60 * MINUTE {
+        for (is_dark, spell) in [(true, 8 * SECOND..20 * SECOND), (false, 40 * SECOND..80 * SECOND)] {
+            let spell = world.random().random_range(spell);
+            world.set_dark(alice, is_dark);
+            world.run(spell);
         }
-        let after = world.traffic(alice);
-        let (dials, bytes) = (after.attempts - before.attempts, after.up_bytes - before.up_bytes);
-        println!("{dials} dials, and {bytes} bytes of probes");
-        assert!(dials <= 8 && guards_in_use(&world, alice) == guards);
-        let id = text(&mut world, bob, alice);
-        wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
-        bytes
-    })
+    }
+    let after = world.traffic(alice);
+    let (dials, bytes) = (after.attempts - before.attempts, after.up_bytes - before.up_bytes);
+    println!("{dials} dials, and {bytes} bytes of probes");
+    assert!(dials <= 8 && guards_in_use(&world, alice) == guards);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
+    bytes
 }
 
 #[test]

@@ -1,0 +1,48 @@
+# Tests that judged luck
+
+**The problem.** Five of the simulator's worker tests failed on and off from commit to commit. Each held 2 to 20 seeds to a limit just above
+what those seeds had given. Any change to the random draws makes them other seeds, so a failure could not tell a regression from chance.
+
+**The wrong guess.** Two figures missed twice running: an hour of outages took 88.6 and 91.8 kB against 88, and live mail's median was 3.05 and 3.1 s
+against 2.5. The account's state, custody's extras and healing's probes were suspected. None shows in the figures.
+
+**Measured** on the same consecutive seeds, from each test's first, on 0.4.0 and on 85b97a98. The hour's runs are its two seeds under 48 values of
+`SWARMPOST_SEED_SHIFT`. Each cell has the mean, the median, the p90 and the worst.
+
+| figure | seeds | 0.4.0 | 85b97a98 | old limit for each run | runs over it, then and now |
+|---|---|---|---|---|---|
+| mail after a guard's death, s | 96 | 2.08, 2.0, 2.4, 3.35 | 2.11, 2.0, 2.55, 3.35 | 3 | 3, 4 |
+| mailboxes fetched between kills | 96 | 1.303, 1.30, 1.36, 1.46 | 1.316, 1.31, 1.38, 1.50 | 1.40 | 3, 6 |
+| a slow upload, kB | 192 | 382.8, 383, 392, 401 | 382.6, 382, 392, 404 | 396.5 | 5, 6 |
+| a text overtakes it, s | 192 | 6.8, 6.2, 11.2, 20.2 | only counted | 12 | 15, 14 |
+| 25 groups: the newest, s | 96 | 2.49, 2.35, 3.0, 4.55 | 2.49, 2.3, 3.05, 4.9 | 5 | 0, 0 |
+| live mail, s | 96 | 2.10, 2.3, 3.15, 4.0 | 2.11, 2.35, 3.15, 3.3 | 4.2 | 0, 0 |
+| a send, s | 96 | 2.46, 2.2, 3.3, 5.8 | 2.51, 2.25, 3.6, 5.95 | 4 | 4, 5 |
+| all text, over its floor | 96 | 1.070, 1.07, 1.09, 1.10 | 1.074, 1.07, 1.10, 1.19 | 1.4 | 0, 0 |
+| an hour of outages on `geo`, kB | 48 | 81.3, 82, 87, 89 | 81.6, 82, 86, 97 | 88 | 2, 3 |
+| on `edge`, kB | 48 | 89.2, 89, 96, 100 | 88.7, 89, 95, 101 | 88 | 27, 26 |
+
+The upload's bytes leave out the runs whose text was late. No two means differ by more than 1.7 standard errors. The 1% between kills may still be
+real, since a restored device now reads its list before its mail. Live mail ranges from 0.5 to 4 s, so the median of five seeds lands on either side of 2.5.
+
+**Options.** Other seeds would pass until the next change. Higher limits alone would hide regressions. Making the system faster was not tried, since
+no figure has clearly grown.
+
+**Chosen.** The workloads are the same, on 32 consecutive seeds (64 for the upload) that include the old ones, in parallel. Each figure has three kinds of limit:
+
+- **The mean** may be 0.4.0's plus three to four standard errors of the difference. That is 1% for the upload, 3% between kills, 5 to 6% for the hour,
+  10% after a guard's death, and 2 to 26% for the rest. Before, the usual wait after a guard's death could grow by 40% and stay under the limit.
+- **The old limit for each run** may be passed by as many runs as 0.4.0's rate explains, at a chance of about 1 in 1,000. On `edge` that mark is 96 kB, since 88 is below 0.4.0's median.
+- **A ceiling** for every run catches a new kind of stall. It is above the old limit, which 0.4.0 did not keep or barely kept.
+
+The price is about five times the CPU. The test of 25 groups on 2G, and others that use `assert_usually_within`, still judge few seeds.
+
+## Luck that hid two faults
+
+The test of damage to a store's header and schema flips one drawn bit in each byte, and failed once when new tables moved the draws. All eight bits of
+each byte showed two faults. In both, the store's check found nothing, and writes then failed.
+
+- Seven of the eight bits of the header's write version make SQLite open the file read-only. Opening now calls that damage.
+- `sqLite_sequence` can be read, since names ignore case, but SQLite adds no row to a table that it numbers. The check now compares that definition too.
+
+The repair loses nothing in either case, and the test now always includes both.
