@@ -33,7 +33,7 @@ no figure has clearly grown.
 - **The mean** may be 0.4.0's plus three to four standard errors of the difference. That is 1% for the upload, 3% between kills, 5 to 6% for the hour,
   10% after a guard's death, and 2 to 26% for the rest. Before, the usual wait after a guard's death could grow by 40% and stay under the limit.
 - **The old limit for each run** may be passed by as many runs as 0.4.0's rate explains, at a chance of about 1 in 1,000. On `edge` that mark is 96 kB, since 88 is below 0.4.0's median.
-- **A ceiling** for every run catches a new kind of stall. It is above the old limit, which 0.4.0 did not keep or barely kept.
+- **A ceiling** for every run catches a new kind of stall. It is the old limit wherever 0.4.0 always kept that.
 
 The price is about five times the CPU. The test of 25 groups on 2G, and others that use `assert_usually_within`, still judge few seeds.
 

@@ -106,13 +106,14 @@ fn groups_with_records_keep_their_posts_and_queued_changes() {
 fn assert_that_posts_and_changes_are_kept(release: &str) {
     let (_folder, _network, [ann, backup, bob, carol, dan, erin]) = released(release);
     assert_eq!(dan.fetch(), ["two", "three"]);
-    // His fetch may have sent his post already, so only this order is certain.
+    // His fetch may have sent his post already, and a later text may overtake its file. So Erin reads each in turn.
     dan.ok(&["sync"]);
+    assert_eq!(erin.fetch(), ["one", "two", "three", "queued by dan"]);
     ann.ok(&["sync"]);
     let mut fetched = bob.fetch();
     fetched.sort();
     assert_eq!(fetched, ["for the orphans", "queued by ann", "queued by dan", "three", "two"]);
-    assert_eq!(erin.fetch(), ["one", "two", "three", "queued by dan", "queued by ann"]);
+    assert_eq!(erin.fetch(), ["queued by ann"]);
     assert!(!carol.fetch().iter().any(|text| text == "three" || text.starts_with("queued")));
     // Since 0.4.0 a home knows when it has been copied, as by unpacking, and asks before it removes anybody.
     if release == "0.4.0" {

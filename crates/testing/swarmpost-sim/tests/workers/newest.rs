@@ -93,9 +93,9 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
     let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, 2500, 20));
     let [newest, live, send, all] = [0, 1, 2, 3].map(|figure| runs.iter().map(move |run| run[figure]));
-    assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 1), (7.0, 0)]);
-    assert_spread(live, 2.6, &[(3.5, 4), (4.2, 1), (6.0, 0)]);
-    assert_spread(send, 2.95, &[(2.5, 17), (4.0, 6), (9.0, 0)]);
+    assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 0)]);
+    assert_spread(live, 2.6, &[(3.5, 4), (4.2, 0)]);
+    assert_spread(send, 2.95, &[(2.5, 15), (4.0, 6), (9.0, 0)]);
     assert_spread(all, 1.09, &[(1.4, 0)]);
 }
 
