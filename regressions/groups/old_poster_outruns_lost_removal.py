@@ -27,9 +27,12 @@ restore()
 kit.PROGRAM = older
 sent = poster("send", "team", "private", "--wait", "--timeout", 15)
 kit.PROGRAM = present
+# Nodes take no post from 0.3.0, so only the upgraded program could leak it.
+poster("sync", "--timeout", 15)
 has_leaked = "private" in removed.fetch()
 attend(admin)
 sync(poster)
+has_leaked |= "private" in removed.fetch()
 verdict(
     not has_leaked and "private" in admin.fetch(),
     f"the post exits {sent.code}: {sent.err.strip()}; it has leaked: {has_leaked}",

@@ -7,7 +7,7 @@ import os
 import time
 
 from link_tools import Follower, load
-from local_network import CONTROL, ROOT, Worker, each, up, verdict
+from local_network import CONTROL, ROOT, Worker, each, need, up, verdict
 from owner import owner_of
 
 FILE_BYTES, ON, OFF, SECONDS = 160_000, 5, 10, 150
@@ -36,4 +36,5 @@ def takeovers(wire: Wire) -> int:
 
 
 counts = each(takeovers, [Wire(0.6, 10e3, 10e3, 0.01) for _ in range(4)])
+need(min(counts) >= 0, "no owner of a home was seen")
 verdict(max(counts) <= 2, f"takeovers on four devices: {counts} ({load()})")

@@ -76,9 +76,14 @@ impl Story {
                 };
                 self.world.command(device, answer).expect("it has some");
                 if owed.iter().any(is_of_posts) {
+                    if !self.ever_out.contains(&self.world.address(device)) {
+                        self.world
+                            .fail(format!("held: {device:?} holds the posts of somebody who was never out"));
+                    }
                     self.posts.retain_mut(|post| {
                         post.is_refused &= post.device != device || !is_confirmed;
                         self.world.look(post.device, |tx| tx.entry(post.row)).state != State::Cancelled
+                            || post.device != device
                             || is_confirmed
                     });
                 }

@@ -71,6 +71,8 @@ pub(super) struct Story {
     pub changes: BTreeMap<Address, Change>,
     /// Those who are known to be out, and whom nobody has tried to add since.
     pub shut_out: BTreeSet<Address>,
+    /// Those who have tried to leave, or whom anybody has tried to remove. Only their posts may be held as refused.
+    pub ever_out: BTreeSet<Address>,
     /// Those whom rival changes concern, until the next calm.
     pub unsettled: BTreeSet<Address>,
     /// Those that cannot have expired.
@@ -158,6 +160,7 @@ impl Story {
             roll,
             changes: BTreeMap::new(),
             shut_out: BTreeSet::new(),
+            ever_out: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             posts: Vec::new(),
             may_be_closed: false,
@@ -365,6 +368,9 @@ impl Story {
             Kind::Leave => tx.leave_group(&group),
         };
         self.attempt(device, work)?;
+        if matches!(kind, Kind::Remove | Kind::Leave) {
+            self.ever_out.insert(person);
+        }
         let number = self.people.iter().position(|one| *one == person);
         self.world.note(format_args!("{device:?}: {kind:?} person {number:?}"));
         Some(Change { kind, device, rejections_before, is_done: false })
