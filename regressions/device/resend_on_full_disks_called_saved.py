@@ -32,7 +32,10 @@ need(phone("fetch").must().lines("preview")[0]["file"]["state"] == "lost", "the 
 
 if not CONTROL:
     resize(shutil.disk_usage(NET).used + (30 << 20))
-    need(within(30, lambda: other("send", other.address, "x", "--wait", "--timeout", 1).code == 3), "the disks are not full")
+    need(
+        within(30, lambda: other("send", other.address, "x", "--wait", "--timeout", 1).code == 3),
+        "the disks are not full",
+    )
 resent = sender(*send)
 resize(2 << 30)
 need(within(30, lambda: other.send(sender.address, "room again", 2)), "the swarm did not resume")
@@ -42,4 +45,7 @@ saved = phone("save", row)
 
 run("local", "down", "--dir", NET)
 subprocess.run(["umount", "--lazy", NET])
-verdict(saved.code == 0, f"the resend exits {resent.code}; with room again, and after a sync, the phone's `save` exits {saved.code}")
+verdict(
+    saved.code == 0,
+    f"the resend exits {resent.code}; with room again, and after a sync, the phone's `save` exits {saved.code}",
+)
