@@ -110,6 +110,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [How the lab makes its faults and spans machines](lab.md)
 - [A lab that tells the truth](honest-lab.md)
 - [Running every test in CI](ci.md)
+- [A second reading of the tests that changed since 0.4.0](second-reading.md)
 - [The simulator](simulator.md)
 - [Seed 605706: the checker called a mended file a repeat](seed-605706.md)
 - [The clumsy operator](clumsy-operator.md)
@@ -133,7 +134,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
-- [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 
 ### Partly fixed
@@ -159,18 +159,15 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
-- [N1144: a device that was restored from a list by 0.3.0 swapped two groups' names](bug-N1144-list-without-names-swaps-them.md)
-- [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)
+- [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
+- [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
 
 ### Fixed
 
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
-- [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
-- [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [A second `accept-loss` blanked a message that a running survivor held](bug-K1-second-accept-loss.md)
 - [Former members on backups acknowledged a send](bug-K2-former-members-acknowledge.md)
@@ -537,3 +534,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N1262: a file that was read is called refused, if it is resent in another form to a full mailbox](bug-N1262-repacked-read-file-called-refused.md)
 - [N1101: a saved message can turn `failed` when it is sent again](bug-N1101-saved-turns-failed.md)
 - [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
+- [N944: a restore of the directory and storage went unnoticed, since the relays had kept the map](bug-N944-relays-outlive-a-restore.md)
+- [N1144: a device that was restored from a list by 0.3.0 swapped two groups' names](bug-N1144-list-without-names-swaps-them.md)
+- [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
+- [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)

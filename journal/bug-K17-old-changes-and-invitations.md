@@ -1,6 +1,6 @@
 # A backup carries out old changes, and only one device repeated an invitation
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an earlier issue and the documents' caveats. A restored backup makes the changes that it had queued, if they never took effect and
 nothing has overtaken them. If the inviting device was lost, an invitation that expired unread never came again.
@@ -18,7 +18,7 @@ device sends one notice to each member whom they added long ago, behind all mail
 the changes that were waiting, unless the record lists them. So one that was only moved to another disk asks too. `standing::an_invitation_that_expired_comes_again_from_another_admin`,
 `standing::a_copy_asks_before_…` and `groups/backup_makes_old_change` show these.
 
-**Left, and why it cannot be fixed.** A disk image, or a backup that is written into the old file, is bit for bit a device that has been offline. `standing::open_k17_…` shows it, and is expected to fail.
+**Left, and why it cannot be fixed.** A disk image, or a backup that is written into the old file, is bit for bit a device that has been offline.
 
 ## Asking by age
 The image cannot be told from an offline device, but it need not be: both can be asked. An addition, promotion or rename that is over 14 days old is now held. `standing::a_disk_image_does_not_make_…` had been expected to fail.

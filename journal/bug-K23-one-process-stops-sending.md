@@ -20,7 +20,7 @@ The first version listened for the signals in a task. It hung after `fg`: one of
 **SIGSTOP** cannot be put off, and nothing can take SQLite's lock from a process. So a command that finds another stopped with that lock, or with the turn to print, wakes it and asks it to stop again as at Ctrl-Z.
 That costs a wait of 1 s, or up to 16 for a follower, and the stopped command runs for a moment. The test is `a_command_that_sigstop_catches_with_a_lock_is_woken_to_give_it_up`.
 
-**What is left.** It needs Linux, and both must be commands. Another program that is stopped inside a write, or one that a debugger or a cgroup has frozen, still keeps others from writing. `open_k23_…` shows it.
+**What is left.** It needs Linux, and both must be commands. Another program that is stopped inside a write, or one that a debugger or a cgroup has frozen, still keeps others from writing.
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
 `a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.

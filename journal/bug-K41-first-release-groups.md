@@ -1,6 +1,6 @@
 # A group from 0.1.0 is stuck if its admin never returns
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an earlier issue and the documents' caveats. Its members' posts wait for good, and newcomers to a group that has moved cannot read the
 posts that 0.1.0 stored.
@@ -18,7 +18,7 @@ new group and `group move-posts` to it, which loses nothing.
 record, so its swarm takes a post from anybody with the old key. A member who had been removed since wrote one through the library, and the newcomer was shown it as the group's.
 That is worse than the bug, so it was not kept. It would take a new notice that names where the old mailbox ends, and only admins from that time could send it. That was not built. The old posts expire after one retention period, which ends this half.
 
-**Test.** `upgrade::open_k41_…` is expected to fail. `upgrade::released_groups_move_whole_with_their_waiting_and_queued_posts` shows the posts that wait, and the way out.
+**Test.** `upgrade::released_groups_move_whole_with_their_waiting_and_queued_posts` shows the posts that wait, and the way out.
 
 ## The way out
 A waiting post now says how to take the group on, and `group create --from` reads the output of `group members`. `upgrade::a_member_takes_a_group_of_the_first_release_on_…` takes the place of the open test.

@@ -8,6 +8,6 @@ Status: fixed by [one owner](one-owner.md): no command signals another
 
 **Cause.** K23's fix. The other command wakes it with SIGCONT and asks it to stop again. The kernel merges two SIGCONTs, so it cannot tell that its user sent one too.
 
-**Why it is open.** It was found too late for a fix, and none was tried. Letting a woken command run on would end it, but would then ignore its user's SIGSTOP.
+**Why it stayed open in 0.4.0.** It was found too late for a fix, and none was tried. Letting a woken command run on would end it, but would then ignore its user's SIGSTOP.
 
-**Test.** `regressions/device/resumed_command_is_stopped_again` is expected to fail.
+**Test.** `regressions/device/resumed_command_is_stopped_again`.

@@ -25,7 +25,7 @@ A lease from the directory would end that, but mail would then stop with the dir
 **Third fix: the mail comes back.** The members [hand over](custody.md) what they set aside, and senders learn of the loss from the map. Such mail stands behind what was written later. What the old log had dropped or expired is left out,
 and a post is taken only under the record that it was sealed for.
 
-**Tests.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`, and `no_loss_is_accepted_while_…`, in the operator's tests. `regressions/record/load/returning_members_acknowledge.py` first showed it. A schedule for the simulator passed without the first fix, since its probes have the newest map, and was dropped.
+**Tests.** `a_middle_passes_nothing_to_a_lost_member_…`, in `swarmpost-relay`. `regressions/record/load/returning_members_acknowledge.py` first showed it. A schedule for the simulator passed without the first fix, since its probes have the newest map, and was dropped.
 `regressions/known/cut_off_site_acknowledges` and the seeds that fork a swarm show the third.
 
 **The refusal is gone** now that such mail heals. It kept a stranded swarm stopped for as long as any middle was silent. `--switched-off` is still taken, and does nothing.
