@@ -53,6 +53,10 @@ For ten minutes, a request that exactly filled its padding was refused as malfor
 A resend after `new-history` proved the same loss again, so groups needed a second `vouch`. The election that follows the command begins one more epoch, and the time, which the restore had taken back,
 could not show that the stub was older. Putting the declared epoch after that election would have left the same fault at the next reboot. The key now changes at each declared loss. `new_history_twice_stops_groups` found it.
 
+## Left
+
+Only 5,250 new seeds have been run. In the forks that they draw, nobody reads until the cut has healed, and no test hands a group's post over.
+
 ## Not measured
 
 The size of a full fleet's map after a power cut, which should be about 25 bytes for each shard and 15 for each further epoch; and the time that a hand-over takes for a log of gigabytes.
