@@ -375,7 +375,7 @@ impl Session {
         notices.feed(bytes, NOTICE_BYTES_MAX, |notice| {
             *told_bytes = 0;
             let notice = if let Notice::MapRest(rest) = notice { Notice::Map(joined(&rest)) } else { notice };
-            news.push(GuardEvent::Notice(notice));
+            news.push(GuardEvent::Notice(notice.into_meant()));
         })?;
         if let Some((is_rest, so_far)) = Notice::map_so_far(notices.unfinished())
             && so_far.len() >= *told_bytes + MAP_STEP_BYTES.max(*told_bytes / 16)

@@ -19,7 +19,7 @@ mod ways;
 pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
 pub use proxy::ProxySetting;
 pub use quinn;
-pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, tune_for_bad_links};
+pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};
 pub use transport::STREAMS_MAX;
 
 use std::io;

@@ -97,6 +97,15 @@ pub fn tune_for_bad_links(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)
 }
 
+/// Whether Linux refuses this process the congestion control that [`tune_for_bad_links`] asks for.
+pub fn lacks_bbr() -> bool {
+    #[cfg(target_os = "linux")]
+    if let Ok(socket) = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None) {
+        return socket.set_tcp_congestion(b"bbr").is_err();
+    }
+    false
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;

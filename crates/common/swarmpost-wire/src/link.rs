@@ -189,9 +189,34 @@ pub enum Notice {
     Idle,
     /// In place of a [`Notice::Map`] that begins with the worker's [`MapStart`]: the rest of it.
     MapRest(Bytes),
+    /// Whether the guard is cut off from most of the network, or in a slow site. It still takes onions, but another may
+    /// do better. A new link is told before its [`Notice::Welcome`].
+    Hampered(bool),
 }
 
 impl Notice {
+    /// On the wire, [`Notice::Hampered`] is a welcome with one of these versions, which a worker of 0.4.0 takes no harm from.
+    const HAMPERED: u64 = u64::MAX;
+    const UNHAMPERED: u64 = u64::MAX - 1;
+
+    /// The form in which a guard sends it.
+    pub fn into_sent(self) -> Self {
+        match self {
+            Self::Hampered(true) => Self::Welcome { map_version: Self::HAMPERED },
+            Self::Hampered(false) => Self::Welcome { map_version: Self::UNHAMPERED },
+            other => other,
+        }
+    }
+
+    /// Undoes [`Notice::into_sent`].
+    pub fn into_meant(self) -> Self {
+        match self {
+            Self::Welcome { map_version: Self::HAMPERED } => Self::Hampered(true),
+            Self::Welcome { map_version: Self::UNHAMPERED } => Self::Hampered(false),
+            other => other,
+        }
+    }
+
     /// If `encoded` is the start of a notice with an update: whether that is only its rest, and its bytes so far.
     pub fn map_so_far(encoded: &[u8]) -> Option<(bool, &[u8])> {
         const MAP_VARIANT: u32 = 1;

@@ -41,6 +41,8 @@ pub enum FrameOf<P> {
     Member(P),
     /// Maps, reports and orders, in the encoding of [`crate::report`].
     Control(P),
+    /// From a middle to a guard, from feature level 2.
+    Reach(Reach),
 }
 
 impl<P> FrameOf<P> {
@@ -71,6 +73,7 @@ impl<P> FrameOf<P> {
             ),
             Self::Ping => FrameOf::Ping,
             Self::Pong => FrameOf::Pong,
+            Self::Reach(reach) => FrameOf::Reach(reach),
             Self::Replica(payload) => FrameOf::Replica(convert(payload)),
             Self::Member(payload) => FrameOf::Member(convert(payload)),
             Self::Control(payload) => FrameOf::Control(convert(payload)),
@@ -86,6 +89,18 @@ impl<P> FrameOf<P> {
 /// From a member to a middle: whether none of its shards has a quorum. It holds until the connection ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Isolated(pub bool);
+
+/// How much of the storage a middle reaches. It holds until the connection ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    /// No member at all.
+    Nothing,
+    /// Some member, but no majority in most swarms.
+    Little,
+    /// A majority of the members, in half of the swarms or more.
+    #[default]
+    Most,
+}
 
 /// One onion's passage over one link, numbered by the node nearer the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

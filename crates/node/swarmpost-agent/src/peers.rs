@@ -38,6 +38,7 @@ pub(crate) fn may_send(from: NodeRole, to: NodeRole, frame: &PeerFrame) -> bool 
         PeerFrame::Forward(..) => matches!((from, to), (Relay, Relay | Storage)),
         PeerFrame::Back(..) => matches!((from, to), (Relay | Storage, Relay)),
         PeerFrame::Replica(_) => matches!((from, to), (Storage, Storage) | (Directory, Directory)),
+        PeerFrame::Reach(_) => matches!((from, to), (Relay, Relay)),
         PeerFrame::Member(_) => matches!((from, to), (Storage, Storage | Relay)),
     }
 }

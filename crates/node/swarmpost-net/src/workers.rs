@@ -83,6 +83,11 @@ impl WorkerLinks {
         Ok((granted < udp::BUFFER_BYTES).then_some((granted as u64, udp::BUFFER_BYTES as u64)))
     }
 
+    /// Whether links over TCP must do without BBR, and so take random loss for congestion.
+    pub fn lack_bbr() -> bool {
+        swarmpost_link::lacks_bbr()
+    }
+
     /// Starts to accept QUIC on `socket`. Links over TCP come by way of a [`crate::Listener`].
     pub fn new(
         key: &SigningKey,
@@ -223,7 +228,7 @@ impl WorkerLinks {
                             Some(start) => start.shorten(notice),
                             None => notice,
                         };
-                        session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice, 0);
+                        session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice.into_sent(), 0);
                         Vec::new()
                     }
                     Some(LinkAction::Down(stream, down)) => {

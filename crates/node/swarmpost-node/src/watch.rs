@@ -39,6 +39,9 @@ impl Watch {
                 "the kernel caps UDP buffers; raise net.core.rmem_max and wmem_max"
             );
         });
+        if is_relay && WorkerLinks::lack_bbr() {
+            tracing::warn!("the kernel refuses BBR, which slows workers on TCP; run `modprobe tcp_bbr`");
+        }
         // A relay keeps nothing there that it cannot do without.
         let mut disk = (!is_relay).then(|| DiskWatch::new(data));
         let (mut told, mut was_ready, mut systemd) = (Machine::default(), false, Systemd::new());

@@ -9,7 +9,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::Duty;
 use swarmpost_service::{Action, Context, LinkAction, stall_limit};
 use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, Route, StreamId};
-use swarmpost_wire::peer::{Back, CircuitId, Forward};
+use swarmpost_wire::peer::{Back, CircuitId, Forward, Reach};
 
 use crate::circuits::{Leg, forward, legs_with};
 use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
@@ -49,6 +49,8 @@ pub struct Guard {
     busy_total: u64,
     /// Those of them that found the guard short of room, and not just their own link.
     pub crowded_total: u64,
+    /// That of its best middle.
+    pub reach: Reach,
 }
 
 /// What one link holds.
@@ -299,7 +301,11 @@ impl Guard {
             asking.untried.clear();
         }
         let mut wait = ANSWER_WAIT_MAX;
-        let usable = |(_, route): &(u8, Route)| may_be_middle(cx, route.middle) && peers.usable(route.middle);
+        // Such a middle would say that the swarm is out, and the worker would believe it.
+        let is_dead_end = |middle| peers.reach(middle) == Reach::Nothing && self.reach > Reach::Nothing;
+        let usable = |&(_, Route { middle, .. }): &(u8, Route)| {
+            may_be_middle(cx, middle) && peers.usable(middle) && !is_dead_end(middle)
+        };
         if let Some((route, Route { middle, header })) =
             std::iter::from_fn(|| asking.untried.pop()).find(usable)
         {

@@ -8,6 +8,7 @@ mod guard;
 mod links;
 mod middle;
 mod peers;
+mod reach;
 mod spare_timer;
 mod token_bucket;
 
@@ -18,7 +19,7 @@ use swarmpost_base::{Moment, NodeId, Now, Random, codec};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
 use swarmpost_wire::link::LinkId;
-use swarmpost_wire::peer::{Isolated, PeerFrame};
+use swarmpost_wire::peer::{Isolated, PeerFrame, Reach};
 use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
 use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers};
@@ -33,6 +34,8 @@ pub struct Relay {
     guard: Guard,
     middle: Middle,
     peers: Peers,
+    /// What it has told the guards, as a middle.
+    reach: Reach,
     exit_by: Option<Moment>,
 }
 
@@ -45,7 +48,14 @@ impl Relay {
     /// A relay whose circuits have known numbers.
     pub fn numbering_circuits_after(base: u32) -> Self {
         let (guard, middle) = (Guard::new(base.into()), Middle::new(base.into()));
-        Self { links: Links::default(), guard, middle, peers: Peers::default(), exit_by: None }
+        Self {
+            links: Links::default(),
+            guard,
+            middle,
+            peers: Peers::default(),
+            reach: Reach::Most,
+            exit_by: None,
+        }
     }
 
     /// As [`Relay::new`], with room for another number of circuits as a middle.
@@ -69,6 +79,7 @@ impl Relay {
             (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
                 self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))
             }
+            (Some(NodeRole::Relay), PeerFrame::Reach(reach)) => self.peers.set_reach(from, reach),
             (Some(NodeRole::Relay), PeerFrame::Back(circuit, frame)) => {
                 self.guard.on_back(cx, &mut self.peers, (from, circuit), frame);
             }
@@ -82,7 +93,7 @@ impl Relay {
                 self.links.open(cx, link, hello).into_iter().for_each(|closed| self.drop_link(cx, closed))
             }
             LinkEvent::Onion(stream, onion) => {
-                if let Some(allowance) = self.links.allowance(cx.now.moment, link) {
+                if let Some(allowance) = self.links.allowance(cx, link) {
                     self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
                 }
             }
@@ -92,6 +103,18 @@ impl Relay {
             }
             LinkEvent::Cancelled(stream) => self.guard.forget(cx, (link, stream)),
             LinkEvent::Closed => self.drop_link(cx, link),
+        }
+    }
+
+    fn review_reach(&mut self, cx: &mut Context<'_>) {
+        if cx.network.roster.duty(cx.me) != Some(Duty::Middle) {
+            self.guard.reach = reach::of_guard(cx, &self.peers);
+            return self.links.set_hampered(cx, reach::is_hampered(cx, &self.peers));
+        }
+        let reach = reach::of_middle(cx, &self.peers);
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            tracing::info!(?reach, "how much of the storage this middle reaches has changed");
+            cx.network.map.relays.keys().for_each(|&node| reach::tell(cx, node, reach));
         }
     }
 
@@ -111,7 +134,12 @@ impl Role for Relay {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
         match event {
             Event::Peer(from, frame) => self.on_frame(cx, from, frame),
-            Event::PeerUp(node) => self.peers.up(cx, node),
+            Event::PeerUp(node) => {
+                self.peers.up(cx, node);
+                if self.reach != Reach::Most {
+                    reach::tell(cx, node, self.reach);
+                }
+            }
             Event::PeerDown(node) => {
                 self.peers.down(node);
                 self.drop_circuits_with(cx, node, false);
@@ -130,6 +158,10 @@ impl Role for Relay {
             tracing::info!(%node, "a node has fallen silent; dropping its circuits");
             self.drop_circuits_with(cx, node, true);
         }
+        self.peers.call_roll_after_loss(cx);
+        if std::mem::take(&mut self.peers.has_changed) {
+            self.review_reach(cx);
+        }
         while let Some(link) = self.guard.link_to_shed() {
             self.links.send_away(cx, link);
             self.drop_link(cx, link);
@@ -144,6 +176,7 @@ impl Role for Relay {
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {
         self.peers.keep(|node| role_of(cx, node).is_some());
+        self.peers.has_changed = true;
         for link in self.links.network_changed(cx) {
             self.drop_link(cx, link);
         }

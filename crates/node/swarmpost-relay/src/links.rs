@@ -7,7 +7,7 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::{Duty, Network, Pass};
 use swarmpost_service::{Action, Context, LinkAction};
-use swarmpost_wire::link::{Hello, LinkId, Notice};
+use swarmpost_wire::link::{Hello, KEEP_ALIVE_GAP, LinkId, Notice};
 
 use crate::{NEVER, token_bucket::TokenBucket};
 
@@ -45,6 +45,7 @@ pub struct Links {
     /// The nodes whose onion keys every worker has been sent.
     announced: BTreeSet<NodeId>,
     stopping: bool,
+    is_hampered: bool,
     turned_away_total: u64,
     /// Those of them that found every place taken.
     pub crowded_total: u64,
@@ -59,6 +60,16 @@ struct Link {
     /// Kept for send links alone.
     used_at: Option<Moment>,
     allowance: Allowance,
+    /// What it was last told.
+    is_hampered: bool,
+}
+
+impl Link {
+    fn tell(&mut self, cx: &mut Context<'_>, id: LinkId, is_hampered: bool) {
+        if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
+            notify(cx, id, Notice::Hampered(is_hampered));
+        }
+    }
 }
 
 impl Links {
@@ -113,14 +124,17 @@ impl Links {
     }
 
     fn admit(&mut self, cx: &mut Context<'_>, id: LinkId, Hello { pass, duty, map_version }: Hello) {
-        notify(cx, id, Notice::Welcome { map_version: cx.network.map.version });
         let old_version = map_version.filter(|version| (1..cx.network.map.version).contains(version));
         let is_held =
             old_version.is_some_and(|from| self.update_from(cx, from).len() > PROMPT_UPDATE_BYTES_MAX);
         self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, id)));
         let used_at = (duty == Duty::Send).then_some(cx.now.moment);
         self.by_last_use.extend(used_at.map(|at| (at, id)));
-        self.open.insert(id, Link { pass, map_version, is_held, used_at, allowance: Allowance::default() });
+        let mut link =
+            Link { pass, map_version, is_held, used_at, allowance: Allowance::default(), is_hampered: false };
+        link.tell(cx, id, self.is_hampered);
+        notify(cx, id, Notice::Welcome { map_version: cx.network.map.version });
+        self.open.insert(id, link);
         self.count(id, 1);
         self.send_map(cx, id);
     }
@@ -136,9 +150,23 @@ impl Links {
         }
     }
 
+    /// A silent send link hears of trouble only with its next onion, since its NAT may have forgotten it.
+    pub fn set_hampered(&mut self, cx: &mut Context<'_>, is_hampered: bool) {
+        if std::mem::replace(&mut self.is_hampered, is_hampered) == is_hampered {
+            return;
+        }
+        tracing::info!(is_hampered, "telling workers whether this guard is cut off or slow");
+        for (&id, link) in &mut self.open {
+            if !is_hampered || link.used_at.is_none_or(|at| cx.now.moment < at + KEEP_ALIVE_GAP) {
+                link.tell(cx, id, is_hampered);
+            }
+        }
+    }
+
     /// Notes an onion. `None` unless the link was admitted.
-    pub fn allowance(&mut self, now: Moment, id: LinkId) -> Option<&mut Allowance> {
-        let link = self.open.get_mut(&id)?;
+    pub fn allowance(&mut self, cx: &mut Context<'_>, id: LinkId) -> Option<&mut Allowance> {
+        let (link, now) = (self.open.get_mut(&id)?, cx.now.moment);
+        link.tell(cx, id, self.is_hampered);
         if let Some(at) = &mut link.used_at {
             self.by_last_use.remove(&(std::mem::replace(at, now), id));
             self.by_last_use.insert((now, id));

@@ -1,4 +1,4 @@
-//! Which nodes are worth sending to. Only those with circuits are pinged, so an idle fleet is quiet.
+//! Which nodes are worth sending to. Until one is lost, only those with circuits are pinged, so an idle fleet is quiet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::NodeRole;
 use swarmpost_service::Context;
-use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::peer::{PeerFrame, Reach};
 
-use crate::{NEVER, role_of};
+use crate::{NEVER, reach, role_of};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
@@ -19,12 +19,18 @@ const PING_AFTER_IDLE: Duration = Duration::from_secs(2);
 const AVOID_AFTER: Duration = Duration::from_millis(1200);
 /// An avoided node's circuits are dropped after this much silence, so that their readers have new mail within 5 s.
 const DROP_AFTER: Duration = Duration::from_millis(3500);
+/// Losses this soon after a roll call are its own findings, and cause no other.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
     watched: BTreeSet<NodeId>,
     checked_at: Moment,
+    /// Whether anything that [`reach`] depends on has changed.
+    pub has_changed: bool,
+    has_lost_one: bool,
+    roll_call_ends: Moment,
 }
 
 #[derive(Default)]
@@ -32,6 +38,8 @@ struct Peer {
     avoided: bool,
     /// Whether it is a member that has said that it has no quorum.
     is_isolated: bool,
+    /// What it has said, if it is a middle.
+    reach: Reach,
     /// When it was last heard, or began to be watched.
     quiet_since: Moment,
     owing_since: Option<Moment>,
@@ -61,6 +69,34 @@ impl Peers {
 
     pub fn set_isolated(&mut self, member: NodeId, is_isolated: bool) {
         self.all.entry(member).or_default().is_isolated = is_isolated;
+        self.has_lost_one |= is_isolated;
+    }
+
+    pub fn reach(&self, middle: NodeId) -> Reach {
+        self.all.get(&middle).map(|peer| peer.reach).unwrap_or_default()
+    }
+
+    pub fn set_reach(&mut self, middle: NodeId, reach: Reach) {
+        self.all.entry(middle).or_default().reach = reach;
+        self.has_changed = true;
+    }
+
+    /// One lost peer may be the first sign of a cut, which idle links would not show for half a minute.
+    pub fn call_roll_after_loss(&mut self, cx: &mut Context<'_>) {
+        let now = cx.now.moment;
+        if !std::mem::take(&mut self.has_lost_one) || now < self.roll_call_ends {
+            return;
+        }
+        self.roll_call_ends = now + ROLL_CALL_TIME;
+        for node in reach::next_hops(cx) {
+            let peer = self.all.entry(node).or_default();
+            if !peer.avoided {
+                if peer.pinged_at.is_none() {
+                    peer.ping(cx, node);
+                }
+                self.watch(node, now);
+            }
+        }
     }
 
     /// The least round trip seen to `node`, or zero.
@@ -86,6 +122,7 @@ impl Peers {
 
     pub fn heard(&mut self, node: NodeId, now: Moment, pong: bool) {
         let peer = self.all.entry(node).or_default();
+        self.has_changed |= peer.avoided;
         (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
         if let Some(since) = peer.timing_since.take_if(|_| pong) {
             peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(now - since));
@@ -93,6 +130,7 @@ impl Peers {
     }
 
     pub fn up(&mut self, cx: &mut Context<'_>, node: NodeId) {
+        self.has_changed = true;
         let peer = self
             .all
             .entry(node)
@@ -104,6 +142,8 @@ impl Peers {
     }
 
     pub fn down(&mut self, node: NodeId) {
+        self.has_changed = true;
+        self.has_lost_one |= self.usable(node);
         self.all.insert(node, Peer { avoided: true, ..Peer::default() });
         self.watched.remove(&node);
     }
@@ -128,6 +168,7 @@ impl Peers {
         self.checked_at = now;
         self.watched.retain(|&node| {
             let peer = self.all.entry(node).or_default();
+            let was_avoided = peer.avoided;
             match peer.pinged_at {
                 Some(_) if stalled => peer.pinged_at = Some(now),
                 Some(at) if now - at >= AVOID_AFTER && now - peer.quiet_since >= DROP_AFTER => {
@@ -143,6 +184,9 @@ impl Peers {
                 None if !in_use(node) => return false,
                 None if now - peer.quiet_since >= PING_AFTER_IDLE => peer.ping(cx, node),
                 None => {}
+            }
+            if peer.avoided && !was_avoided {
+                (self.has_changed, self.has_lost_one) = (true, true);
             }
             true
         });

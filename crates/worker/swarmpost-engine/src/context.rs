@@ -1,6 +1,6 @@
 //! What the two duties share: the worker's guards, what it remembers of them and of its link, and the budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, PublicKey, Random};
@@ -41,6 +41,8 @@ pub(crate) struct Memory {
     held: BTreeMap<RelayKey, Moment>,
     /// Those that only seemed to be of no use.
     passed_over: BTreeMap<RelayKey, Moment>,
+    /// Those that are hampered, and have an idle link on which to say when that ends.
+    pub parked: BTreeSet<RelayKey>,
     links_made: u64,
     /// That of the last handshake, perhaps in an earlier process.
     pub rtt: Duration,
@@ -85,7 +87,8 @@ impl Context<'_> {
 
     pub(crate) fn is_held(&self, key: RelayKey) -> bool {
         let holds = [&self.memory.held, &self.memory.passed_over];
-        holds.iter().any(|holds| holds.get(&key).is_some_and(|&until| until > self.now))
+        self.memory.parked.contains(&key)
+            || holds.iter().any(|holds| holds.get(&key).is_some_and(|&until| until > self.now))
     }
 
     /// When the next of them is free again.
@@ -156,6 +159,7 @@ impl Memory {
             guards: Guards(guards.unwrap_or_default()),
             held: BTreeMap::new(),
             passed_over: BTreeMap::new(),
+            parked: BTreeSet::new(),
             links_made: 0,
             rtt: tx.setting(ROUND_TRIP).unwrap_or_default().unwrap_or(ROUND_TRIP_GUESS),
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),

@@ -49,6 +49,8 @@ pub(crate) struct Dialler {
     next_at: Moment,
     /// The same for a follower without a link.
     follower_at: Moment,
+    /// When the budget can pay for the dial that it last refused.
+    pub affordable_at: Moment,
     /// Whether a person is waiting for the next.
     is_hurried: bool,
     /// Dials since a handshake last finished, or a link was last sound.
@@ -115,6 +117,7 @@ impl Dialler {
     }
 
     pub(crate) fn hurry(&mut self) {
+        self.affordable_at = Moment::default();
         (self.next_at, self.is_hurried) = (self.next_at.min(self.last_at + PATIENCE), true);
     }
 
@@ -129,7 +132,7 @@ impl Dialler {
 
     pub(crate) fn end_search(&mut self, cx: &mut Context) {
         self.dials.drain(..).for_each(|link| cx.close(link));
-        (self.search, self.unfinished_dials) = Default::default();
+        (self.search, self.unfinished_dials, self.affordable_at) = Default::default();
     }
 
     pub(crate) fn take(&mut self, id: LinkId) -> Option<Link> {
@@ -247,6 +250,7 @@ impl Dialler {
         let is_overdue = !lacks_link && cx.now >= self.last_at + OTHER_GUARD_GAP_MAX;
         let claim = if is_sure || self.is_hurried || is_overdue { Claim::Fresh } else { claim };
         if let Err(at) = cx.budget.pay_dial(cx.now, claim, &Vec::from_iter(loans.into_iter().flatten())) {
+            self.affordable_at = at;
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
         }
         if lacks_link && is_promising && is_likely {
@@ -271,10 +275,7 @@ impl Dialler {
         if !cx.has_duty(hello.duty, key) {
             hello.map_version = Some(cx.map_cache.version_to_ask_from());
         }
-        // A dial now and then leaves it out, since a relay of an earlier release hangs up on it.
-        let may_resume =
-            hello.map_version.is_some() && (self.vain_dials < FRESH_DIALS / 2 || cx.random.random());
-        let map_start = if may_resume { cx.map_cache.update_start() } else { Default::default() };
+        let map_start = hello.map_version.map(|_| cx.map_cache.update_start()).unwrap_or_default();
         cx.out.push(Output::Dial { link, target, hello, twice, tcp: inquiry.is_udp_blocked(), map_start });
         Some(cx.now + timing::handshake(rtt))
     }

@@ -68,6 +68,8 @@ pub(crate) struct Link {
     pub has_brought_map: bool,
     /// The relay has asked the worker to go elsewhere, or its stream has stopped.
     pub leaving: bool,
+    /// The guard has said that another may reach more of the network.
+    pub is_hampered: bool,
     pub heard_at: Moment,
     /// When the guard last showed that it hears the worker.
     pub reached_at: Moment,
@@ -113,6 +115,7 @@ impl Link {
             has_answered: false,
             has_brought_map: false,
             leaving: false,
+            is_hampered: false,
             heard_at: now,
             reached_at: now,
             asked_at: now,

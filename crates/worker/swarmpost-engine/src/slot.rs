@@ -2,6 +2,8 @@
 //!
 //! A link that is in doubt stays in use until another has proved better, so a false alarm costs only probes.
 
+mod parked;
+
 use std::time::Duration;
 
 use rand::RngExt;
@@ -9,12 +11,13 @@ use swarmpost_base::Moment;
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Hello, LinkId, Obstacle};
 
+use self::parked::Parked;
 use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
 use crate::grace::Grace;
 use crate::link::{Link, Owed, Trouble};
-use crate::timing::{self, HOLD, MEMORY, PATIENCE, PROBE_GAP, SLACK, TRY_GAP_MAX};
+use crate::timing::{self, HOLD, MEMORY, PATIENCE, PAUSE, PROBE_GAP, SLACK, TRY_GAP_MAX};
 
 pub(crate) struct GuardSlot {
     duty: Duty,
@@ -22,6 +25,7 @@ pub(crate) struct GuardSlot {
     pub link: Option<Link>,
     /// One that is up, and has not taken its place.
     standby: Option<Link>,
+    parked: Parked,
     /// Present while the link is in trouble, or is wanted and lacking.
     inquiry: Option<Inquiry>,
     /// The guards that the inquiry began with.
@@ -62,6 +66,7 @@ impl GuardSlot {
             duty,
             link: None,
             standby: None,
+            parked: Parked::default(),
             inquiry: None,
             known_guards: Vec::new(),
             dialler: Dialler::default(),
@@ -78,6 +83,7 @@ impl GuardSlot {
         self.link
             .iter_mut()
             .chain(&mut self.standby)
+            .chain(&mut self.parked.links)
             .chain(&mut self.dialler.dials)
             .find(|link| link.id == id)
     }
@@ -109,6 +115,7 @@ impl GuardSlot {
     /// Hangs up. A link that was let in was worth its dial.
     pub(crate) fn close(&mut self, cx: &mut Context) {
         self.end_search(cx);
+        self.parked.close(cx);
         if let Some(link) = self.link.take() {
             if link.is_welcome {
                 cx.budget.refund_dial();
@@ -150,6 +157,7 @@ impl GuardSlot {
 
     pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: &Obstacle) {
         self.standby.take_if(|link| link.id == id);
+        self.parked.forget(cx, id);
         if self.dialler.take(id).is_some() {
             if *obstacle == Obstacle::NoRoute {
                 // Nothing has left the device.
@@ -180,7 +188,10 @@ impl GuardSlot {
         self.dialler.is_following = setting.is_following;
         let trouble = self.link.as_ref().and_then(|link| {
             let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
-            link.trouble(now, owed).or(is_unproved.then_some(Trouble::Silent))
+            let is_needed = self.duty == Duty::Read || setting.is_awaited || owed.anything;
+            link.trouble(now, owed)
+                .or((link.is_hampered && is_needed).then_some(Trouble::Useless))
+                .or(is_unproved.then_some(Trouble::Silent))
         });
         if trouble.is_some() || self.link.is_none() && setting.is_wanted {
             self.search(cx, setting, trouble);
@@ -194,6 +205,7 @@ impl GuardSlot {
                 }
             }
             self.end_search(cx);
+            self.parked.close(cx);
             self.watch_pulse(cx, owed);
         }
         if let Some(link) = &mut self.link {
@@ -230,6 +242,10 @@ impl GuardSlot {
             // An outage makes a good guard seem useless, and that one may be the only other.
             cx.pardon();
         }
+        // A guard that still takes onions is not given up for one that is hampered.
+        let is_choosy =
+            !is_silent && self.link.as_ref().is_some_and(|link| !link.leaving && !link.is_silent(now, owed));
+        self.review_parked(cx, is_choosy);
         let mut inquiry = self.inquiry.take().unwrap_or_else(|| {
             self.known_guards = self.guards(cx);
             Inquiry::new(now, !is_silent || cx.is_flapping())
@@ -239,7 +255,11 @@ impl GuardSlot {
         self.grace.is_standing_still = silent.is_some_and(|link| link.is_in_tcp_transfer(owed));
         let longest = if setting.is_following { timing::REST } else { HOLD };
         // TCP sends a lost packet again only after a timeout, while knocks pass at once.
-        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty).min(longest).max(rtt);
+        let grace = self.grace.length(inquiry.since, self.duty).min(longest);
+        // A follower has no time to sit a standstill out again, if it was late to notice it.
+        let paused_at = silent.filter(|_| setting.is_following).map(|link| link.heard_at + PAUSE.max(rtt));
+        let grace_until =
+            (paused_at.into_iter().fold(inquiry.since, Moment::min) + grace).max(inquiry.since + rtt);
         if self.grace.is_standing_still && now < grace_until {
             (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
             return;
@@ -269,13 +289,13 @@ impl GuardSlot {
             other_dialled_at: setting.other_dialled_at,
             twice,
         };
-        let mut timers = vec![cx.next_release(), dash_at];
+        let mut timers = vec![cx.next_release(), dash_at, self.parked.keep_alive(cx)];
 
         let mut has_successor = false;
         if let Some(standby) = &self.standby {
             let is_guard = cx.is_guard(self.duty, standby.key);
-            let can_serve =
-                !standby.leaving && (is_guard || standby.is_welcome && cx.has_duty(self.duty, standby.key));
+            let can_serve = !standby.leaving
+                && (is_guard && !is_choosy || standby.is_welcome && cx.has_duty(self.duty, standby.key));
             let busy_until = self.dialler.busy_until(&inquiry, rtt);
             has_successor = can_serve && (is_guard || self.dialler.are_guards_ruled_out(cx, &need));
             if has_successor && verdict == Verdict::GuardDead && (is_guard || busy_until <= now) {
@@ -318,20 +338,42 @@ impl GuardSlot {
                 () if inquiry.is_light_round(now) => self.dialler.guard_doors(cx, &need),
                 () => self.dialler.doors(cx, &need),
             };
+            // A hampered guard is known to be there, and needs no witness.
+            let is_known = is_choosy && self.link.as_ref().is_some_and(|link| link.is_hampered);
+            let has_question = !is_known
+                || !relays.is_empty() && now >= self.dialler.affordable_at
+                || self.standby.is_some()
+                || inquiry.cut_off_at(rtt).is_some();
             // A guard that is only of no use still shows that the worker's own link works.
             let own = self.standby.iter().chain(self.link.iter().filter(|_| !is_silent));
-            let links = own.map(|link| (link.id, link.tcp)).chain(setting.witness).collect();
-            tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
+            let links =
+                own.map(|link| (link.id, link.tcp)).chain(setting.witness.filter(|_| !is_known)).collect();
             let is_followers = self.dialler.is_followers() && trouble != Some(Trouble::Useless);
-            inquiry.ask(
-                cx,
-                Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent(), is_followers },
-            );
+            if has_question {
+                tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
+                inquiry.ask(
+                    cx,
+                    Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent(), is_followers },
+                );
+            }
         }
         timers.extend([Some(inquiry.round_at), Some(self.dialler.busy_until(&inquiry, rtt))]);
         timers.extend([inquiry.cut_off_at(rtt), Some(inquiry.since + timing::outage(rtt))]);
         self.timer = timers.into_iter().flatten().filter(|&at| at > now).min();
         self.inquiry = Some(inquiry);
+    }
+
+    /// Parks a standby that is no better than the link, and brings back a parked one that is.
+    fn review_parked(&mut self, cx: &mut Context, is_choosy: bool) {
+        let is_no_better = |link: &Link| is_choosy && link.is_hampered;
+        if let Some(link) = self.standby.take_if(|link| is_no_better(link)) {
+            self.parked.add(cx, self.duty, link);
+        }
+        if self.standby.as_ref().is_none_or(|link| !cx.is_guard(self.duty, link.key))
+            && let Some(link) = self.parked.take(cx, |link| !is_no_better(link))
+        {
+            self.standby.replace(link).into_iter().for_each(|stranger| cx.close(stranger));
+        }
     }
 
     fn adopt(&mut self, cx: &mut Context, trouble: Option<Trouble>) {

@@ -143,6 +143,15 @@ impl GuardSlots {
                 cx.hold(link.key, Duration::from_millis(retry_after_ms.into()));
             }
             Notice::WrongDuty => (link.leaving, cx.memory.map_checked_at) = (true, Some(cx.now)),
+            Notice::Hampered(is_hampered) => {
+                link.is_hampered = is_hampered;
+                if !is_hampered {
+                    link.note_middle_heard(cx.now, 0);
+                } else if self.slots.iter().flat_map(|slot| &slot.link).any(|link| link.id == id) {
+                    // Those that only seemed to be of no use are now the best hope.
+                    cx.pardon();
+                }
+            }
             Notice::Idle => {
                 self.spare_link_at = Some(Moment(u64::MAX));
                 self.on_closed(cx, id, Obstacle::HungUp);
@@ -184,7 +193,7 @@ impl GuardSlots {
     pub(crate) fn heeds_outbox(&self) -> bool {
         self.online_at.is_some()
             && (self.slots[place(Duty::Read)].is_closed()
-                || self.link(Duty::Send).is_none_or(|link| link.tcp))
+                || self.link(Duty::Send).is_none_or(|link| link.tcp || link.is_hampered))
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, owed: [Owed; 2], has_outbox: bool) {

@@ -24,6 +24,8 @@ const SLICE_BYTES_MAX: usize = TCP_BATCH_BYTES + 32;
 const SLICES_READ_MAX: usize = 64;
 /// What two samples of one round trip may differ by, beyond half of it.
 const JITTER: Duration = Duration::from_millis(50);
+/// A link that has carried only its hello may be silent for this long. A worker can hold four, through a whole outage.
+const UNUSED_PING_AFTER: Duration = Duration::from_secs(80);
 
 #[derive(Serialize, Deserialize)]
 enum Slice {
@@ -158,7 +160,8 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             if self.heard.elapsed() > SILENCE_MAX {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            if self.end == End::Worker {
+            let is_unused = self.slices_up <= 1 && self.heard.elapsed() < UNUSED_PING_AFTER;
+            if self.end == End::Worker && !is_unused {
                 self.ping();
             }
             self.timer.as_mut().reset(Instant::now() + KEEP_ALIVE_GAP);

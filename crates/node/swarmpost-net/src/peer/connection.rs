@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::task::ready;
@@ -15,6 +15,7 @@ use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_service::Event;
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
+use tokio::sync::SemaphorePermit;
 
 use super::process::{DISPLACED_WAIT, Process, Remote};
 use super::{Link, Local, Queue, batch};
@@ -27,6 +28,8 @@ pub const GREETING_BYTES_MAX: usize = 64;
 /// Enough to fill TLS's buffer, which looks at every piece that it is offered.
 const PIECES_MAX: usize = 128;
 const CONNECT_WAIT: Duration = Duration::from_secs(3);
+/// A dial that nothing has answered for this long gives up its turn, so that the living do not queue behind the dead.
+const TURN_WAIT: Duration = Duration::from_millis(250);
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_GAP: Duration = Duration::from_secs(5);
@@ -109,10 +112,14 @@ pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
 
 impl Link {
     /// `None` if the peer is dialling too, and has the right of way.
-    pub(super) async fn dial(&self, purpose: Purpose) -> io::Result<Option<Open>> {
+    pub(super) async fn dial(
+        &self,
+        purpose: Purpose,
+        mut turn: Option<SemaphorePermit<'_>>,
+    ) -> io::Result<Option<Open>> {
         self.local.dials.fetch_add(1, Ordering::Relaxed);
         let stamp = self.local.stamp();
-        let (mut stream, address) = self.connect(purpose).await?;
+        let (mut stream, address) = self.connect(purpose, &mut turn).await?;
         let greeting = async {
             frame::write(&mut stream, &stamp).await?;
             frame::read(&mut stream, GREETING_BYTES_MAX).await
@@ -131,14 +138,25 @@ impl Link {
     /// The process that answers at the peer's address, if one does.
     pub(super) async fn who_answers(&self) -> Option<Process> {
         // Boxed, so that an idle link does not carry a handshake's memory.
-        let (mut stream, _) = Box::pin(self.connect(Purpose::Who)).await.ok()?;
+        let (mut stream, _) = Box::pin(self.connect(Purpose::Who, &mut None)).await.ok()?;
         within(HANDSHAKE_WAIT, frame::read(&mut stream, GREETING_BYTES_MAX)).await.ok()
     }
 
     /// Connects to whichever process proves the peer's key at its address in the roster.
-    async fn connect(&self, purpose: Purpose) -> io::Result<(Box<Stream>, SocketAddr)> {
+    async fn connect(
+        &self,
+        purpose: Purpose,
+        turn: &mut Option<SemaphorePermit<'_>>,
+    ) -> io::Result<(Box<Stream>, SocketAddr)> {
         let contact = lock(&self.wishes).contact.ok_or_else(not_admitted)?;
-        let socket = within(CONNECT_WAIT, TcpStream::connect(contact.address)).await?;
+        let mut connecting = pin!(within(CONNECT_WAIT, TcpStream::connect(contact.address)));
+        let socket = match tokio::time::timeout(TURN_WAIT, &mut connecting).await {
+            Ok(socket) => socket?,
+            Err(_) => {
+                *turn = None;
+                connecting.await?
+            }
+        };
         socket.set_nodelay(true)?;
         keep_alive(&socket, purpose)?;
         let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);

@@ -26,7 +26,7 @@ pub async fn send(link: Arc<Link>) {
 }
 
 async fn send_until_idle(link: &Link) -> io::Result<()> {
-    let open = link.dial(Purpose::Copy).await?.ok_or(io::ErrorKind::InvalidData)?;
+    let open = link.dial(Purpose::Copy, None).await?.ok_or(io::ErrorKind::InvalidData)?;
     let stream = Shared(Mutex::new(open.stream));
     let writing = async {
         while timeout(IDLE_MAX, link.copy.filled()).await.is_ok() {

@@ -68,7 +68,7 @@ pub async fn run(link: Arc<Link>) {
 async fn open(link: &Link, failures: u32) -> io::Result<Open> {
     let start = Instant::now();
     let backoff = backoff(failures);
-    let _permit = loop {
+    let turn = loop {
         let warm = {
             let wishes = lock(&link.wishes);
             wishes.warm && wishes.contact.is_some()
@@ -90,7 +90,7 @@ async fn open(link: &Link, failures: u32) -> io::Result<Open> {
     };
     // When both dial at once, the dial of the lower key wins.
     let right_of_way = lock(&link.wishes).contact.is_some_and(|peer| link.local.key < peer.key);
-    let mut dial = Box::pin(link.dial(Purpose::Live));
+    let mut dial = Box::pin(link.dial(Purpose::Live, turn));
     loop {
         tokio::select! {
             dialled = &mut dial => match dialled? {

@@ -4,6 +4,7 @@ mod five_seconds;
 mod floods;
 mod resuming;
 mod returns;
+mod sites;
 mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};

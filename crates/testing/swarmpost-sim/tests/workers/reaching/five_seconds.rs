@@ -467,10 +467,8 @@ fn a_follower_finds_the_one_guard_that_reaches_the_middles_again_within_seven_mi
     }
 }
 
-/// To the follower that looks as if every middle were down, and its budget allows another guard only every few minutes.
 #[test]
-#[should_panic(expected = "waited 120s for the text")]
-fn open_n960_one_of_its_guards_reaches_the_middles_again() {
+fn one_of_its_guards_reaches_the_middles_again() {
     assert_all_within_five_seconds((0..6).map(|phase| {
         let (mut world, alice) = scene(1170 + u64::from(phase), 9, 5);
         let (guards, middles) = (relays(&world, Duty::Read), relays(&world, Duty::Middle));
@@ -481,10 +479,8 @@ fn open_n960_one_of_its_guards_reaches_the_middles_again() {
     }));
 }
 
-/// Such a middle says that the swarm is out, which ends the follower's round.
 #[test]
-#[should_panic(expected = "over five seconds")]
-fn open_n1121_a_swarm_returns_while_two_of_three_middles_are_cut_off_from_it() {
+fn a_swarm_returns_while_two_of_three_middles_are_cut_off_from_it() {
     assert_all_within_five_seconds((0..12).map(|phase| {
         let (mut world, alice) = scene(1200 + u64::from(phase), 9, 5);
         let members = world.nodes(NodeRole::Storage);

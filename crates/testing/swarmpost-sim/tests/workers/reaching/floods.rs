@@ -170,8 +170,8 @@ fn all_loans_together_while_relays_are_down() {
 
 #[test]
 fn all_loans_together_over_udp_while_the_middles_are_down() {
-    for (seed, has_mail) in [(982, false), (982, true), (983, true)] {
-        let mut world = world(seed, 9, 5);
+    for (seed, has_mail, count) in [(984, true, 30), (982, false, 9), (982, true, 9), (983, true, 9)] {
+        let mut world = world(seed, count, 5);
         let Scene { alice, bob, .. } = follower_of(&mut world, 10);
         world.set_online(bob, false);
         relays(&world, Duty::Middle).into_iter().for_each(|node| world.kill(node));
