@@ -13,6 +13,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Tests that judged luck](limits-and-luck.md)
 - [Telling a dead guard from a bad link](failure-detector.md)
 - [One budget for failure, and knocks before dials](knocks-and-budget.md)
+- [Leaving a guard that is cut off or slow](hampered-guards.md)
 - [Retries: who repeats a lost request, and when](retries.md)
 - [Followers: noticing a dead hop in five seconds, on 40 kB an hour](followers.md)
 - [What TCP hides: uploads without acknowledgments, and back-off after a partition](silent-tcp.md)
@@ -132,8 +133,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
-- [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
-- [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 
 ### Partly fixed
@@ -159,7 +158,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
 - [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
@@ -167,6 +165,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Fixed
 
+- [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
+- [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
+- [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [A second `accept-loss` blanked a message that a running survivor held](bug-K1-second-accept-loss.md)

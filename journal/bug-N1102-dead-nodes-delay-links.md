@@ -1,6 +1,6 @@
 # N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause**, by reading. A node makes 128 dials at once to peers that nothing is waiting for, in one queue, and one to a silent address takes 3 s. A restarted member waits its turn behind the dead.
 
-**No fix was tried.** Peers that were up lately could go first.
+**Fix.** The queue is there to spread handshakes, and a silent address makes none. So a dial gives up its turn after 250 ms without an answer, and goes on waiting outside it. The longest send then took 0.1 s.
+Putting peers that were up lately first would not have helped a member that had been off for a minute. A frozen process, whose host still accepts connections, keeps its turn for 10 s.
 
-**Test**, expected to fail: `regressions/record/dark_site_delays_links`.
+**Test.** `regressions/record/dark_site_delays_links`.

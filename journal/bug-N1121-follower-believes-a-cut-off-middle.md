@@ -1,6 +1,6 @@
 # N1121: after a swarm's outage, a follower believes a middle that is cut off from storage
 
-Status: open
+Status: fixed
 
 **Found by** the tester of links (a model).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Such a middle says that the whole swarm is out. Since K29's fix that ends a follower's round, and the next is 3.9 s later.
 
-**No fix was tried.** To the middle, this looks like a swarm that is down. Asking each middle in every round would keep the five seconds, at several times the 0.7 MB an hour that a round costs now.
+**Fix.** A middle that reaches no member [tells the guards](hampered-guards.md), which skip it while another does better. Asking each middle in every round would have cost several times the 0.7 MB an hour of one.
 
-**Tests**, expected to fail: `open_n1121_…` in the simulator's `reaching::five_seconds`, and `regressions/links/bad_middle_after_outage`.
+**Tests.** `a_swarm_returns_while_two_of_three_middles_…` in the simulator's `reaching::five_seconds`, and `regressions/links/bad_middle_after_outage`.

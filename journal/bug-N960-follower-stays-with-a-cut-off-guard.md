@@ -1,6 +1,6 @@
 # A follower stays with a guard that reaches no middle, though another does again
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the fixer of links (a model), who was looking for back-offs that outlast the five seconds. It has been seen only in the simulator.
 
@@ -15,6 +15,7 @@ Status: partly fixed
 **Tried**, over TCP. The same loan took a follower with mail to send to 1.12 MB an hour, and to 1.05 if any other loan put it off. One with nothing to send spent 1.02. So over TCP the wait is as it was.
 
 **Tried**, for five seconds. A follower took such a link for none, and dialled its guards in turn every 3.9 s. Mail then took up to 8.5 s, and any outage of the middles cost every follower 8.4 MB an hour, in handshakes at the guards. That keeps neither promise, and was undone.
-A fix needs a knock that only a guard with a middle answers, or idle links to all three guards and a notice on them. Both change the protocol.
 
-**Tests.** `a_follower_finds_the_one_guard_…`, in the simulator's `reaching::five_seconds`. `open_n960_…` beside it is expected to fail. `floods::all_loans_together_over_udp_…` holds the cost.
+**Second fix.** Guards [say when they are cut off, and when that ends](hampered-guards.md). The follower keeps an idle link to each of its three meanwhile.
+
+**Tests.** `one_of_its_guards_reaches_…`, in the simulator's `reaching::five_seconds`. `floods::all_loans_together_…` hold the cost.

@@ -9,10 +9,10 @@ Both come from the state of links, so they name no destination. A worker with a 
 
 | in the simulator, unless marked | before | after |
 |---|---|---|
-| real processes: workers who could not send or fetch in 40 s | 55 of 480, in a larger trial | 0 of 24 |
+| real processes: workers who could not send, and could not fetch, in 40 s | 2 and 8 of 24 | none |
 | a text each way, from the moment of the cut, 16 seeds | | 2.8 to 7.2 s |
 | one of three cut-off guards reaches the middles again | up to 343 s | under 5 s |
-| an hour without middles, for a follower over UDP | 0.81 MB | 0.74 MB; 0.83 with mail to send |
+| an hour without middles, for a follower over UDP | 0.81 MB | 0.74 MB. With mail to send 0.83, and 0.99 over TCP or with 30 relays |
 
 ## Options
 
@@ -49,4 +49,4 @@ This is done only for a guard that knows its own trouble. `Retry`, the loans and
 - **Start with the guard's state.** `held`, `passed_over`, `parked` and `Dialler::tried` are four tables about one thing, and `pardon` clears one of them from five places. Make them one enum for each relay.
 - **An inquiry never forgets its answers.** After a long one, a moment's silence convicts the guard. A new trouble should start a new inquiry.
 - **`Loan::OtherGuard` is still needed** to dial again when an idle link ends, and for guards that say nothing.
-- **Run `floods::all_loans_…` first.** They are within a tenth of their limit, and caught every costly mistake above. `RUST_LOG=swarmpost_engine=debug` on one test shows why.
+- **Run `floods::all_loans_…` first.** Two are within 2% of their limit, and caught every costly mistake above. `RUST_LOG=swarmpost_engine=debug` on one test shows why.
