@@ -132,6 +132,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
+- [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 

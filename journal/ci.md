@@ -15,7 +15,7 @@ One run of all 351 on 0.4.0's release build, ten at once, on 32 cores at a load 
 | Right, or wrong as `open.toml` expects | 350 |
 | No verdict | `device/closed_group_loses_last_posts` |
 
-That one stops at its first lost post. Since its bug was fixed it plays all twelve rounds, which outlast the kit's alarm of 420 s, so it could not pass. Given more time, it found that its followers no longer lagged, since 150 posts took 27 s. It now posts faster, and has a longer alarm. None of three faster ways to post showed the bug on 0.3.0, in one run each, so the simulator's test of N261 is the real guard.
+That one stops at its first lost post. Since its bug was fixed it plays all twelve rounds, which outlast the kit's alarm of 420 s, so it could not pass. Given more time, it found that its followers no longer lagged, since 150 posts took 27 s. It now has a longer alarm. None of three faster ways to post showed the bug on 0.3.0, in one run each. [The original way does](second-reading.md), so it stays.
 
 We had feared that many scripts would be stale, or fail under load. In that run none did. They mostly wait, so they can far outnumber the cores.
 

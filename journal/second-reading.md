@@ -8,12 +8,12 @@ This was reading, except where a run is named.
 
 | | What was lost | Now |
 |---|---|---|
-| `device/closed_group_loses_last_posts` | Posting in bursts, it passed on 0.3.0, which has the bug. The original had not been tried there, and lost 75 posts in round 6 of its first run | The original's twelve rounds come first. Bursts follow only if the followers seldom lagged |
+| `device/closed_group_loses_last_posts` | Posting in bursts, it passed on 0.3.0, which has the bug. The original had not been tried there, and lost 75 posts in round 6 of its first run | The original's twelve rounds come first. Bursts follow only if the followers seldom lagged. It passed in 400 s, with no burst |
 | The groups' stories | Once one device cancelled held posts, every cancelled post on any device was excused. Nothing asked why the posts were held | Only that device's are excused, and its owner must have been the subject of a removal or a leave. Seeds 0 to 39 pass |
 | `groups/old_poster_outruns_lost_removal` | Nodes refuse every post by 0.3.0, so its one look for a leak could not fail | It looks after the upgraded poster has synced, and again after the vouch |
 | `links/cut_link_moves_the_lock` | It passed if it saw no owner at all | That is no verdict |
 | The satellite test of 25 groups | Two ceilings and a median rose, though [0.4.0 kept them](limits-and-luck.md) | They are back, on 32 seeds |
-| The known issues | K17, K41 and K4's later disk had left the list, though part of each remains | Listed again |
+| The known issues | K17, K41 and K4's later disk had left the list, though part of each remains. Five faults on throttled links were never on it | All are listed |
 | The promise that mail goes early only by `drop` or `--yes` | An entry that is damaged everywhere is now given up unasked | It says so |
 
 ## Tests that follow a real cost

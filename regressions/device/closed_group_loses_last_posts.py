@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Every saved post of a group that is then closed reaches a member who runs `sync` beside a follower on a slow link.
-Promise: B1, G1, W3. It is a race, so six members try, in up to twelve groups. Control: each is renamed, not closed."""
+Promise: B1, G1, W3. It is a race, so six members try, in twelve groups or more. Control: each is renamed, not closed."""
 
 import signal
 import socket
@@ -29,7 +29,8 @@ class Trickle(Link):
 up()
 admin, members = Worker(), [Worker() for _ in range(MEMBERS)]
 lagged = 0
-for number in range(1, ROUNDS + 1):
+# On a busy machine the followers keep up. Further rounds then post in bursts.
+for number in range(1, 2 * ROUNDS + 1):
     name = f"team{number}"
     admin("group", "create", name, *(member.address for member in members), "--wait").must()
     each(lambda member: member("sync").must(), members)
@@ -39,10 +40,13 @@ for number in range(1, ROUNDS + 1):
         "no follower works",
     )
     posts = [noise(150) for _ in range(POSTS)]
-    # Sent one by one, they come no faster than the followers read.
-    for post in posts:
-        admin("send", name, post, "--timeout", 0).must()
-    admin("sync").must()
+    if number <= ROUNDS:
+        # The bug has only been seen with posts that are saved one by one.
+        need(all(each(lambda post: admin.send(name, post), posts, 2)), "a post was not saved")
+    else:
+        for post in posts:
+            admin("send", name, post, "--timeout", 0).must()
+        admin("sync").must()
     admin("group", *(["rename", name, f"{name}x"] if CONTROL else ["leave", name, "--close"]), "--wait").must()
     behind = [len(set(posts) - set(one.texts())) for one in followers]
     lagged += min(behind) > 5
@@ -52,7 +56,7 @@ for number in range(1, ROUNDS + 1):
     codes += [member(command).code for member in members for command in ("sync", "fetch")]
     histories = [member("history", name + "x" * CONTROL, "--limit", 999).must().lines("message") for member in members]
     lacking = [len(set(posts) - {line["text"] for line in lines}) for lines in histories]
-    if any(lacking):
+    if any(lacking) or (number >= ROUNDS and lagged > ROUNDS / 2):
         break
 need(any(lacking) or lagged > ROUNDS / 2, "the followers seldom lagged")
 fresh = members[lacking.index(max(lacking))].restored().fetch(30)
