@@ -22,7 +22,7 @@ Each cost is deliberate, and in the changelog.
 
 - **The planner's bounds** rose by two thirds for fleets with no sites, which is every upgraded fleet until they are named. The old bounds hold with sites.
 - **`a_second_device_is_told_whether_…`** now expects a dropped long text to return when it is resent. That is N934's fix.
-- **Stories vouch after an undeclared restore.** Posts used to go on without the admins. A resent post that waits makes `sync` exit with 4, not 3.
+- **Stories vouch after an undeclared restore.** Posts used to go on without the admins. In the audit's `lost_removal`, the poster must now run `group join`. A resent post that waits makes `sync` exit with 4, not 3.
 - **The rolling upgrade starts from 0.4.0,** since upgraded nodes take no posts from 0.2.0 or 0.3.0.
 - **`open_k42_…`** asked for the strangers' file budget to cover text. Its successor has a fixed budget for unseen text alone, so a follower that prints everything has none.
 
@@ -37,4 +37,6 @@ Each cost is deliberate, and in the changelog.
 ## Still weaker
 
 - `sync_does_not_succeed_while_…` forced one interleaving. It now races twelve syncs.
+- The audit's stories no longer check where a message that a loss may have taken stands among other authors' mail. Two devices can now differ on that.
+- `links/tcp_without_bbr_crawls` is unchanged, but a warning in the log satisfies it. A relay without BBR is no faster.
 - The other ceilings of the [tests that judged luck](limits-and-luck.md) are higher for a single run. 0.4.0 breaks the old ones on other seeds, and the means now have limits.
