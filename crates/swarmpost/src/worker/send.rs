@@ -10,7 +10,7 @@ use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, Line, LineState, Unqueued};
 use swarmpost_client::{Error, Handle, Loss, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
-use swarmpost_envelope::{location, without_metadata};
+use swarmpost_envelope::{is_container, location_warning, without_metadata};
 use tokio::time::Instant;
 
 use super::{link, owed, session::Session, words};
@@ -45,7 +45,7 @@ pub struct Send {
     /// Attach a picture without its metadata, and scaled down, most often to 1,280 pixels, if it is a still JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
     photo: Option<PathBuf>,
-    /// Let --file send a picture or video that may say where it was taken
+    /// Let --file send a picture or video that may say where it was taken, or a document or archive that may hold one
     #[arg(long, requires = "files", conflicts_with = "photo")]
     keep_location: bool,
     /// Have --file send a picture or video at its full size, but without its metadata
@@ -320,7 +320,14 @@ pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
             anyhow::anyhow!("cannot send {} as a photo: {error}. --file sends it as it is", path.display())
         })?,
         (None, Some(path)) if send.remove_location => {
-            let bare = without_metadata(&read(path, MESSAGE_LIMIT)?);
+            let original = read(path, MESSAGE_LIMIT)?;
+            anyhow::ensure!(
+                !is_container(&original),
+                "cannot remove the location from {}: pictures inside a document or archive cannot be changed \
+                 safely, so nothing was sent. Without --remove-location it goes if it holds no location",
+                path.display()
+            );
+            let bare = without_metadata(&original);
             let failed =
                 |error| anyhow::anyhow!("cannot remove the location from {}: {error}", path.display());
             Message::file(name(path), bare.map_err(failed)?)
@@ -328,11 +335,16 @@ pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
         (None, Some(path)) => Message::file(name(path), read(path, MESSAGE_LIMIT)?),
         (None, None) => Message::default(),
     };
-    if let Some(warning) = location(&attached.data).warning().filter(|_| !send.keep_location) {
+    if let Some(warning) = location_warning(&attached.data).filter(|_| !send.keep_location) {
         let named = attached.file_name.filter(|_| send.file.len() > 1).unwrap_or("this file".into());
+        let remedy = if is_container(&attached.data) {
+            "A copy that is saved without the pictures, and with no password, can go"
+        } else {
+            "--photo, or --file with --remove-location, sends it without its metadata"
+        };
         anyhow::bail!(
-            "{named} {warning}. Its recipient would learn that. --photo, or --file with --remove-location, \
-             sends it without its metadata, and --file with --keep-location sends it as it is"
+            "{named} {warning}. Its recipient would learn that. {remedy}, and --file with --keep-location \
+             sends it as it is"
         );
     }
     Ok(attached)

@@ -61,5 +61,6 @@ checks! {
     a_signed_envelope_with_any_content_is_refused_or_within_the_limits: Envelopes, 2000;
     packed_bytes_are_refused_or_unpack_within_their_length: PackedBytes, 2000;
     any_picture_is_refused_or_gets_a_preview: Pictures, 500;
+    any_document_is_judged_and_never_rewritten: Documents, 3000;
     no_group_notice_stops_a_mailbox: GroupNotices, 500;
 }

@@ -55,6 +55,28 @@ fn a_video_or_an_iphones_picture_goes_without_its_location_unless_told_otherwise
 }
 
 #[test]
+fn a_document_with_a_photos_position_goes_only_when_told_to() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../worker/swarmpost-pack/tests/samples/documents");
+    for kind in ["pdf", "docx", "xlsx", "pptx", "odt", "doc", "xls"] {
+        let path = format!("{samples}/located.{kind}");
+        alice.fails(&["send", &bob.address, "--file", &path], 2, "holds a picture or video that says where");
+        alice.fails(&["send", &bob.address, "--file", &path, "--remove-location"], 2, "nothing was sent");
+    }
+    let (plain, located, cut) =
+        (format!("{samples}/plain.docx"), format!("{samples}/located.docx"), world.path("cut.docx"));
+    fs::write(&cut, &fs::read(&plain).unwrap()[..9000]).unwrap();
+    alice.fails(&["send", &bob.address, "--file", &plain, &cut], 2, "cut.docx has parts that cannot be read");
+    assert!(alice.json(&["outbox"]).is_empty());
+
+    alice.ok(&["send", &bob.address, "--file", &plain, "--wait"]);
+    alice.ok(&["send", &bob.address, "--file", &located, "--keep-location", "--wait"]);
+    let got: Vec<_> = bob.json(&["fetch"]).iter().map(contents).collect();
+    assert!(got == [plain, located].map(|path| fs::read(path).unwrap()));
+}
+
+#[test]
 fn a_report_crosses_the_link_compressed_unless_that_is_turned_off() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));

@@ -2,7 +2,7 @@
 
 use std::fs::{File, TryLockError};
 
-use swarmpost_envelope::location;
+use swarmpost_envelope::location_warning;
 
 use crate::home::private;
 use crate::requests::{CountTries, GetUnqueued, ListUnqueued, NoteProblem, QueuePrepared};
@@ -71,7 +71,7 @@ fn pack(message: Message, how: Preparation) -> Result<Packed, Problem> {
                 .map_err(|error| problem(format!("{error}. “Original” sends it as it is.")))?;
             Message { text: message.text, urgent: message.urgent, ..photo }
         }
-        (Some(_), Preparation::Original) if let Some(warning) = location(&message.data).warning() => {
+        (Some(_), Preparation::Original) if let Some(warning) = location_warning(&message.data) => {
             return Err(Problem { text: format!("this file {warning}."), is_location: true });
         }
         _ => message,

@@ -30,6 +30,6 @@ pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, Seal
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
 pub use swarmpost_pack::{
-    Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, location,
-    without_metadata,
+    Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, is_container,
+    location, location_warning, without_metadata,
 };

@@ -26,14 +26,7 @@ pub(crate) fn family(file: &[u8]) -> Family {
     use FileFormat::*;
     // A table may start with the letters that some format does, but has no zero in it.
     if memchr(0, file).is_none() {
-        let start = &file[..file.len().min(SVG_PROLOGUE_BYTES_MAX)];
-        let is_markup =
-            start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start).trim_ascii_start().starts_with(b"<");
-        return if is_markup && memmem::find(start, b"<svg").is_some() {
-            Family::Drawing
-        } else {
-            Family::Other
-        };
+        return if is_drawing(file) { Family::Drawing } else { Family::Other };
     }
     if file.starts_with(b"II*\0") || file.starts_with(b"MM\0*") {
         return Family::Tiff;
@@ -62,4 +55,19 @@ pub(crate) fn family(file: &[u8]) -> Family {
         format if matches!(format.kind(), Kind::Image | Kind::Video) => Family::Picture,
         _ => Family::Other,
     }
+}
+
+pub(crate) fn is_markup(file: &[u8]) -> bool {
+    file.strip_prefix(b"\xef\xbb\xbf").unwrap_or(file).trim_ascii_start().starts_with(b"<")
+}
+
+pub(crate) fn is_drawing(file: &[u8]) -> bool {
+    let start = &file[..file.len().min(SVG_PROLOGUE_BYTES_MAX)];
+    is_markup(start) && memmem::find(start, b"<svg").is_some()
+}
+
+/// EMF, WMF or SVM: the drawing commands in which office files keep logos and charts.
+pub(crate) fn is_metafile(file: &[u8]) -> bool {
+    let starts: [&[u8]; 3] = [b"\xd7\xcd\xc6\x9a", b"\x01\0\x09\0", b"VCLMTF"];
+    file.get(40..44) == Some(b" EMF") || starts.iter().any(|start| file.starts_with(start))
 }

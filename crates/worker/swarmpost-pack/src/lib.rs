@@ -4,7 +4,9 @@
 //! and bounds its time and memory. Nothing here touches a socket or a disk.
 
 mod codec;
+mod containers;
 mod dictionary;
+mod enclosed;
 mod exif_fields;
 mod formats;
 mod former_photo;
@@ -21,10 +23,11 @@ mod recipe;
 pub mod testing;
 
 pub use codec::{Codec, RATIO_MAX};
+pub use containers::is_container;
 pub use dictionary::Dictionary;
 pub use former_photo::former_photo;
 pub use guard::abort_on_other_panics;
-pub use location::{Location, holds_location, location, without_metadata};
+pub use location::{Location, holds_location, location, location_warning, without_metadata};
 pub use photo::{PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, Photo, photo};
 pub use pixels::PhotoError;
 pub use preview::{PREVIEW_BYTES_MAX, is_preview, preview};

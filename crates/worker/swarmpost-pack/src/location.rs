@@ -7,6 +7,8 @@ use exif::{Field, Tag, Value};
 use memchr::memmem;
 use regex::bytes::Regex;
 
+use crate::containers::{Budget, Container, is_container};
+use crate::enclosed::in_container;
 use crate::exif_fields;
 use crate::formats::{Family, family};
 use crate::guard::guarded;
@@ -15,6 +17,8 @@ use crate::pixels::PhotoError;
 
 /// How many files may follow one another. Phones append a few: depth, brightness, a moment of video.
 const APPENDED_FILES_MAX: usize = 8;
+/// Office for the Mac fills a thumbnail up to a multiple of four bytes, with whatever was in memory.
+const PADDING_BYTES_MAX: usize = 3;
 /// How many times one piece may claim to hold Exif data.
 const WRAPPED_EXIFS_MAX: usize = 8;
 /// GeoTIFF's tie points, transformation and keys.
@@ -39,9 +43,9 @@ static ENCODED: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Za-z0-9+/]{64}
 /// What a file says of where it was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Location {
-    /// Nothing, or it is no picture or video.
+    /// Nothing, or it is no picture or video and holds none.
     Absent,
-    /// Some of its metadata cannot be read.
+    /// Some of its metadata, or a part of a document or archive, cannot be read.
     Unknown,
     /// It holds a position, or the name of a place.
     Present,
@@ -58,13 +62,28 @@ impl Location {
     }
 }
 
-/// Looks through all the metadata of a picture or video.
+/// Looks through all the metadata of a picture or video, or of those inside a document or archive.
 pub fn location(file: &[u8]) -> Location {
-    guarded(|| in_file(file, APPENDED_FILES_MAX).unwrap_or_else(|| in_other_format(file)))
-        .unwrap_or(Location::Unknown)
+    let budget = &mut Budget::full();
+    let look = || match Container::of(file) {
+        Some(container) => in_container(container, file, 0, budget),
+        None => in_picture(file, budget).unwrap_or_else(|| in_other_format(file)),
+    };
+    guarded(look).unwrap_or(Location::Unknown)
 }
 
-/// Whether `file` is a picture or video that says, or may say, where it was taken.
+/// What to tell a sender of `file` who has not asked for a location to go.
+pub fn location_warning(file: &[u8]) -> Option<&'static str> {
+    match (location(file), is_container(file)) {
+        (Location::Present, true) => Some("holds a picture or video that says where it was taken"),
+        (Location::Unknown, true) => {
+            Some("has parts that cannot be read, and may hold a picture that says where it was taken")
+        }
+        (location, _) => location.warning(),
+    }
+}
+
+/// Whether `file` is or holds a picture or video that says, or may say, where it was taken.
 pub fn holds_location(file: &[u8]) -> bool {
     location(file) != Location::Absent
 }
@@ -75,14 +94,23 @@ pub fn without_metadata(file: &[u8]) -> Result<Vec<u8>, PhotoError> {
     bare.filter(|bare| !holds_location(bare)).ok_or(PhotoError::Damaged)
 }
 
-fn in_file(file: &[u8], files_left: usize) -> Option<Location> {
+/// It gives `None` unless the file's metadata can be told apart from the rest.
+pub(crate) fn in_picture(file: &[u8], budget: &mut Budget) -> Option<Location> {
+    in_file(file, APPENDED_FILES_MAX, budget)
+}
+
+fn in_file(file: &[u8], files_left: usize, budget: &mut Budget) -> Option<Location> {
     let metadata = Metadata::of(file)?;
+    // It is the next picture in a container that goes without.
+    budget.spend(metadata.inflated_bytes);
     let in_pieces = metadata.pieces.iter().map(|piece| match piece.content {
         Content::Exif(exif) => in_exif(exif).max(search(exif)),
         Content::Text(ref text) => in_text(text),
+        Content::Appended(rest) if rest.len() <= PADDING_BYTES_MAX => Location::Absent,
         Content::Appended(rest) => {
             let next = &rest[rest.iter().position(|&byte| byte != 0).unwrap_or(0)..];
-            let as_file = |files_left| in_file(rest, files_left).or_else(|| in_file(next, files_left));
+            let as_file =
+                |files_left| in_file(rest, files_left, budget).or_else(|| in_file(next, files_left, budget));
             files_left.checked_sub(1).and_then(as_file).unwrap_or_else(|| in_opaque(rest))
         }
         Content::Opaque(bytes) => in_opaque(bytes),
@@ -92,7 +120,7 @@ fn in_file(file: &[u8], files_left: usize) -> Option<Location> {
     Some(in_pieces.fold(if metadata.is_complete { Location::Absent } else { in_opaque(file) }, Location::max))
 }
 
-fn in_other_format(file: &[u8]) -> Location {
+pub(crate) fn in_other_format(file: &[u8]) -> Location {
     match family(file) {
         Family::Tiff => in_exif(file).max(search(file)),
         Family::Picture => in_opaque(file),
@@ -138,7 +166,7 @@ fn search(bytes: &[u8]) -> Location {
     wrapped.map(read).fold(Location::Absent, Location::max)
 }
 
-fn in_exif(exif: &[u8]) -> Location {
+pub(crate) fn in_exif(exif: &[u8]) -> Location {
     let Some((exif, is_whole)) = exif_fields::read(exif) else { return Location::Unknown };
     exif.fields()
         .map(in_field)

@@ -30,6 +30,13 @@ pub fn from_phone(picture: &[u8], latitude: u8) -> Vec<u8> {
     [b"\xff\xd8\xff\xe1", &(exif.len() as u16 + 2).to_be_bytes()[..], &exif, &picture[2..]].concat()
 }
 
+/// A sample that is kept packed.
+pub fn gunzipped(sample: &[u8]) -> Vec<u8> {
+    let mut file = Vec::new();
+    bufread::GzDecoder::new(sample).read_to_end(&mut file).expect("it is a sample");
+    file
+}
+
 /// A Lepton file's fixed header, the header that it holds compressed, and its picture.
 pub fn lepton_pieces(picture: &[u8]) -> [Vec<u8>; 3] {
     let packed = Codec::Lepton.pack(picture).expect("it is a JPEG");

@@ -98,6 +98,17 @@ test("a video that is edited can still go without its location, and one with non
   await message("No place").getByText("Saved").waitFor();
 });
 
+test("a document is asked about if a photo in it has a location", async (context) => {
+  const { amina, page, button, message, open, write } = await start(context);
+  await open("Amina");
+  await page.locator("#file").setInputFiles(file("report.docx", sample("documents/located.docx")));
+  await write("The report");
+  await page.locator(".unqueued").getByText("holds a picture or video that says where").waitFor();
+  await button("Send with location").click();
+  await message("The report").getByText("Saved").waitFor();
+  assert.deepEqual(readFileSync(amina.run("fetch")[0].path), sample("documents/located.docx"));
+});
+
 test("a time gets its date after midnight", async (context) => {
   const { amina, page, message, open } = await start(context);
   amina.run("send", "Me", "Good night", "--wait");

@@ -19,7 +19,7 @@ pub use links::LinkFrames;
 pub use maps::{Invites, MapUpdates, NetworkFiles};
 pub use network::{DirectoryCalls, MemberMessages, PeerFrames, Requests};
 pub use onions::{OnionLayers, ReplyStreams};
-pub use packing::{PackedBytes, Pictures};
+pub use packing::{Documents, PackedBytes, Pictures};
 pub use relay::RelayEvents;
 pub use segments::Segments;
 

@@ -1,10 +1,16 @@
 //! What a stranger packed, and pictures that a worker passes on.
 
 use swarmpost_base::codec;
-use swarmpost_pack::testing::{from_phone, lepton_from, lepton_pieces, picture};
-use swarmpost_pack::{Codec, Dictionary, holds_location, is_preview, preview, without_metadata};
+use swarmpost_pack::testing::{from_phone, gunzipped, lepton_from, lepton_pieces, picture};
+use swarmpost_pack::{
+    Codec, Dictionary, holds_location, is_container, is_preview, preview, without_metadata,
+};
 
 use super::Target;
+
+macro_rules! samples {
+    ($($name:literal),*) => { [$(include_bytes!(concat!("../../../../worker/swarmpost-pack/tests/samples/", $name)).to_vec()),*] };
+}
 
 /// The input is a codec, a length, and the pieces of what is to be unpacked.
 pub struct PackedBytes;
@@ -44,9 +50,6 @@ pub struct Pictures;
 impl Target for Pictures {
     fn samples() -> Vec<Vec<u8>> {
         let picture = from_phone(&picture(48, 32), 4);
-        macro_rules! samples {
-            ($($name:literal),*) => { [$(include_bytes!(concat!("../../../../worker/swarmpost-pack/tests/samples/", $name)).to_vec()),*] };
-        }
         let others = samples!(
             "located.heic",
             "located.mov",
@@ -64,5 +67,32 @@ impl Target for Pictures {
         let bare = without_metadata(input).inspect(|bare| assert!(bare.len() <= input.len() + 36));
         Codec::Lepton.pack(input);
         preview(input).inspect(|preview| assert!(!holds_location(preview))).is_some() || bare.is_ok()
+    }
+}
+
+/// A document or archive, as `send --file` treats it. It is accepted if it would go unasked.
+pub struct Documents;
+
+impl Target for Documents {
+    fn samples() -> Vec<Vec<u8>> {
+        samples!(
+            "documents/plain.pdf",
+            "documents/plain.ascii85.pdf",
+            "documents/plain.attached.pdf",
+            "documents/plain.doc",
+            "documents/plain.xls",
+            "documents/plain.xlsx"
+        )
+        .into_iter()
+        .chain(
+            samples!("documents/plain.rtf.gz", "documents/plain.fodt.gz", "documents/plain.tar.gz")
+                .map(|file| gunzipped(&file)),
+        )
+        .collect()
+    }
+
+    fn run(input: &[u8]) -> bool {
+        assert!(!is_container(input) || without_metadata(input).is_err());
+        !holds_location(input)
     }
 }

@@ -35,9 +35,13 @@ pub(crate) struct Metadata<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// Otherwise the file is damaged, or of a form that is not followed here, and there may be more.
     pub is_complete: bool,
+    /// How much text was unpacked, whether or not it was then kept.
+    pub inflated_bytes: usize,
     /// How many more bytes may be looked at. Only a crafted file lists the same ones over and over.
     room: usize,
 }
+
+type Walk = for<'a> fn(&'a [u8], &mut Metadata<'a>) -> Option<()>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Container {
@@ -90,6 +94,13 @@ impl<'a> Metadata<'a> {
         Some(metadata)
     }
 
+    /// Where the JPEG, PNG or GIF ends with which `bytes` start, unless it is damaged.
+    pub fn length_of_still(bytes: &'a [u8]) -> Option<usize> {
+        let still = Self::walked(bytes).filter(|still| still.is_complete)?;
+        let rest = still.pieces.last().filter(|last| matches!(last.content, Content::Appended(_)));
+        Some(rest.map_or(bytes.len(), |rest| rest.at.start))
+    }
+
     /// Which way up a still picture is. Exif's word counts before XMP's, wherever in the file either stands.
     pub fn orientation(&self) -> Option<Orientation> {
         self.by_exif().or_else(|| self.pieces.iter().find_map(Piece::orientation_of_xmp))
@@ -116,9 +127,13 @@ impl<'a> Metadata<'a> {
         Some(())
     }
 
-    fn walked(file: &'a [u8]) -> Option<Self> {
-        type Walk = for<'a> fn(&'a [u8], &mut Metadata<'a>) -> Option<()>;
-        let (container, walk): (_, Walk) = match (image::guess_format(file).ok(), file.get(4..8)) {
+    /// Whether `file` is of a format that can be divided.
+    pub fn is_known(file: &[u8]) -> bool {
+        Self::format_of(file).is_some()
+    }
+
+    fn format_of(file: &[u8]) -> Option<(Container, Walk)> {
+        Some(match (image::guess_format(file).ok(), file.get(4..8)) {
             (Some(image::ImageFormat::Jpeg), _) => (Container::Sequence, stills::jpeg),
             (Some(image::ImageFormat::Png), _) => (Container::Sequence, stills::png),
             (Some(image::ImageFormat::Gif), _) => (Container::Sequence, stills::gif),
@@ -127,8 +142,18 @@ impl<'a> Metadata<'a> {
             // Older QuickTime has no `ftyp`. A text may have these letters there, but no zero before them.
             (_, Some(b"moov" | b"mdat" | b"wide")) if file[0] < 9 => (Container::Boxes, boxes::walk),
             _ => return None,
+        })
+    }
+
+    fn walked(file: &'a [u8]) -> Option<Self> {
+        let (container, walk) = Self::format_of(file)?;
+        let mut metadata = Self {
+            container,
+            pieces: Vec::new(),
+            is_complete: false,
+            inflated_bytes: 0,
+            room: 3 * file.len(),
         };
-        let mut metadata = Self { container, pieces: Vec::new(), is_complete: false, room: 3 * file.len() };
         metadata.is_complete = guarded(|| walk(file, &mut metadata)).flatten().is_some();
         Some(metadata)
     }

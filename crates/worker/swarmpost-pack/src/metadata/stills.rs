@@ -8,7 +8,7 @@ use super::{Content, Metadata, orientation_alone, take_number};
 use crate::jpeg;
 
 /// All of a PNG's compressed text together. A longer one may be a bomb.
-const INFLATED_BYTES_MAX: u64 = 8 << 20;
+const INFLATED_BYTES_MAX: usize = 8 << 20;
 
 const EXIF: &[u8] = b"Exif\0\0";
 const XMP: &[u8] = b"http://ns.adobe.com/xap/1.0/\0";
@@ -77,12 +77,13 @@ fn is_empty_iptc(contents: &[u8]) -> bool {
 }
 
 pub(super) fn png<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
-    let (mut rest, mut room) = (file.get(8..)?, INFLATED_BYTES_MAX);
-    let mut inflate = |packed: &[u8]| {
+    let mut rest = file.get(8..)?;
+    let inflate = |packed: &[u8], total: &mut usize| {
         let mut text = Vec::new();
-        let outcome = ZlibDecoder::new(packed).take(room).read_to_end(&mut text);
-        room -= text.len() as u64;
-        (outcome.is_ok() && room > 0).then_some(text)
+        let outcome =
+            ZlibDecoder::new(packed).take((INFLATED_BYTES_MAX - *total) as u64).read_to_end(&mut text);
+        *total += text.len();
+        (outcome.is_ok() && *total < INFLATED_BYTES_MAX).then_some(text)
     };
     loop {
         let start = file.len() - rest.len();
@@ -106,7 +107,9 @@ pub(super) fn png<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             }
             b"tEXt" => found.add(at, Content::Text(contents.into()))?,
             b"zTXt" | b"iTXt" => {
-                let text = png_text(name == b"iTXt", contents, &mut inflate);
+                let text = png_text(name == b"iTXt", contents, &mut |packed| {
+                    inflate(packed, &mut found.inflated_bytes)
+                });
                 found.add(at, text.map_or(Content::Opaque(contents), |text| Content::Text(text.into())))?;
             }
             _ => found.add(at, Content::Opaque(contents))?,

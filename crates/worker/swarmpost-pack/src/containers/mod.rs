@@ -1,0 +1,138 @@
+//! Takes documents and archives apart, within one budget for all that is nested in them.
+
+mod compound;
+mod embedded;
+mod pdf;
+mod text;
+
+use std::io::{Cursor, Read};
+
+use flate2::bufread::MultiGzDecoder;
+use memchr::memmem;
+use zip::ZipArchive;
+
+pub(crate) use embedded::{Embedded, take_embedded};
+
+use crate::formats::{is_drawing, is_markup};
+use crate::metadata::Metadata;
+
+/// What may be unpacked from one file, at all depths together.
+const BYTES_MAX: usize = 256 << 20;
+/// What a part costs besides its bytes, so that there are at most 65,536.
+const PART_BYTES: usize = 4096;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Container {
+    /// Also docx, xlsx, pptx and OpenDocument.
+    Zip,
+    Pdf,
+    /// doc, xls, ppt, and any office file of Microsoft's with a password.
+    Compound,
+    Gzip,
+    Tar,
+    Rtf,
+    /// XML and HTML, as which office programs also save.
+    Markup,
+    /// 7z and RAR.
+    Unopened,
+}
+
+pub(crate) enum Part<'a> {
+    File(&'a [u8]),
+    /// Records that are not followed here. A file may start anywhere among them.
+    Records(&'a [u8]),
+}
+
+type Visit<'a> = &'a mut dyn FnMut(Part, &mut Budget);
+
+/// Whether `file` is a document or an archive. Pictures inside one are looked at, but cannot lose their metadata.
+pub fn is_container(file: &[u8]) -> bool {
+    Container::of(file).is_some()
+}
+
+impl Container {
+    pub fn of(file: &[u8]) -> Option<Self> {
+        const STARTS: [(&[u8], Container); 7] = [
+            (b"PK\x03\x04", Container::Zip),
+            (b"PK\x07\x08PK", Container::Zip),
+            (compound::START, Container::Compound),
+            (b"\x1f\x8b\x08", Container::Gzip),
+            (br"{\rtf", Container::Rtf),
+            (b"7z\xbc\xaf\x27\x1c", Container::Unopened),
+            (b"Rar!\x1a\x07", Container::Unopened),
+        ];
+        match STARTS.iter().find(|(start, _)| file.starts_with(start)) {
+            Some(&(_, container)) => Some(container),
+            // The rest are known by what may also stand in the metadata of a picture.
+            None if Metadata::is_known(file) => None,
+            None if matches!(file.get(257..265), Some(b"ustar\x0000" | b"ustar  \0")) => Some(Self::Tar),
+            None if pdf::is_pdf(file) => Some(Self::Pdf),
+            None => (is_markup(file) && !is_drawing(file) && !file.contains(&0)).then_some(Self::Markup),
+        }
+    }
+
+    /// Visits each part that can be read, and fails unless that is all of them.
+    pub fn walk(self, file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+        match self {
+            Self::Zip => walk_zip(file, budget, visit),
+            Self::Pdf => pdf::walk(file, budget, visit),
+            Self::Compound => compound::walk(file, budget, visit),
+            Self::Rtf => text::walk_rtf(file, budget, visit),
+            Self::Markup => text::walk_markup(file, budget, visit),
+            Self::Unopened => None,
+            Self::Gzip => visit_file(MultiGzDecoder::new(file), budget, visit),
+            Self::Tar => walk_tar(file, budget, visit),
+        }
+    }
+}
+
+fn visit_file(from: impl Read, budget: &mut Budget, visit: Visit) -> Option<()> {
+    budget.read(from).ok().map(|file| visit(Part::File(&file), budget))
+}
+
+fn walk_tar(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    let mut archive = tar::Archive::new(file);
+    archive.set_ignore_zeros(true);
+    archive.entries().ok()?.raw(true).try_for_each(|entry| {
+        budget.spend(PART_BYTES)?;
+        visit_file(entry.ok()?, budget, visit)
+    })
+}
+
+fn walk_zip(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    // The library lists every entry first, and searches anew from each record that looks like the last.
+    let count = |record| memmem::find_iter(file, record).count();
+    let listing = count(b"PK\x01\x02").saturating_mul(PART_BYTES);
+    budget.spend(listing)?;
+    budget.spend(count(b"PK\x05\x06").saturating_mul((file.len() + listing) / 64))?;
+    let mut archive = ZipArchive::new(Cursor::new(file)).ok()?;
+    let mut is_whole = archive.offset() == 0 && !archive.is_empty() && !archive.has_duplicate_names();
+    for index in 0..archive.len() {
+        is_whole &= archive.by_index(index).is_ok_and(|entry| visit_file(entry, budget, visit).is_some());
+        // Entries may share their packed bytes.
+        budget.spend(archive.by_index_raw(index).ok()?.compressed_size().try_into().ok()?)?;
+    }
+    is_whole.then_some(())
+}
+
+/// How many more bytes may be unpacked, or searched again.
+pub(crate) struct Budget(usize);
+
+impl Budget {
+    pub fn full() -> Self {
+        Self(BYTES_MAX)
+    }
+
+    /// Once it has failed, nothing is left.
+    pub fn spend(&mut self, bytes: usize) -> Option<()> {
+        self.0 = self.0.saturating_sub(bytes);
+        (self.0 > 0).then_some(())
+    }
+
+    /// Reads to the end. The error holds what came before the damage or the limit.
+    fn read(&mut self, from: impl Read) -> Result<Vec<u8>, Vec<u8>> {
+        let mut bytes = Vec::new();
+        let read = from.take(self.0 as u64).read_to_end(&mut bytes);
+        if self.spend(bytes.len()).is_some() && read.is_ok() { Ok(bytes) } else { Err(bytes) }
+    }
+}

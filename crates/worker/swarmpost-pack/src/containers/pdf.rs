@@ -1,0 +1,141 @@
+//! The streams of a PDF, in the order in which they lie. Its index leaves out those that an edit has replaced.
+
+use std::sync::LazyLock;
+
+use flate2::bufread::ZlibDecoder;
+use lopdf::content::Content;
+use lopdf::{Dictionary, Object, Stream};
+use memchr::memmem;
+use regex::bytes::Regex;
+
+use super::{Budget, PART_BYTES, Part, Visit};
+use crate::metadata::Metadata;
+
+/// Readers allow this much before a PDF's first line.
+const PROLOGUE_BYTES_MAX: usize = 1024;
+/// Parsed, a dictionary takes up to 120 times its size.
+const DICTIONARY_BYTES_MAX: usize = 256 << 10;
+/// Parsing a byte takes as long as unpacking this many.
+const PARSING_COST: usize = 16;
+/// A picture behind only these is bare pixels.
+const PIXEL_FILTERS: [&[u8]; 7] = [
+    b"FlateDecode",
+    b"LZWDecode",
+    b"RunLengthDecode",
+    b"CCITTFaxDecode",
+    b"JBIG2Decode",
+    b"ASCII85Decode",
+    b"ASCIIHexDecode",
+];
+const END: &[u8] = b"endstream";
+
+static KEYWORD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)\d\s+obj\b|>>\s*stream *(?:\r\n|\n|\r)|endstream|/Encrypt\b|%%EOF")
+        .expect("it is fixed")
+});
+/// A JPEG among a page's drawing commands, behind another filter.
+static WRAPPED_INLINE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)\bBI\s[^>]{0,200}?/F(?:ilter)?\s*\[\s*(?:/\w+\s*)+/DCT").expect("it is fixed")
+});
+
+pub(super) fn is_pdf(file: &[u8]) -> bool {
+    // A text may speak of PDFs.
+    memmem::find(&file[..file.len().min(PROLOGUE_BYTES_MAX)], b"%PDF-")
+        .is_some_and(|at| at == 0 || memmem::find(file, END).is_some())
+}
+
+pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    let (mut at, mut object, mut is_whole, mut has_ended) = (0, None, true, false);
+    while let Some(keyword) = KEYWORD.find_at(file, at) {
+        (at, has_ended) = (keyword.end(), false);
+        match keyword.as_bytes() {
+            b"%%EOF" => has_ended = true,
+            b"/Encrypt" | END => is_whole = false,
+            [b'>', ..] => {
+                let dictionary = dictionary(&file[object.take()?..at], budget)?;
+                let packed = contents(&dictionary, &file[at..])?;
+                at += packed.len();
+                at += memmem::find(&file[at..], END)? + END.len();
+                is_whole &= visit_stream(&dictionary, packed, budget, visit).is_some();
+            }
+            _ => object = Some(at),
+        }
+    }
+    (is_whole && has_ended).then_some(())
+}
+
+/// A dictionary and the word `stream` have the form of a drawing command, which the library parses by itself.
+fn dictionary(text: &[u8], budget: &mut Budget) -> Option<Dictionary> {
+    (text.len() <= DICTIONARY_BYTES_MAX).then_some(())?;
+    budget.spend(PART_BYTES.max(PARSING_COST * text.len()))?;
+    let commands = Content::decode(text.trim_ascii()).ok()?.operations;
+    commands.first().filter(|first| first.operator == "stream")?.operands.first()?.as_dict().ok().cloned()
+}
+
+/// The length is often kept elsewhere, and sometimes wrong.
+fn contents<'a>(dictionary: &Dictionary, rest: &'a [u8]) -> Option<&'a [u8]> {
+    let by_length = || {
+        let length = dictionary.get(b"Length").and_then(Object::as_i64).ok()?;
+        let (contents, after) = rest.split_at_checked(length.try_into().ok()?)?;
+        after.get(..END.len() + 2)?.trim_ascii_start().starts_with(END).then_some(contents)
+    };
+    by_length().or_else(|| Some(&rest[..memmem::find(rest, END)?]))
+}
+
+fn visit_stream(dictionary: &Dictionary, packed: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    let list = |key| match dictionary.get(key) {
+        Ok(Object::Array(several)) => &several[..],
+        Ok(Object::Null) | Err(_) => &[],
+        Ok(one) => std::slice::from_ref(one),
+    };
+    let mut filters: Vec<_> =
+        list(b"Filter").iter().map(|name| name.as_name().ok()).collect::<Option<_>>()?;
+    // Damage may have hidden the name of its filter.
+    if filters.is_empty() && matches!(packed.trim_ascii_end(), [0x78, 0x9c | 0xda, ..] | [.., b'~', b'>']) {
+        return None;
+    }
+    let is_jpeg = filters.pop_if(|last| matches!(*last, b"DCTDecode" | b"DCT" | b"JPXDecode")).is_some();
+    let is_image = matches!(dictionary.get(b"Subtype").and_then(Object::as_name), Ok(b"Image"));
+    let is_pixels = is_image && !is_jpeg && filters.iter().all(|filter| PIXEL_FILTERS.contains(filter));
+    if is_pixels || packed.trim_ascii().is_empty() {
+        return Some(());
+    }
+    let mut bytes = budget.read(packed).ok()?;
+    for (index, filter) in filters.into_iter().enumerate() {
+        bytes = unfiltered(bytes, filter, list(b"DecodeParms").get(index), budget)?;
+    }
+    if is_jpeg {
+        visit(Part::File(bytes.trim_ascii()), budget);
+        Metadata::is_known(bytes.trim_ascii()).then_some(())?;
+    } else if dictionary.has_type(b"EmbeddedFile") || dictionary.has(b"Params") {
+        visit(Part::File(&bytes), budget);
+    } else {
+        visit(Part::Records(&bytes), budget);
+        (!WRAPPED_INLINE.is_match(&bytes)).then_some(())?;
+    }
+    Some(())
+}
+
+fn unfiltered(
+    bytes: Vec<u8>,
+    filter: &[u8],
+    settings: Option<&Object>,
+    budget: &mut Budget,
+) -> Option<Vec<u8>> {
+    let mut dictionary = Dictionary::from_iter([("Filter", Object::Name(filter.into()))]);
+    let settings = settings.filter(|settings| !settings.is_null());
+    if let Some(settings) = settings {
+        dictionary.set("DecodeParms", settings.as_dict().ok()?.clone());
+    }
+    if matches!(filter, b"FlateDecode" | b"Fl") {
+        // The library takes the start of a damaged stream for all of it.
+        let inflated = budget.read(ZlibDecoder::new(&bytes[..])).ok()?;
+        if settings.is_none() {
+            return Some(inflated);
+        }
+    }
+    let plain = Stream::new(dictionary, bytes).decompressed_content_with_limit(budget.0).ok();
+    // How much work went into a failure is not known.
+    budget.spend(plain.as_ref().map_or(usize::MAX, Vec::len))?;
+    plain
+}

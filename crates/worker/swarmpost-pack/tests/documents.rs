@@ -1,0 +1,169 @@
+//! Pictures inside documents and archives.
+//!
+//! Each sample holds one JPEG of 10 kB, with or without a position, and most have coordinates in their text. They were
+//! saved by LibreOffice, XlsxWriter (xlsx), Chromium (pdf), ReportLab (ascii85, inline), qpdf (attached, locked) and tar.
+
+use std::io::{Cursor, Write};
+
+use flate2::{Compression, write::ZlibEncoder};
+use memchr::memmem;
+use swarmpost_pack::Location::{Absent, Present, Unknown};
+use swarmpost_pack::testing::{from_phone, gunzipped, picture};
+use swarmpost_pack::{is_container, location, without_metadata};
+use zip::{ZipWriter, write::SimpleFileOptions};
+
+const KINDS: &str = "pdf ascii85.pdf attached.pdf docx xlsx pptx odt doc xls ppt.gz rtf.gz fodt.gz tar.gz";
+
+fn stored(name: &str) -> Vec<u8> {
+    std::fs::read(format!("{}/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn sample(name: &str) -> Vec<u8> {
+    let file = stored(&format!("documents/{name}"));
+    if name.ends_with(".gz") { gunzipped(&file) } else { file }
+}
+
+fn zipped(file: &[u8], copies: usize) -> Vec<u8> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    zip.start_file("0", SimpleFileOptions::default()).unwrap();
+    zip.write_all(file).unwrap();
+    (1..copies).for_each(|copy| zip.deep_copy_file("0", &copy.to_string()).unwrap());
+    zip.finish().unwrap().into_inner()
+}
+
+fn compound(name: &str, stream: &[u8]) -> Vec<u8> {
+    let mut file = cfb::CompoundFile::create(Cursor::new(Vec::new())).unwrap();
+    file.create_stream(name).unwrap().write_all(stream).unwrap();
+    file.into_inner().into_inner()
+}
+
+fn deflated(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = ZlibEncoder::new(Vec::new(), Compression::default());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// A PDF with more streams, which its index does not list.
+fn pdf_with(keys: &str, stream: &[u8], copies: usize) -> Vec<u8> {
+    let start = format!("99 0 obj\n<<{keys}/Length 98 0 R>>\nstream\n");
+    let object = [start.as_bytes(), stream, b"\nendstream\nendobj\n"].concat();
+    [sample("plain.pdf"), object.repeat(copies), b"%%EOF\n".into()].concat()
+}
+
+#[test]
+fn a_photos_position_is_found_in_each_kind_of_document_and_the_same_without_one_is_clean() {
+    for kind in KINDS.split(' ') {
+        for (name, verdict) in [(format!("located.{kind}"), Present), (format!("plain.{kind}"), Absent)] {
+            for file in [sample(&name), zipped(&stored(&format!("documents/{name}")), 1)] {
+                assert_eq!(location(&file), verdict, "{name}");
+                assert!(is_container(&file) && without_metadata(&file).is_err(), "{name}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_inside_is_judged_as_it_is_by_itself() {
+    for name in ["located.png", "located.gif", "located.webp", "located.tif", "located.heic", "located.mov"] {
+        let records = [b"before", &stored(name)[..], b"and after"].concat();
+        assert_eq!(location(&compound("Data", &records)), Present, "{name}");
+    }
+    for name in ["located.png", "located.mov", "other.mkv", "plain.mp4", "plain.tif", "voice.opus"] {
+        let file = stored(name);
+        let attached = pdf_with("/Type/EmbeddedFile/Filter/FlateDecode", &deflated(&file), 1);
+        assert_eq!([location(&zipped(&file, 1)), location(&attached)], [location(&file); 2], "{name}");
+    }
+}
+
+#[test]
+fn a_document_is_found_among_the_records_of_an_old_office_file() {
+    for (name, verdict) in [("located", Present), ("plain", Absent)] {
+        for kind in ["xlsx", "ascii85.pdf"] {
+            let object = [b"before", &sample(&format!("{name}.{kind}"))[..], b"and after"].concat();
+            let object = compound("Package", &object);
+            let slide = [&b"\x10\0\x11\x10"[..], &[1; 8], &deflated(&object)].concat();
+            assert_eq!([location(&object), location(&compound("Slides", &slide))], [verdict; 2], "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_position_is_found_beside_its_picture_and_in_a_picture_that_was_deleted() {
+    let xmp = |name| format!("<x:xmpmeta><rdf:RDF><{name}>4.8517, 31.5825</{name}></rdf:RDF></x:xmpmeta>");
+    assert_eq!(location(&pdf_with("", xmp("exif:GPSLatitude").as_bytes(), 1)), Present);
+    assert_eq!(location(&pdf_with("", xmp("stRef:location").as_bytes(), 1)), Absent);
+    let photo = from_phone(&picture(64, 48), 4);
+    let keys = "/Subtype/Image/Filter[/FlateDecode/DCTDecode]";
+    assert_eq!(location(&pdf_with(keys, &deflated(&photo), 1)), Present);
+    assert_eq!(location(&[sample("plain.doc"), photo].concat()), Present);
+}
+
+#[test]
+fn the_padding_of_a_thumbnail_from_office_for_the_mac_is_no_metadata() {
+    let padded = |padding: &[u8]| location(&zipped(&[&picture(64, 48), padding].concat(), 1));
+    assert_eq!([padded(b"y\x94\xa4"), padded(b"Goma")], [Absent, Unknown]);
+}
+
+#[test]
+fn what_is_damaged_locked_or_not_opened_is_not_clean() {
+    for kind in ["pdf", "attached.pdf", "docx", "odt", "doc", "xls", "ppt.gz", "tar.gz"] {
+        let file = sample(&format!("plain.{kind}"));
+        assert_eq!(location(&file[..file.len() / 2]), Unknown, "{kind}");
+    }
+    for (kind, before) in [("docx", "word/media/"), ("attached.pdf", "/EmbeddedFile ")] {
+        let mut file = sample(&format!("plain.{kind}"));
+        let at = memmem::find(&file, before.as_bytes()).unwrap() + 2000;
+        file[at] ^= 1;
+        assert_eq!(location(&file), Unknown, "{kind}");
+    }
+    for (kind, word) in [
+        ("ascii85", "3 0 obj"),
+        ("ascii85", "DCT"),
+        ("ascii85", "/Fil"),
+        ("ascii85", "stream\ns4"),
+        ("attached", "10351 /Fil"),
+    ] {
+        let mut file = sample(&format!("located.{kind}.pdf"));
+        let at = memmem::find(&file, word.as_bytes()).unwrap() + word.len() - 1;
+        file[at] = b'z';
+        assert_eq!(location(&file), Unknown, "{word}");
+    }
+    let mut locked_zip = zipped(b"a report", 1);
+    let flags = memmem::find(&locked_zip, b"PK\x01\x02").unwrap() + 8;
+    locked_zip[flags] |= 1;
+    let files = [
+        locked_zip,
+        sample("locked.pdf"),
+        sample("inline.pdf"),
+        pdf_with("/Filter/FlateDecode", &deflated(&sample("plain.rtf.gz"))[..999], 1),
+        pdf_with("/Filter/Other", b"abc", 1),
+        pdf_with("/Subtype/Image/Filter 7 0 R", b"abc", 1),
+        compound("EncryptedPackage", b"abc"),
+        compound("WordDocument", &[1; 99]),
+        compound("Workbook", b"\x2f\0\x02\0\x01\0"),
+        b"7z\xbc\xaf\x27\x1c\0\x04".into(),
+    ];
+    for (number, file) in files.iter().enumerate() {
+        assert_eq!(location(file), Unknown, "{number}");
+    }
+}
+
+#[test]
+fn what_is_past_a_limit_is_not_clean() {
+    let nested = |depth| (0..depth).fold(b"a report".to_vec(), |file, _| zipped(&file, 1));
+    assert_eq!([6, 7].map(|depth| location(&nested(depth))), [Absent, Unknown]);
+
+    let text = b"well,1\r\n".repeat(1 << 19);
+    assert_eq!([60, 65].map(|copies| location(&zipped(&text, copies))), [Absent, Unknown]);
+    let in_pdf = |copies| location(&pdf_with("/Filter/FlateDecode", &deflated(&text), copies));
+    assert_eq!([60, 65].map(in_pdf), [Absent, Unknown]);
+    assert_eq!([60_000, 66_000].map(|parts| location(&pdf_with("", b"q", parts))), [Absent, Unknown]);
+    let terabytes = (0..3).fold(text.clone(), |file, _| zipped(&file, 100));
+    assert_eq!(location(&terabytes), Unknown);
+
+    let mut png = Vec::new();
+    let mut encoder = png::Encoder::new(&mut png, 1, 1);
+    encoder.add_ztxt_chunk("Comment".into(), String::from_utf8(text).unwrap()).unwrap();
+    encoder.write_header().unwrap().write_image_data(&[0]).unwrap();
+    assert_eq!([1, 65].map(|copies| location(&zipped(&png, copies))), [Absent, Unknown]);
+}
