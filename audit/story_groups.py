@@ -379,7 +379,13 @@ def posts_across_keys(town: Town, draw: random.Random) -> None:
     cat.must("delete", "--conversation", "team")
     restore_machines(fleet, keepers(fleet), "before")
     fleet.settle()
-    bob.deliver("team")
+    # His lost post proves the restore, so posts wait for the admin's word.
+    post = bob.send("team", 5)
+    bob.run("sync")
+    town.expect(post.saved == NEVER, "a post waits for its group's admin after a loss")
+    ann.catch_up()
+    ann.change("vouch", "team")
+    bob.flush(post)
     everyone_reads(ann, cat)
     town.expect(len(cat.must("history", "team").lines) == 1, "deleted posts stay deleted")
 
