@@ -63,6 +63,25 @@ The engine asked "is all settled?" at time 0, when nothing had added up, so `syn
   A proof that comes after the reader has caught up is still a second warning.
 - **A proof undid a `group vouch`.** `new-history` begins two epochs, and a stub from before the restore looked like a loss in the second. 2 of 150 stories of groups failed. A declared loss now changes the stubs' key.
 
+## Lost mail is not unsent mail
+
+Sharing the outbox gave lost mail to all code that read "in the outbox" as "never sent". A tester found three faults, and reading each use of the outbox found four more.
+
+| fault | fix |
+|---|---|
+| **`group move-posts` sent a group's old, saved posts to another group** | It takes `Outbox::never_saved_for`. Testing `place < 0` would have missed a repeat under `--id` |
+| A member who was added again was asked about their saved posts, and `group cancel` gave those up | The same |
+| Lost mail counted toward the outbox's 100,000, so it could shut out new mail | It is left out |
+| A repair gave lost mail the places of new mail, so lost files escaped the allowance, and notices passed texts | The places follow from the stubs again |
+| A queued repeat of a lost text kept its late place: 2, 3, 4, 1 | It moves up. A file's stays, since the worker asked for it and it has no order to keep |
+| A lost long text waited as a file does: 1, 3, 4, 2 | It is hurried, like a long text before urgent mail |
+| A lost long text gave way to a new urgent one, which waited for it. Neither ever went | The same |
+
+Making later texts wait, and no more, would have held them for days in low-data mode. So a long text also skips the allowance, and gives way to no file.
+That costs low-data workers its bytes and its cover at once. Its dummy is hurried too, or the guard could tell them apart by their order.
+
+`status`, `sync` and `outbox` still count lost mail as waiting, since no swarm has it. A leave waits for it, and `delete` asks for a `cancel` first, since the device has the only copy.
+
 ## Not done
 
 - Receipts. Without them every lost file is uploaded again, read or not: 4.3 MB a worker against 0.9 MB, in the model.

@@ -22,7 +22,7 @@ fn a_repair_loses_no_message_or_notice_that_is_being_sent_again_and_invents_none
         home.store(StoreMode::Scratch).unwrap().write(WallTime(0), ids).unwrap().0
     };
 
-    let mut before = waiting_after(&|tx| {
+    let before = waiting_after(&|tx| {
         tx.queue(&Draft::to(to, Message::text("lost")))?;
         let (head, mut stub) = (heads(tx).remove(0), Stub::default());
         // The map has no such epoch.
@@ -33,7 +33,6 @@ fn a_repair_loses_no_message_or_notice_that_is_being_sent_again_and_invents_none
     });
     let salvage = home.rebuild(None).unwrap();
     assert!(salvage.is_whole() && (salvage.messages, salvage.unsent) == (1, 1), "{salvage:?}");
-    let mut after = waiting_after(&|tx| tx.custody(map).follow_map());
-    [&mut before, &mut after].into_iter().for_each(|ids| ids.sort());
+    let after = waiting_after(&|tx| tx.custody(map).follow_map());
     assert!(before.len() == 2 && after == before, "{before:?} {after:?}");
 }

@@ -217,7 +217,11 @@ impl Sender {
             && !(self.parts.is_empty() && network.unsent_uploads() >= UNSENT_LOST_UPLOADS)
         {
             match self.untaken_parts(tx, network, now, &mailbox)? {
-                Some((..0, _)) if self.parts.leave().is_some() => self.lost_parts.join(mailbox),
+                Some((place @ ..0, _))
+                    if tx.outgoing().is_lost_file(place)? && self.parts.leave().is_some() =>
+                {
+                    self.lost_parts.join(mailbox)
+                }
                 Some(parts) => {
                     let id = self.add_job(mailbox, Some(parts));
                     self.try_job(tx, network, now, id)?;

@@ -43,8 +43,11 @@ impl Outgoing<'_> {
             // It is the ID that the label spells, which may be this very message's.
             return found.map_or(Ok(()), |_| self.doubt(row));
         }
-        let is_upload = question.place < 0 && found.is_none();
-        if is_upload && !tx.spend_allowance(outbox.record(row)?.as_ref().map_or(0, stored::parts))? {
+        let is_lost_file = outbox.is_lost_file(question.place)?;
+        if is_lost_file
+            && found.is_none()
+            && !tx.spend_allowance(outbox.record(row)?.as_ref().map_or(0, stored::parts))?
+        {
             return Ok(());
         }
         tx.db.deliveries().set_asking(row, false)?;
@@ -57,7 +60,7 @@ impl Outgoing<'_> {
         if tx.is_same_message(&conversation, row, &record, found.id)? {
             tx.db.deliveries().note_saved(row)?;
             // Nobody has asked for a file that was only thought lost.
-            if found.is_dropped && question.place > 0 && stored::manifest(&record).is_some() {
+            if found.is_dropped && !is_lost_file && stored::manifest(&record).is_some() {
                 return tx.take_next_item(row, &record, question.item.id);
             }
             self.doubt(row)?;

@@ -200,7 +200,7 @@ impl Tx<'_> {
         let Draft { to, conversation, .. } = draft;
         let (content, parts) = packed.seal_parts(self.identity(), conversation, id);
         to.check().and_then(|()| content.check())?;
-        if self.db.outbox().count()? >= OUTBOX_MESSAGES_MAX.into() {
+        if self.db.outbox().count_new()? >= OUTBOX_MESSAGES_MAX.into() {
             return Err(Error::OutboxFull);
         }
         if let Content::Chat { manifest: Some(manifest), .. } = &content {

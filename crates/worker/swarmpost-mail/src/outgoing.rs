@@ -111,6 +111,11 @@ impl Outgoing<'_> {
         Ok(!self.0.db.outbox().rows_for(mailbox)?.is_empty())
     }
 
+    /// Whether a lost file, or a dummy for one, is at a place. Those wait while new mail is on its way.
+    pub fn is_lost_file(&self, place: i64) -> Result<bool> {
+        Ok(self.0.db.outbox().is_lost_file(place)?)
+    }
+
     /// Whether all of their deliveries still wait for them.
     pub fn are_waiting(&self, parcels: &[Parcel]) -> Result<bool> {
         parcels.iter().try_fold(true, |all, parcel| Ok(all && self.is_waiting(parcel)?))
@@ -168,7 +173,7 @@ impl Outgoing<'_> {
     /// The places of the heads that may go next, in order.
     ///
     /// Text overtakes a message whose parts are still on their way, and an urgent file overtakes other files. Nothing else changes places.
-    /// A long text that is urgent, or comes before urgent mail, is not overtaken.
+    /// A long text that is urgent or lost, or comes before urgent mail, is not overtaken.
     pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let mut heads = Vec::new();
         for with_parts in [false, true] {

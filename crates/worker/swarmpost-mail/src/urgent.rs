@@ -29,7 +29,8 @@ impl Tx<'_> {
     pub(crate) fn awaited_text(&self, mailbox: &MailboxId, ready: &[i64]) -> Result<Option<i64>> {
         let outbox = self.db.outbox();
         for (place, row) in outbox.with_parts(mailbox, true)? {
-            if !ready.contains(&place) && self.is_long_text(row)? {
+            // A dummy is hurried only if it stands for one.
+            if !ready.contains(&place) && (row.0 < 0 || self.is_long_text(row)?) {
                 let mut refusals = outbox.refusals_with_parts(mailbox)?.into_iter();
                 let is_full =
                     refusals.any(|bytes| codec::decode(&bytes).is_ok_and(|it: Refusal| is_want_of_room(&it)));
@@ -39,7 +40,7 @@ impl Tx<'_> {
         Ok(None)
     }
 
-    fn is_long_text(&self, row: Row) -> Result<bool> {
+    pub(crate) fn is_long_text(&self, row: Row) -> Result<bool> {
         let body = self.intact(row)?.map(|record| record.body);
         Ok(matches!(body, Some(Body::Chat { file_name: None, parts: Some(_), .. })))
     }

@@ -56,7 +56,7 @@ impl Deliveries<'_> {
     /// The places in the outbox of the first `limit` that wait so for one mailbox, lost files aside.
     pub fn asking(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let sql = format!(
-            "SELECT place FROM outbox WHERE mailbox = ? AND (parts > 0) = 1 AND place > 0 AND {IS_ASKING}
+            "SELECT place FROM outbox WHERE mailbox = ? AND (parts > 0) = 1 AND (place > 0 OR urgent) AND {IS_ASKING}
              ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
         );
         self.0.column(&sql, (mailbox.as_bytes(), limit as u32))

@@ -16,24 +16,31 @@ const STAGE: &str =
 
 /// Whether a row is an urgent file that has been turned down, and so lets the files that it overtook have their try.
 const YIELDS: &str =
-    "(outbox.urgent AND outbox.parts > 0 AND outbox.refusal NOT NULL AND outbox.settled AND EXISTS (
+    "(outbox.urgent AND outbox.place > 0 AND outbox.parts > 0 AND outbox.refusal NOT NULL AND outbox.settled AND EXISTS (
     SELECT 1 FROM outbox AS earlier
     WHERE earlier.mailbox = outbox.mailbox AND (earlier.parts > 0) = 1 AND NOT earlier.urgent
         AND earlier.place < outbox.place AND (earlier.refusal IS NULL OR NOT earlier.settled)
 ))";
 
-/// Whether a row is a lost file, or a dummy for one, that waits behind the new files for its mailbox.
-const GIVES_WAY: &str = "(outbox.place < 0 AND outbox.parts > 0 AND EXISTS (
+/// Whether a row is a lost file, or a dummy for one. A lost text with parts is hurried, and so is not.
+const IS_LOST_FILE: &str = "(+place < 0 AND parts > 0 AND NOT urgent)";
+
+/// Whether new files wait for a row's mailbox. Its lost files give way to them.
+const HAS_NEW_FILES: &str = "EXISTS (
     SELECT 1 FROM outbox AS new WHERE new.mailbox = outbox.mailbox AND (new.parts > 0) = 1 AND new.place > 0
-))";
+)";
 
 /// A mailbox's lost files go one at a time. This selects from the first for the mailbox of row `own`.
-const FIRST_LOST_FILE: &str =
-    "FROM outbox WHERE mailbox = own.mailbox AND (parts > 0) = 1 AND +place < 0 ORDER BY +place LIMIT 1";
+fn of_first_lost_file(value: &str) -> String {
+    format!(
+        "(SELECT {value} FROM outbox WHERE mailbox = own.mailbox AND (parts > 0) = 1 AND {IS_LOST_FILE}
+          ORDER BY +place LIMIT 1)"
+    )
+}
 
 /// Whether row `own` is a lost file that waits for a larger allowance than `?1`.
 fn awaits_allowance() -> String {
-    format!("(own.place < 0 AND own.parts > 0 AND (SELECT parts > ?1 AND {IS_ASKING} {FIRST_LOST_FILE}))")
+    format!("({IS_LOST_FILE} AND {})", of_first_lost_file(&format!("parts > ?1 AND {IS_ASKING}")))
 }
 
 /// How a message stands while it is in the outbox.
@@ -120,10 +127,8 @@ impl Outbox<'_> {
 
     /// The place of the lost file whose turn it is to ask what its swarm holds, if `allowance` covers its parts.
     pub fn next_lost_file(&self, mailbox: &MailboxId, allowance: u32) -> Result<Option<i64>> {
-        let sql = format!(
-            "SELECT (SELECT iif(parts <= ?1 AND {IS_ASKING} AND NOT {GIVES_WAY}, place, NULL) {FIRST_LOST_FILE})
-             FROM (SELECT ?2 AS mailbox) AS own"
-        );
+        let place = format!("iif(parts <= ?1 AND {IS_ASKING} AND NOT {HAS_NEW_FILES}, place, NULL)");
+        let sql = format!("SELECT {} FROM (SELECT ?2 AS mailbox) AS own", of_first_lost_file(&place));
         self.0.value(&sql, (allowance, mailbox.as_bytes()))
     }
 
@@ -132,6 +137,14 @@ impl Outbox<'_> {
         let sql =
             format!("SELECT EXISTS (SELECT 1 FROM outbox AS own WHERE row = ?2 AND {})", awaits_allowance());
         self.0.value(&sql, (allowance, row))
+    }
+
+    /// Whether a lost file, or a dummy for one, is at a place.
+    pub fn is_lost_file(&self, place: i64) -> Result<bool> {
+        self.0.value(
+            &format!("SELECT EXISTS (SELECT 1 FROM outbox WHERE place = ? AND {IS_LOST_FILE})"),
+            [place],
+        )
     }
 
     /// Whether it holds any lost mail, or dummies.
@@ -192,6 +205,18 @@ impl Outbox<'_> {
         )
     }
 
+    /// Those of them that have never been saved. The others are only being delivered again.
+    pub fn never_saved_for(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM outbox LEFT JOIN deliveries USING (row)
+                   WHERE mailbox = ? AND +row > 0 AND was_saved IS NOT 1 ORDER BY place";
+        self.0.column(sql, [mailbox.as_bytes()])
+    }
+
+    /// How many messages the worker has put here, which leaves lost mail out.
+    pub fn count_new(&self) -> Result<u64> {
+        Ok(self.0.tally("outbox")?.saturating_sub(self.0.count("outbox WHERE place < 0")?))
+    }
+
     /// How many messages it holds.
     pub fn count(&self) -> Result<u64> {
         Ok(self.0.tally("outbox")?.saturating_sub(self.0.count("outbox WHERE row < 0")?))
@@ -211,9 +236,13 @@ impl Outbox<'_> {
     }
 
     /// The mailbox of each urgent message that has not been turned down, and whether its parts wait. The latest is first.
+    ///
+    /// A lost text with parts counts only if urgent mail waits for it.
     pub fn urgent(&self) -> Result<Vec<(MailboxId, bool)>> {
         let sql = "SELECT mailbox, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
-                   WHERE urgent AND refusal IS NULL ORDER BY place DESC LIMIT 256";
+                   WHERE urgent AND refusal IS NULL
+                       AND (place > 0 OR parts = 0 OR mailbox IN (SELECT mailbox FROM outbox WHERE urgent AND place > 0))
+                   ORDER BY place DESC LIMIT 256";
         self.0.rows(sql, [], |found| Ok((mailbox_id(found.get(0)?), found.get(1)?)))
     }
 
@@ -222,7 +251,7 @@ impl Outbox<'_> {
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
         let sql = format!(
             "SELECT place, {IS_ASKING} OR EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
-             WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} AND NOT {GIVES_WAY}
+             WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} AND NOT ({IS_LOST_FILE} AND {HAS_NEW_FILES})
              ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
@@ -251,7 +280,8 @@ impl Outbox<'_> {
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
         let sql = format!(
             "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
-             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT {GIVES_WAY} AND NOT {IS_ASKING}
+             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT ({IS_LOST_FILE} AND {HAS_NEW_FILES})
+                 AND NOT {IS_ASKING}
              ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), limit as u32), |found| {
@@ -328,12 +358,12 @@ impl Outbox<'_> {
     /// Puts a refusal on a mailbox's messages from `place` on, and on its lost files: those with parts, or `all`.
     /// Returns those that changed.
     pub fn refuse(&self, mailbox: &MailboxId, place: i64, all: bool, refusal: &[u8]) -> Result<Vec<Row>> {
-        self.0.column(
+        let sql = format!(
             "UPDATE outbox SET refusal = ?1, settled = 1
-             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND (place >= ?4 OR place < 0 AND parts > 0)
-                 AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
-            (refusal, mailbox.as_bytes(), all, place),
-        )
+             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND (place >= ?4 OR {IS_LOST_FILE})
+                 AND (refusal IS NOT ?1 OR NOT settled) RETURNING row"
+        );
+        self.0.column(&sql, (refusal, mailbox.as_bytes(), all, place))
     }
 
     /// Each message's row, and the mailbox that it is for.

@@ -143,7 +143,7 @@ impl Transaction<'_> {
         self.column("SELECT row FROM messages WHERE outgoing AND phase = 0 ORDER BY row", [])
     }
 
-    /// Puts the outbox in the order written, and removes what belonged to messages that are gone.
+    /// Puts the outbox in the order written, lost mail first, and removes what belonged to messages that are gone.
     ///
     /// Without its row in `seen`, a message can be delivered again.
     pub fn tidy(&self) -> Result<()> {
@@ -152,6 +152,7 @@ impl Transaction<'_> {
             "UPDATE outbox SET place = -row; UPDATE outbox SET place = -place;
              DELETE FROM pages_ahead; DELETE FROM uploads WHERE row NOT IN (SELECT row FROM outbox)",
         )?;
+        self.stubs().restore_places()?;
         TABLES_BY_ROW.iter().try_for_each(|table| {
             self.run(
                 &format!("DELETE FROM {table} WHERE row NOT NULL AND row NOT IN (SELECT row FROM messages)"),

@@ -122,6 +122,15 @@ impl Stubs<'_> {
         self.0.run("UPDATE shards SET is_doubted = ? WHERE shard = ?", (is_doubted, shard.0))
     }
 
+    /// Gives each lost message in the outbox the place that follows from its stub.
+    pub(crate) fn restore_places(&self) -> Result<()> {
+        let sql = "SELECT place, row FROM stubs WHERE is_lost AND row NOT NULL";
+        let lost: Vec<(i64, Row)> = self.0.rows(sql, [], |found| Ok(found.try_into()?))?;
+        lost.into_iter().try_for_each(|(id, row)| {
+            self.0.run("UPDATE outbox SET place = ? WHERE row = ?", (StubId(id).place(), row))
+        })
+    }
+
     /// After a salvage: has every stub checked again. Returns how many rows that takes out of the outbox.
     pub(crate) fn start_over(&self) -> Result<usize> {
         self.0.sql().execute_batch(

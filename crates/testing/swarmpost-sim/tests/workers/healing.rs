@@ -384,18 +384,33 @@ fn low_data_mode_gives_lost_files_and_their_cover_a_megabyte_a_day_and_holds_no_
 
 #[test]
 fn a_send_guard_sees_the_same_of_a_worker_who_has_lost_nothing_and_no_dummy_is_stored() {
+    assert_cover_looks_real(&[&[
+        Message::text("x".repeat(700)),
+        Message::text("y"),
+        Message::file("z", vec![0; 45_000]),
+    ]]);
+}
+
+#[test]
+fn the_dummy_of_a_long_text_keeps_its_place_too() {
+    assert_cover_looks_real(&[
+        &[Message::text("x".repeat(20_000))],
+        &[Message::text("y"), Message::file("z", vec![0; 45_000])],
+    ]);
+}
+
+/// Two workers send the same messages in the same `syncs`, and one loses them.
+fn assert_cover_looks_real(syncs: &[&[Message]]) {
     let (mut world, sender, reader) = pair(11, 10);
     let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
     let unlucky =
         somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
     let writers = [(sender, world.address(reader)), (writer(&mut world), unlucky)];
     for (writer, to) in writers {
-        for message in
-            [Message::text("x".repeat(700)), Message::text("y"), Message::file("z", vec![0; 45_000])]
-        {
-            world.queue(writer, to, message);
+        for messages in syncs {
+            messages.iter().for_each(|message| _ = world.queue(writer, to, message.clone()));
+            finish(&mut world, writer);
         }
-        finish(&mut world, writer);
     }
     world.burn_swarm(shard_of(&world, unlucky));
     world.run(MINUTE);
@@ -434,5 +449,43 @@ fn a_whole_restore_needs_no_cover() {
         });
         world.run(5 * SECOND);
         assert!(uploaded_by_sync(&mut world, bystander) < 1000);
+    }
+}
+
+#[test]
+fn a_saved_post_that_was_lost_is_neither_moved_nor_cancelled_with_the_unsent_ones() {
+    for is_moved in [true, false] {
+        let (mut world, admin, member) = pair(15, 5);
+        world.allow_groups();
+        let (founder, person) = (world.address(admin), world.address(member));
+        world.command(member, |tx| tx.add_contact("founder", &founder)).unwrap();
+        let group = world.command(admin, |tx| tx.create_group("clinic")).unwrap();
+        world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+        world.sync(&[admin]);
+        world.sync(&[member]);
+        let saved = world.command(member, |tx| tx.post(&group, Message::text("saved"), None)).unwrap();
+        finish(&mut world, member);
+        world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+        finish(&mut world, admin);
+        world.command(member, |tx| tx.post(&group, Message::text("unsent"), None)).unwrap();
+        finish(&mut world, member);
+        burn(&mut world, member);
+        finish(&mut world, member);
+        assert!(line(&world, member, saved).sending_again);
+
+        if is_moved {
+            let moved = world.command(member, |tx| tx.move_posts(&group, &tx.create_group("drivers")?));
+            let texts = moved.unwrap().into_iter().map(|row| line(&world, member, row).text);
+            assert_eq!(Vec::from_iter(texts), ["unsent"]);
+        } else {
+            world.sync(&[admin]);
+            world.command(admin, |tx| tx.vouch_for_group(&group)).unwrap();
+            world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+            world.sync(&[admin]);
+            finish(&mut world, member);
+            world.command(member, |tx| tx.cancel_changes(&group)).unwrap();
+            assert_eq!(world.look(member, |tx| tx.outbox_rows()), [saved]);
+        }
+        assert!(line(&world, member, saved).sending_again);
     }
 }

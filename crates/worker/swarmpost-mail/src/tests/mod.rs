@@ -6,6 +6,7 @@ mod held;
 mod histories;
 mod keeping;
 mod labels;
+mod lost;
 mod packing;
 mod sent;
 mod social;

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn long_text(seed: u8) -> Message {
+pub(super) fn long_text(seed: u8) -> Message {
     Message::text(data_encoding::HEXLOWER.encode(&swarmpost_base::testing::noise(seed, 20_000)))
 }
 
@@ -19,7 +19,7 @@ impl Device {
     }
 
     /// Saves everything, heads as soon as they may go. Returns their order.
-    fn send_all(&self) -> Vec<Row> {
+    pub(super) fn send_all(&self) -> Vec<Row> {
         let mut saved = Vec::new();
         while let Some(parcel) = self.ready().into_iter().next().or_else(|| self.next_part()) {
             self.with(|tx| tx.outgoing().mark_saved(&parcel));
@@ -28,7 +28,7 @@ impl Device {
         saved
     }
 
-    fn refuse_part(&self, refusal: Refusal) {
+    pub(super) fn refuse_part(&self, refusal: Refusal) {
         let part = self.next_part().unwrap();
         self.with(|tx| tx.outgoing().mark_refused(&peer().mailbox(), &[part], &refusal));
     }

@@ -40,12 +40,18 @@ impl Custody<'_> {
                 message => message?,
             };
             let is_whole = message.as_ref().map_or(Ok(true), |it| tx.can_be_sent(it.row, &it.record))?;
-            match message {
+            match &message {
                 Some(message) if dummy_at(place).is_none() => {
-                    self.requeue_message(place, &message, is_whole)?
+                    self.requeue_message(place, message, is_whole)?
                 }
                 _ if is_whole => self.queue_unlisted(place, saved)?,
                 _ => {}
+            }
+            // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
+            if let Some((message, queued)) = message.zip(tx.db.outbox().at(place)?)
+                && tx.is_long_text(message.row)?
+            {
+                tx.db.outbox().hurry(queued.row)?;
             }
         }
         Ok(())
@@ -53,13 +59,20 @@ impl Custody<'_> {
 
     fn requeue_message(self, place: i64, message: &Listed, is_whole: bool) -> Result<()> {
         let (tx, &Listed { row, ref conversation, ref record, .. }) = (self.tx, message);
-        if tx.db.outbox().get(row)?.is_some() {
+        let is_file = matches!(record.body, Body::Chat { file_name: Some(_), parts: Some(_), .. });
+        if is_file && tx.db.outbox().get(row)?.is_some() {
+            // The worker has asked for it to go again, so it need not wait as lost files do.
             return Ok(());
         }
+        // A repeat of a text moves up to its place among the lost ones.
+        let was_urgent = tx.leave_outbox(row)?.is_some() && record.is_urgent();
         tx.db.deliveries().note_saved(row)?;
         let state = if is_whole {
             tx.db.messages().set_phase(row, Phase::UnderWay)?;
             self.enter(place, row, conversation, record)?;
+            if was_urgent {
+                tx.db.outbox().hurry(row)?;
+            }
             State::Unknown
         } else {
             tx.db.messages().lose(row, Loss::GivenUp)?;

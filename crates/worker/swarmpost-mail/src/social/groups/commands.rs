@@ -196,6 +196,8 @@ impl Tx<'_> {
     }
 
     /// Sends the posts that wait for one group to another, in order. Returns their new rows.
+    ///
+    /// A post that was ever saved stays with the group that it was saved for.
     pub fn move_posts(&self, from: &PublicKey, to: &PublicKey) -> Result<Vec<Row>> {
         self.group(from)?.ok_or(InputError::NotAGroup)?;
         self.check_may_post(to)?;
@@ -212,7 +214,7 @@ impl Tx<'_> {
                 moved => moved,
             }
         };
-        self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
+        self.db.outbox().never_saved_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
     }
 
     /// Has a group's record fetched. A change is judged by the record that the device has, so one that was turned down

@@ -202,7 +202,7 @@ impl Groups<'_> {
         let (tx, key) = (self.0, kept.key());
         let (old, about) = (self.get(&key)?, tx.about(&key)?.unwrap_or_default());
         if old.as_ref().and_then(Kept::may_post) == Some(false) && kept.may_post() == Some(true) {
-            kept.refused_posts = tx.db.outbox().rows_for(&MailboxId(key))?;
+            kept.refused_posts = tx.db.outbox().never_saved_for(&MailboxId(key))?;
         }
         let Tracker { entry, view, .. } = &kept.tracker;
         // A close that a swarm lost may have been overtaken.

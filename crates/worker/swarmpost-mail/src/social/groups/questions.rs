@@ -144,7 +144,7 @@ impl Groups<'_> {
         if kept.refused_posts.is_empty() {
             return Ok(Vec::new());
         }
-        let waiting = self.0.db.outbox().rows_for(&MailboxId(kept.key()))?;
+        let waiting = self.0.db.outbox().never_saved_for(&MailboxId(kept.key()))?;
         Ok(waiting.into_iter().filter(|row| kept.refused_posts.contains(row)).collect())
     }
 
