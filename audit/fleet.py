@@ -89,6 +89,8 @@ class Fleet:
         self.invite = root / "invite"
         # The search for leaks needs all that a node can say.
         self.log_level = "trace"
+        # After a restore that nobody declares, the status tells of it once a sender has.
+        self.has_undeclared_loss = False
 
     def command(self, *words: object) -> subprocess.CompletedProcess[str]:
         line = [str(word) for word in (self.binary, *words)]
@@ -200,11 +202,16 @@ class Fleet:
     def settle(self) -> None:
         """Waits until nothing is moving and every disk has caught up."""
 
+        def is_healthy(row: Json) -> bool:
+            faults = {each["kind"] for each in row["findings"] if each["verdict"] != "healthy"}
+            is_told_rightly = self.has_undeclared_loss and faults == {"proven_loss"}
+            return bool(row["verdict"] == "healthy") or is_told_rightly
+
         def settled() -> bool:
             for node in self.nodes:
                 self.expect_running(node)
             status = self.ask("network", "status", "--timeout", "3s")
-            healthy = any(row["verdict"] == "healthy" and row["settled"] for row in status)
+            healthy = any(is_healthy(row) and row["settled"] for row in status)
             return healthy and all(node.is_current() for node in self.nodes)
 
         wait_until("a healthy, settled network", settled)

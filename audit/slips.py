@@ -238,7 +238,8 @@ class Slips:
         laptop.run("fetch")
         at_once(*(each.look for each in self.laptops))
         losses = laptop.status()["losses"]
-        if self.draw.random() < 0.5:
+        fleet.has_undeclared_loss = self.draw.random() < 0.5
+        if fleet.has_undeclared_loss:
             restore_machines(fleet, restored, "before")
         else:
             fleet.stop(storage)

@@ -86,6 +86,8 @@ test("a video that is edited can still go without its location, and one with non
   await write("The well");
   await button("Send with location").waitFor();
   await button("Edit").click();
+  // Until the file is back in the box, this is hidden and unchecked, and `uncheck` would not wait.
+  await page.getByLabel("Original").waitFor();
   await page.getByLabel("Original").uncheck();
   await button("Send").click();
   await message("The well").getByText("Saved").waitFor();
