@@ -67,6 +67,7 @@ One file for each decision: the problem, the options that were tried with their 
 ## Storage and replication
 
 - [Custody: the nodes' half](custody.md)
+- [A loss that a device sees and cannot prove](unproved-losses.md)
 - [The phases of an accepted loss](sealed-logs.md)
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The store](store.md)

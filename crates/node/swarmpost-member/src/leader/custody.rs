@@ -143,7 +143,7 @@ impl Desk<'_> {
             return Ok(extras);
         };
         let epoch = custody.epochs.current();
-        if checked.epoch != epoch {
+        if checked.epoch != epoch || asked.extras.get(LOST).is_some() {
             extras.set(EPOCHS, &custody.epochs);
         }
         let mut last = None;

@@ -632,3 +632,25 @@ fn a_leave_after_the_loss_beats_a_lost_leave_and_return() {
     take_turns(&mut world, &[absent, ann, bob]);
     assert!(!is_member(&world, ann, group, bob));
 }
+
+#[test]
+fn a_proved_restore_holds_posts_for_the_admin_and_not_for_the_operator() {
+    let mut world = network(190);
+    world.run(Duration::from_secs(120));
+    let (group, [admin, bob, carol]) = team(&mut world, 0);
+    let backup = world.backup_everything();
+    post(&mut world, bob, group, "lost");
+    world.sync(&[bob]);
+    go_offline(&mut world, &[bob, carol]);
+    remove(&mut world, admin, group, carol);
+    world.disconnect_workers();
+    world.restore_everything(&backup);
+    world.run(Duration::from_secs(60));
+
+    let row = post(&mut world, bob, group, "not for carol");
+    take_turns(&mut world, &[bob, carol]);
+    assert!(is_held(&world, bob, row));
+    take_turns(&mut world, &[admin, bob, carol]);
+    let has_it = |worker| texts(&world, worker, group).iter().any(|text| text == "not for carol");
+    assert_eq!([admin, carol].map(has_it), [true, false]);
+}

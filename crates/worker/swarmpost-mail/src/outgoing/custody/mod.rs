@@ -138,6 +138,9 @@ impl Custody<'_> {
             };
             self.check(shard, known, &mut repeats)?;
         }
+        for shard in self.tx.groups().unproved_stubs()?.into_keys() {
+            self.tx.groups().review_unproved(shard, &self.map.epochs(shard))?;
+        }
         self.cover(self.shards().map(|shard| (shard, self.map.epochs(shard))), &mut repeats)?;
         self.tx.mend_allowance()?;
         self.requeue(repeats)
@@ -151,6 +154,15 @@ impl Custody<'_> {
         if named != known.epochs.current() && known.epochs.after(epochs.current()).is_some() {
             // It was overtaken by the same news, or by later.
             return Ok(());
+        }
+        if named == epochs.current() {
+            // Only a proof gets that answer, which says whether it was taken.
+            let is_same = named == known.epochs.current();
+            return Ok(if is_same {
+                self.tx.db.stubs().put_shard(shard, &Known { epochs, ..known })
+            } else {
+                Ok(())
+            }?);
         }
         let was_doubted = self.tx.db.stubs().doubted()?.contains(&shard);
         let is_news = self.check(shard, Known { epochs: epochs.clone(), ..known }, &mut repeats)?;
@@ -185,6 +197,7 @@ impl Custody<'_> {
     /// What goes with the probe of such a shard.
     pub fn question(self, shard: ShardId) -> Result<Extras> {
         let Known { epochs, proof, .. } = self.known(shard)?;
+        let proof = proof.or(self.tx.groups().unproved_stubs()?.remove(&shard));
         Ok(proof.iter().fold(requiring(epochs.current()), |extras, stub| extras.with(LOST, stub)))
     }
 
@@ -193,7 +206,8 @@ impl Custody<'_> {
         let mut known = self.known(shard)?;
         known.proof.take_if(|proof| Some(*proof) == question.get(LOST));
         self.tx.db.stubs().put_shard(shard, &known)?;
-        Ok(self.tx.db.stubs().set_doubted(shard, known.proof.is_some())?)
+        self.tx.db.stubs().set_doubted(shard, known.proof.is_some())?;
+        self.tx.groups().review_unproved(shard, &known.epochs)
     }
 
     fn doubt(self, is_in_doubt: impl Fn(&Known) -> bool) -> Result<()> {
@@ -226,13 +240,14 @@ impl Custody<'_> {
 
     /// Stores what is now `known` of a shard, and finds what it has lost. Returns whether the shard is unaware of that.
     fn check(self, shard: ShardId, mut known: Known, repeats: &mut Repeats) -> Result<bool> {
-        let (stubs, mut is_news) = (self.tx.db.stubs(), false);
+        let (stubs, mut is_news, mut lost) = (self.tx.db.stubs(), false, Vec::new());
         for (id, row, saved) in stubs.in_shard::<Saved>(shard)? {
             if known.epochs.has_lost(saved.stub.saved) {
                 if known.epochs.is_news_of_loss(saved.stub.saved) {
                     (known.proof, is_news) = (Some(saved.stub), true);
                 }
                 stubs.mark_lost(id)?;
+                lost.push(saved.stub);
                 repeats.insert(id.place(), (row, saved));
             }
         }
@@ -240,6 +255,10 @@ impl Custody<'_> {
         if is_news {
             stubs.set_doubted(shard, true)?;
         }
+        let groups = self.tx.groups();
+        groups.carry_unproved(shard, &known.epochs)?;
+        groups.hear_of_lost_mail(self.map, shard, &known.epochs, &lost)?;
+        groups.review_unproved(shard, &known.epochs)?;
         Ok(is_news)
     }
 }

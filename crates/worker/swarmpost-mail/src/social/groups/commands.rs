@@ -105,8 +105,10 @@ impl Tx<'_> {
     /// record that a former admin may have made, or that its admins have not vouched for since its swarm's loss.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
         let kept = self.groups().get(key)?;
-        let is_leaving =
-            kept.as_ref().is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins());
+        let is_unproved = self.groups().unproved_route(key)?.is_some();
+        let is_leaving = kept
+            .as_ref()
+            .is_some_and(|kept| kept.tracker.is_in() && (kept.tracker.awaits_admins() || is_unproved));
         let membership = match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
             // Their leave waits behind their posts.
             Membership::Left if is_leaving => Membership::Active,
@@ -115,6 +117,7 @@ impl Tx<'_> {
         match membership {
             Membership::Active if crate::social::is_request(self, key)? => {}
             Membership::Active => {
+                self.groups().go_on_unproved(key)?;
                 self.groups().step_in(key, |tracker, cx| {
                     tracker.accept_fork(cx.archive);
                     tracker.go_on();
@@ -288,7 +291,8 @@ impl Tx<'_> {
         for kept in self.groups().all()? {
             let tracker = &kept.tracker;
             let may_post = tracker.view.as_ref().is_some_and(|view| view.post_key().is_some());
-            let is_held = !tracker.readmitted.is_empty() || tracker.awaits_admins() && may_post;
+            let has_loss = tracker.awaits_admins() || self.groups().unproved_route(&kept.key())?.is_some();
+            let is_held = !tracker.readmitted.is_empty() || has_loss && may_post;
             let is_stopped = tracker.is_in() && (tracker.trouble.is_some() || is_held);
             let mut reasons =
                 Vec::from_iter(if is_stopped { self.groups().hold(&kept.key())? } else { None });

@@ -22,6 +22,7 @@ mod route;
 mod stored;
 mod strangers;
 mod tasks;
+mod unproved;
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};

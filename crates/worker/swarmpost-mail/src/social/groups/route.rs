@@ -47,7 +47,9 @@ impl Groups<'_> {
         if let Some((view, (number, key))) = tracker.posting().zip(tracker.keys.last()) {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
-                Some(signer) => Ok(Some(Route::Open(keys, view.known.id, signer))),
+                Some(signer) => {
+                    Ok(self.unproved_route(&queue.0)?.or(Some(Route::Open(keys, view.known.id, signer))))
+                }
                 None if view.state.closed => held("the group is closed"),
                 None => held("only the group's admins may post"),
             };

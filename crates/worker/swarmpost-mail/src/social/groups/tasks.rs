@@ -336,6 +336,7 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
+            || self.unproved_route(&queue.0)?.is_some()
             || kept.tracker.trouble.is_some()
             || kept.tracker.awaits_admins();
         let is_asked =

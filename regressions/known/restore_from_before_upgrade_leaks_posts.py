@@ -1,0 +1,75 @@
+"""Every node goes back to a backup that 0.4.0 made, which loses a member's post and then a removal. That member's next `sync`
+finds the loss, but cannot prove it. Their new post must not reach the removed person. It must go once the operator has run
+`new-history` and the admin has vouched, or once its author chooses to go on.
+Control: the operator runs `new-history` at once."""
+
+import os
+import time
+
+from local_network import CONTROL, PROGRAM, Worker, each, group, need, run, verdict, within
+from rig import Machine, found, restore_everything
+
+Team = tuple[Worker, Worker, Worker]
+
+
+def gather(_: int) -> Team:
+    admin, member, out = Worker(), Worker(), Worker()
+    group("g", admin, [member, out])
+    return admin, member, out
+
+
+def remove(team: Team) -> None:
+    admin, member, out = team
+    need(member.send("g", "lost"), "the post was not saved")
+    admin("group", "remove", "g", out.address, "--wait").must()
+    member("send", "g", "secret", "--timeout", 0).must()
+
+
+def leaks(team: Team) -> bool:
+    _, member, out = team
+    member("sync", "--timeout", 8)
+    return "secret" in out.fetch()
+
+
+def goes_by_choice(team: Team) -> bool:
+    admin, member, _ = team
+    member("group", "join", "g")
+    member("sync", "--timeout", 8)
+    return "secret" in admin.fetch()
+
+
+def goes_when_vouched(team: Team) -> bool:
+    admin, member, _ = team
+    admin("sync", "--timeout", 8)
+    admin("group", "vouch", "g")
+    member("sync", "--timeout", 8)
+    return "secret" in admin.fetch()
+
+
+need(os.environ.get("SWARMPOST_0_4"), "$SWARMPOST_0_4 names no build of 0.4.0")
+machines = sum(found(program=os.environ["SWARMPOST_0_4"]), [])
+teams = each(gather, range(4), 4)
+each(Machine.stop, machines, len(machines))
+for machine in machines:
+    machine.back_up()
+    machine.start(PROGRAM)
+run("network", "status", "--wait", "40s").must()
+time.sleep(10)
+each(remove, teams, 4)
+restore_everything(machines)
+if CONTROL:
+    run("network", "new-history", "--yes").must()
+need(within(60, lambda: run("check").code == 0), "the network does not serve")
+if leaked := sum(each(leaks, teams, 2)):
+    verdict(False, f"{leaked} of {len(teams)} removed people read the new post")
+
+hasty, *patient = teams
+if not within(40, lambda: goes_by_choice(hasty)):
+    verdict(False, "the post still waits after `group join`")
+if not CONTROL:
+    run("network", "new-history", "--yes").must()
+gone = sum(each(lambda team: bool(within(60, lambda: goes_when_vouched(team))), patient, 3))
+leaked = sum(each(leaks, patient, 3))
+verdict(
+    gone == len(patient) and not leaked, f"after vouching, {gone} of {len(patient)} posts went, and {leaked} leaked"
+)
