@@ -31,6 +31,20 @@ We had feared that many scripts would be stale, or fail under load. In that run 
 | Trying failed tests again | No. Many of these scripts show races, and a second try would hide them |
 | Earlier releases as files in the repository | No: tens of megabytes each. They are built from history, in one target folder |
 
+## What it takes
+
+One run from a clean clone of 7ba567b5 took 22.6 minutes on 32 cores. Other builds shared the machine, at a load average of 35 to 130.
+
+| stage | seconds | of CPU |
+|---|---|---|
+| `releases`, `build`, `wasm` and `lint`, side by side | 585, 484, 438 and 400 | 3,404, 3,297, 1,432 and 1,179 |
+| `rust`: 1,882 tests | 519 | 5,428 |
+| `scripts`, then `audit` | 486 and 248 | 1,586 and 1,291 |
+| `timed`, then `episodes` | 610 and 148 | 778 and 356 |
+| `stories`, then `browser` | 332 and 190 | 594 and 136 |
+
+Compiling needs 9,300 s of CPU, or five minutes of all cores. After that the timed lane is the longest, and it mostly waits.
+
 ## What went wrong
 
 - `cargo build -p swarmpost` resolves other features than `--workspace`, so the page's check compiled the program again. Side by side, it would have
@@ -40,3 +54,6 @@ We had feared that many scripts would be stale, or fail under load. In that run 
 - The audit and some scripts mount their own `/dev/shm`, so neither the checkout nor the program may lie there.
 - Since 0.4.0 a home knows that it was copied, and unpacking a fixture is copying. The tests of old data confirm the held changes, as a worker would.
   So they do not show that an upgrade in place holds none.
+- A first run beside eight other builds reached a load average of 360. It listed about 45 failures in half an hour, but slowed all other work, and some of them were the load's.
+- Two of the audit's plays assumed that nobody notices a restore. Senders now prove it, so posts wait for an admin and the status is degraded. Both expect that now, and a second reader found them as strict.
+- A page's test unchecked a box that was not yet shown, which succeeds at once. It waits for the box now.
