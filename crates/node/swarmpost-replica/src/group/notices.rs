@@ -103,6 +103,12 @@ impl ShardCopy {
         node.peers.stopping || node.now < member.prompt_until || member.followed & topics != Topics::NONE
     }
 
+    /// The next leader may then be unable to commit, and mail whose notice died with this one would be unreadable.
+    pub(super) fn has_full_voter(&self, node: &Node) -> bool {
+        let is_full = |voter| node.is_live(node.now, voter) && !node.has_room(node.now, voter);
+        self.membership.all_voters().any(is_full)
+    }
+
     /// Whether the leader may know, and not have said, that an entry past `applied` for which `is_wanted` holds is committed.
     pub fn may_lack_notice(&self, applied: u64, topic: Topics, is_wanted: impl Fn(&[u8]) -> bool) -> bool {
         let last = self.last_index();

@@ -133,11 +133,23 @@ impl ShardCopy {
         self.reads.waiting.take_if(|(first, _)| answered_at >= Some(*first));
         let waiting_since = self.reads.waiting.map_or(now, |(first, _)| first);
         self.reads.waiting = Some((waiting_since, now));
-        if now - waiting_since >= WAIT_MAX || self.lead(node, now) == Lead::NoQuorum {
+        if now - waiting_since >= WAIT_MAX
+            || self.is_full_and_behind(node)
+            || self.lead(node, now) == Lead::NoQuorum
+        {
             Freshness::Unavailable
         } else {
             Freshness::Checking
         }
+    }
+
+    /// Whether it lacks the leader's first entry or a committed one, and has no room. Its readers would wait in vain.
+    fn is_full_and_behind(&self, node: &Node) -> bool {
+        let last = self.position(self.last_index());
+        let storable = if self.disk.is_refusing { self.log().last_index() } else { last.index };
+        node.peers.disk_full
+            && (self.leader().is_some() && last.term < self.raft.term
+                || self.reads.answers.back().is_some_and(|answer| answer.index > storable))
     }
 
     pub(super) fn send_read_requests(&mut self, node: &mut Node) {

@@ -34,7 +34,7 @@ impl ShardCopy {
             if let Some(member) = self.member_mut(id).filter(|member| member.told_commit < commit.index) {
                 member.told_commit = commit.index;
                 self.send_later(node, id, Body::Commit(commit));
-                if self.awaits_notice(node, id, topics) {
+                if self.awaits_notice(node, id, topics) || self.has_full_voter(node) {
                     node.peers.hurry(id);
                 }
             }

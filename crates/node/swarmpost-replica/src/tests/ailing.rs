@@ -279,6 +279,37 @@ fn beside_two_full_disks_an_entry_that_may_have_been_committed_holds_up_only_its
 }
 
 #[test]
+fn beside_two_full_disks_the_last_mail_of_a_leader_that_crashes_can_be_read() {
+    let mut cluster = Cluster::with_reserve_file();
+    [4, 5].into_iter().for_each(|id| fill(&mut cluster, id));
+    cluster.save_many(GROUP, 20, 3000);
+    cluster.run(secs(3));
+    let (mail, topic) = (bytes::Bytes::from_static(b"mail"), Some(crate::Topics::of(1)));
+    let index = cluster.act(1, |replicas, now| replicas.propose_about(now, GROUP, mail, topic)).unwrap();
+    cluster.until("its commit", secs(1), |cluster| cluster.node(1).committed(GROUP) == Some(index));
+    cluster.run(secs(1) / 100);
+    cluster.kill([1]);
+    cluster.run(secs(3));
+    cluster.until("its reader's proof", secs(2), |cluster| freshness(cluster, 2) == crate::Freshness::Fresh);
+    assert_eq!(cluster.machines[&2].applied[&GROUP], index);
+    assert_eq!(freshness(&mut cluster, 4), crate::Freshness::Unavailable, "a full member keeps a reader");
+}
+
+#[test]
+fn a_full_member_that_is_behind_sends_its_readers_on_at_once() {
+    let mut cluster = Cluster::with_reserve_file();
+    fill(&mut cluster, 4);
+    cluster.save_many(GROUP, 20, 3000);
+    cluster.run(secs(3));
+    cluster.until("a refusal", secs(1) / 4, |cluster| freshness(cluster, 4) == crate::Freshness::Unavailable);
+}
+
+fn freshness(cluster: &mut Cluster, id: u32) -> crate::Freshness {
+    let (applied, since) = (cluster.machines[&id].applied[&GROUP], Default::default());
+    cluster.act(id, |replicas, now| replicas.freshness_since(now, GROUP, applied, since, |_| true))
+}
+
+#[test]
 #[should_panic(expected = "a damaged copy is counted on")]
 fn open_k15_a_copy_whose_medium_has_changed_an_entry_silently_counts_only_once_it_is_mended() {
     let mut cluster = Cluster::new(5, 5);
