@@ -17,6 +17,8 @@ Each has a script whose control passes. The causes are from reading the code.
 | Order | Texts 1, 2 and 3 are lost, of which 2 has 200 kB. Then 4 is sent | The rows are 1, 3, 4, 2 | A long text heals as a file does |
 | Order | Texts 1, 2 and 3 are lost. 4 is queued, and then 1 again under its `--id` | 2, 3, 4, 1 | `requeue_message` leaves what is in the outbox where it is |
 
+Since then, blocks [are no longer shared](account-state.md), which ends the loss and leaves the second fault open as K48. The first leak and both orders [are fixed](healing.md), and the second leak [in part](unproved-losses.md). This check has not been repeated.
+
 ## What held
 
 | trial | size | checked |

@@ -33,7 +33,7 @@ const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
     pub stale: bool,
-    /// Whether the device has been restored, and waits to hear whom the worker knows and has blocked.
+    /// Whether the device has been restored, and waits to hear whom the worker knows.
     pub awaits_list: bool,
     receive: Receive,
     readings: BTreeMap<MailboxId, Reading>,

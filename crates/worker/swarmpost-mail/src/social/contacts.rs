@@ -67,7 +67,7 @@ impl Tx<'_> {
         self.put_about(&address.0, &About { name: None, written_to: false, ..about })
     }
 
-    /// From now on, passes over what a person sends, in groups too; or stops doing so. They are not told.
+    /// From now on, this device passes over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
         if blocked {
             self.check_other(address)?;
@@ -75,7 +75,7 @@ impl Tx<'_> {
         self.apply_block(&address.0, blocked).and_then(|()| self.decide_block(address.0, blocked))
     }
 
-    pub(super) fn apply_block(&self, person: &PublicKey, blocked: bool) -> Result<()> {
+    fn apply_block(&self, person: &PublicKey, blocked: bool) -> Result<()> {
         self.put_about(person, &About { blocked, ..self.person(person)? })?;
         self.review_files_from(person)
     }

@@ -115,7 +115,7 @@ impl Groups<'_> {
         Ok(matches!(self.list_state()?.search, Search::List | Search::Spare))
     }
 
-    /// Whether mail should wait for the list, which says whom the worker knows and has blocked.
+    /// Whether mail should wait for the list, which says whom the worker knows.
     pub fn awaits_list(self) -> Result<bool> {
         Ok(self.list_state()?.search == Search::List)
     }

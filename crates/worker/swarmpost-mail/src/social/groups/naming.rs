@@ -29,9 +29,8 @@ impl Groups<'_> {
         let (tx, mut owners) = (self.0, BTreeSet::new());
         for fact in news.facts() {
             match fact {
-                Fact::Block { person, is_blocked, .. } if tx.is_blocked(person)? != *is_blocked => {
-                    tx.unless_rejected(|| tx.apply_block(person, *is_blocked))?;
-                }
+                // Not followed (K48): a block discards mail for good, and news of its end can come after that mail.
+                Fact::Block { .. } => {}
                 Fact::Word { group, .. } => self.share_words(group)?,
                 Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
                 _ => {}
