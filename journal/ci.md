@@ -57,3 +57,4 @@ Compiling needs 9,300 s of CPU, or five minutes of all cores. After that the tim
 - A first run beside eight other builds reached a load average of 360. It listed about 45 failures in half an hour, but slowed all other work, and some of them were the load's.
 - Two of the audit's plays assumed that nobody notices a restore. Senders now prove it, so posts wait for an admin and the status is degraded. Both expect that now, and a second reader found them as strict.
 - A page's test unchecked a box that was not yet shown, which succeeds at once. It waits for the box now.
+- Beside other builds on twelve cores, the lab's driver ran 1.2 s late, and `smoke` failed. The lab's tests now run ahead of the rest, with their limits unchanged.

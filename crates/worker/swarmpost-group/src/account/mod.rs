@@ -1,4 +1,4 @@
-//! All that a worker's devices share: their groups, contacts, names and blocks.
+//! All that a worker's devices share: their groups, contacts and names.
 //!
 //! It is a set of [`Fact`]s. Two about one subject merge into one, whatever their order and however often each comes.
 
