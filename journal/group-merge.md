@@ -66,3 +66,10 @@ and on a far busier machine the record and 14,000 invitations were saved in that
 - Stories 600,000 to 601,099, of the 25,000 that were wanted. Two failed. In 600,240 a sender proved an undeclared restore, and the story had no admin vouch. With the story mended, it and 600,303 pass.
 - Four loads of teams on real processes made 1,418 changes, through two restores and a lost swarm. One post stayed held: the load answered a question only with a `confirm` that its author could no longer give.
 - `regressions/groups/locked_out_after_redo` once reached no verdict, in five runs, since the admin's post was not saved. The cause was not found.
+
+## A promotion of somebody whom the lost line put out
+
+The property test found merges that did not commute. The lost line demoted an admin, and a member then left. The swarm's line promoted that member, who removed another.
+A device that knew the whole lost line gave them no say, and so undid the removal. One that knew only the demotion let it stand.
+
+A promotion that an admin in good standing has signed now gives a say, though the leave still ends the membership. With that, the failing case and 16,384 new ones pass.

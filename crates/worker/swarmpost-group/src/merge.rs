@@ -325,8 +325,9 @@ fn sift(steps: &mut Vec<Step>, lost: &Lost, group: &Group, trusted: Option<&Grou
             return !step.events.is_empty();
         }
         if signed.contains(&step.number) {
+            // Even one whom the lost line put out: a device that knew less of it has let their steps stand.
             let promoted = step.events.iter().filter(|event| event.kind == Promoted);
-            admins.extend(promoted.flat_map(|event| &event.people).filter(|one| !former.contains(one)));
+            admins.extend(promoted.flat_map(|event| &event.people));
         } else {
             unsigned.insert(step.number);
         }
