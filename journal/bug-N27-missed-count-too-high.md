@@ -1,6 +1,6 @@
 # N27: the count of missed mail was too high
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the device (a model).
 
@@ -30,7 +30,9 @@ The test is `a_held_file_that_may_have_expired_before_a_drop_…`.
 But adding a member again gives a new seat, so that invitation was marked too, and N801 came back: three posts that had been missed went untold. A count that is too high is the lesser harm, so it was not landed.
 
 ## The record says where a member began
-An admin's device hears from the swarm's turns how many posts there have been, and writes that beside each newcomer's leaf. Adding a member again leaves it alone, so N801 does not return. The script now passes.
+An admin's device hears from the swarm's turns how many posts there have been, and writes that beside each newcomer's leaf. Adding a member again leaves it alone, so N801 does not return.
 
 The number is not sealed: the swarm knows when a leaf was written. With the whole era beside it, a full group would by arithmetic have passed the record's 16 MiB, so it has two bytes of the era's hash.
 Those whom 0.4.0 added, or whose swarm has had a loss since, get the earlier rule.
+
+**Still open.** The script was right in at least two runs of CI, and wrong in a later one, at a load average of 73. The cause is not traced. A guess is that the admin can write the leaf before it has heard the count.
