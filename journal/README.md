@@ -175,6 +175,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)
 - [N900: members that returned after `accept-loss` acknowledged mail, and then set it aside](bug-N900-returning-members-acknowledge.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
+- [K49: a batch that thousands of mailboxes refuse stalls](bug-K49-refused-batch-stalls.md)
 - [A second `accept-loss` blanked a message that a running survivor held](bug-K1-second-accept-loss.md)
 - [Former members on backups acknowledged a send](bug-K2-former-members-acknowledge.md)
 - [Declaring a directory node lost could fork the directory's log](bug-K3-directory-log-forks.md)

@@ -5,7 +5,7 @@ A program sends a report to 4,200 people whose mailboxes have no room for it, an
 
 import time
 
-from local_network import CONTROL, Worker, need, run, up, verdict, within
+from local_network import CONTROL, Worker, run, up, verdict, within
 from programs import Integrator, example
 
 PEOPLE = 4000 if CONTROL else 4200
@@ -15,7 +15,8 @@ run("network", "set", "--mailbox-bytes", 1000).must()
 time.sleep(3)
 office, reader = Integrator(program, Worker()), Worker()
 office("batch", "new", PEOPLE, 1500)
-need(within(90, lambda: office.counts()["refused"] >= 4000), f"too few were refused: {office('counts')}")
+if not within(90, lambda: office.counts()["refused"] >= 4000):
+    verdict(False, f"too few were refused in 90 s (K49): {office('counts')}")
 time.sleep(5)
 state = office("wait", office("text", reader.address, "hello"), 100)
 verdict(
