@@ -1,6 +1,5 @@
 //! The worker's end.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,30 +7,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::Random;
-use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_wire::link::{
-    Breakage, Down, Hello, LinkId, MapStart, Notice, Obstacle, Onion, Rates, StreamId, Target,
-};
+use swarmpost_streams::{Command, GuardEvent, Session};
+use swarmpost_wire::link::{Hello, LinkId, Obstacle, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use crate::frame::Deframer;
 use crate::gauge::Gauge;
 use crate::knock::knock;
 use crate::meter::{Meter, Readings};
 use crate::proxy::ProxySockets;
-use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
+use crate::transport::Wire;
 use crate::udp_record::UdpRecord;
 use crate::ways::{Connected, Dial, obstacle};
 use crate::{Sockets, SystemSockets, lock};
 
-const NOTICE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
 /// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
 const CHANCE: Duration = Duration::from_millis(500);
-/// An unfinished update is told of when it has grown by this much, and by a sixteenth.
-const MAP_STEP_BYTES: usize = 512;
-const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 
 /// Opens one worker's links. Clones share their byte counts.
 #[derive(Clone)]
@@ -50,28 +42,6 @@ pub struct GuardLink {
     task: AbortHandle,
 }
 
-/// Something that happened on a [`GuardLink`].
-#[derive(Debug)]
-pub enum GuardEvent {
-    /// The handshake is done, and queued onions are leaving.
-    Up {
-        /// The first estimate of the round trip.
-        rtt: Duration,
-    },
-    /// The guard said something unasked.
-    Notice(Notice),
-    /// All that has come so far of an update to the map, for [`Dialer::resuming`] if the link is cut.
-    MapStart(Bytes),
-    /// The guard has acknowledged the whole onion.
-    Delivered(StreamId),
-    /// A frame on an onion's stream.
-    Down(StreamId, Down),
-    /// The guard has answered a probe, or a relay a knock.
-    Echo,
-    /// The link has ended, or the dial failed. Always the last.
-    Closed(Obstacle),
-}
-
 /// How a link stands.
 #[derive(Clone, Copy, Debug)]
 pub struct LinkStatus {
@@ -87,12 +57,6 @@ pub struct LinkStatus {
     pub is_tcp: bool,
     /// One estimate for all of the dialler's links, which share the device's.
     pub rates: Rates,
-}
-
-pub(crate) enum Command {
-    Open(StreamId, Onion),
-    Cancel(StreamId),
-    Probe,
 }
 
 /// The system's sockets, or those of the proxy that the environment names.
@@ -177,9 +141,7 @@ impl Dialer {
                     }
                     (lock(&meter.link).is_tcp, trial.since) = (is_tcp, (!is_tcp).then(Instant::now));
                     let obstacle = obstacle(
-                        Session { map_start, ..Session::new(wire) }
-                            .run(hello, inbox, &mut trial, id, &events)
-                            .await,
+                        run_link(Session::new(wire, hello, map_start), inbox, &mut trial, id, &events).await,
                     );
                     if obstacle == Obstacle::Stalled {
                         lock(&udp).shun();
@@ -279,150 +241,46 @@ impl Drop for Trial {
     }
 }
 
-pub(crate) struct Session {
-    pub wire: Wire,
-    notices: Deframer,
-    /// What earlier links brought of an update.
-    map_start: Bytes,
-    /// How much of the unfinished notice has been told of.
-    told_bytes: usize,
-    /// Streams that have yet to end, by their number on the wire.
-    streams: HashMap<u64, Deframer>,
-}
-
-impl Session {
-    pub fn new(wire: Wire) -> Self {
-        Self {
-            wire,
-            streams: HashMap::new(),
-            notices: Deframer::default(),
-            map_start: Bytes::new(),
-            told_bytes: 0,
+async fn run_link(
+    mut session: Session<Wire>,
+    mut inbox: mpsc::UnboundedReceiver<Command>,
+    trial: &mut Trial,
+    id: LinkId,
+    events: &mpsc::Sender<(LinkId, GuardEvent)>,
+) -> io::Error {
+    let mut news = vec![GuardEvent::Up { rtt: session.wire.mux.rtt() }];
+    let mut outcome = Ok(());
+    let meter = trial.meter.clone();
+    trial.asked_at = Some(Instant::now());
+    session.wire.mux.share(meter.device.clone());
+    loop {
+        lock(&meter.link).rtt = Some(session.wire.mux.rtt());
+        let has_spoken =
+            news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)));
+        if trial.since.take_if(|_| has_spoken).is_some() {
+            lock(&trial.udp).note_word_over_quic();
         }
-    }
-
-    async fn run(
-        mut self,
-        hello: Hello,
-        mut inbox: mpsc::UnboundedReceiver<Command>,
-        trial: &mut Trial,
-        id: LinkId,
-        events: &mpsc::Sender<(LinkId, GuardEvent)>,
-    ) -> io::Error {
-        match &self.map_start[..] {
-            _ if hello.map_version.is_none() => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0),
-            start => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &(hello, MapStart::of(start)), 0),
+        if has_spoken || news.iter().any(|event| matches!(event, GuardEvent::Echo)) {
+            trial.asked_at = None;
         }
-        let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
-        let mut outcome = Ok(());
-        let meter = trial.meter.clone();
-        trial.asked_at = Some(Instant::now());
-        self.wire.mux.share(meter.device.clone());
-        loop {
-            lock(&meter.link).rtt = Some(self.wire.mux.rtt());
-            let has_spoken =
-                news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)));
-            if trial.since.take_if(|_| has_spoken).is_some() {
-                lock(&trial.udp).note_word_over_quic();
-            }
-            if has_spoken || news.iter().any(|event| matches!(event, GuardEvent::Echo)) {
-                trial.asked_at = None;
-            }
-            for event in std::mem::take(&mut news) {
-                self.wire.meanwhile(events.send((id, event))).await.ok();
-            }
-            if let Err(error) = outcome {
-                return error;
-            }
-            outcome = tokio::select! {
-                biased;
-                Some(command) = inbox.recv() => {
-                    if matches!(command, Command::Probe) {
-                        trial.asked_at.get_or_insert_with(Instant::now);
-                    }
-                    self.obey(command);
-                    Ok(())
-                }
-                happened = self.wire.next_events() => {
-                    happened.and_then(|all| all.into_iter().try_for_each(|event| self.handle(event, &mut news)))
-                }
-            };
+        for event in std::mem::take(&mut news) {
+            session.wire.meanwhile(events.send((id, event))).await.ok();
         }
-    }
-
-    pub fn obey(&mut self, command: Command) {
-        match command {
-            Command::Open(StreamId(number), onion) => {
-                self.streams.insert(number + 1, Deframer::default());
-                self.wire.outbox.push(number + 1, onion.priority.into(), &onion, 0);
-                if onion.twice {
-                    self.wire.outbox.copy_last(number + 1);
-                }
-                self.wire.outbox.finish(number + 1);
-            }
-            Command::Probe => self.wire.mux.probe(),
-            Command::Cancel(StreamId(number)) => {
-                if self.streams.remove(&(number + 1)).is_some() {
-                    self.wire.cancel(number + 1);
-                }
-            }
+        if let Err(error) = outcome {
+            return error;
         }
-    }
-
-    fn read_notices(&mut self, bytes: &[u8], news: &mut Vec<GuardEvent>) -> io::Result<()> {
-        let Self { notices, map_start, told_bytes, .. } = self;
-        let joined = |rest: &[u8]| Bytes::from([map_start, rest].concat());
-        notices.feed(bytes, NOTICE_BYTES_MAX, |notice| {
-            *told_bytes = 0;
-            let notice = if let Notice::MapRest(rest) = notice { Notice::Map(joined(&rest)) } else { notice };
-            news.push(GuardEvent::Notice(notice.into_meant()));
-        })?;
-        if let Some((is_rest, so_far)) = Notice::map_so_far(notices.unfinished())
-            && so_far.len() >= *told_bytes + MAP_STEP_BYTES.max(*told_bytes / 16)
-            // No update is larger than one notice, however it is cut up.
-            && map_start.len() + so_far.len() <= NOTICE_BYTES_MAX
-        {
-            *told_bytes = so_far.len();
-            news.push(GuardEvent::MapStart(if is_rest {
-                joined(so_far)
-            } else {
-                Bytes::copy_from_slice(so_far)
-            }));
-        }
-        Ok(())
-    }
-
-    pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
-        match event {
-            MuxEvent::Data(CONTROL_STREAM, bytes) => self.read_notices(&bytes, news)?,
-            MuxEvent::End(CONTROL_STREAM) | MuxEvent::Cancelled(CONTROL_STREAM) => {
-                return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the guard closed the link"));
-            }
-            MuxEvent::Data(stream, bytes) => {
-                let Some(deframer) = self.streams.get_mut(&stream) else { return Ok(()) };
-                let mut ended = false;
-                deframer.feed(&bytes, DOWN_BYTES_MAX, |down: Down| {
-                    if !ended {
-                        ended = down.ends_stream();
-                        news.push(GuardEvent::Down(StreamId(stream - 1), down));
-                    }
-                })?;
-                if ended {
-                    self.streams.remove(&stream);
+        outcome = tokio::select! {
+            biased;
+            Some(command) = inbox.recv() => {
+                if matches!(command, Command::Probe) {
+                    trial.asked_at.get_or_insert_with(Instant::now);
                 }
+                session.obey(command);
+                Ok(())
             }
-            MuxEvent::End(stream) | MuxEvent::Cancelled(stream) => {
-                if self.streams.remove(&stream).is_some() {
-                    self.wire.cancel(stream);
-                    news.push(GuardEvent::Down(StreamId(stream - 1), Down::Broken(Breakage::Lost)));
-                }
+            happened = session.wire.next_events() => {
+                happened.and_then(|all| all.into_iter().try_for_each(|event| session.handle(event, &mut news)))
             }
-            MuxEvent::Delivered(stream) if self.streams.contains_key(&stream) => {
-                news.push(GuardEvent::Delivered(StreamId(stream - 1)));
-            }
-            MuxEvent::Probe => news.push(GuardEvent::Echo),
-            MuxEvent::Delivered(_) | MuxEvent::Taken(..) => {}
-        }
-        Ok(())
+        };
     }
 }

@@ -3,7 +3,6 @@
 //! Both ends speak in numbered streams through a [`Mux`], which is QUIC or, where UDP is blocked, TLS over TCP. Stream 0
 //! carries the hello and the notices, and each onion has another.
 
-mod outbox;
 pub mod quic;
 mod tcp;
 
@@ -14,29 +13,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::gauge::Gauge;
 
-pub use outbox::Class;
-use outbox::{Outbox, Turn};
+pub use swarmpost_streams::{CONTROL_STREAM, Class, End, MuxEvent, STREAMS_MAX};
+use swarmpost_streams::{Carrier, Outbox, SILENCE_MAX, Turn};
 pub use tcp::TcpMux;
-
-/// Onions that one link carries at a time. More wait their turn at the worker.
-pub const STREAMS_MAX: usize = 512;
-/// The stream of the hello and the notices.
-pub const CONTROL_STREAM: u64 = 0;
-/// Long enough for a keep-alive to be sent again several times.
-const SILENCE_MAX: Duration = Duration::from_secs(120);
-
-/// One end of a link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum End {
-    /// The one that dials.
-    Worker,
-    /// The one that answers.
-    Guard,
-}
 
 /// Many byte streams on one connection. The worker opens a stream by writing to it.
 pub trait Mux: Send {
@@ -59,22 +40,6 @@ pub trait Mux: Send {
     fn share(&mut self, _gauge: Arc<Mutex<Gauge>>) {}
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&mut self) {}
-}
-
-/// Something that happened on one stream.
-pub enum MuxEvent {
-    /// Its next bytes have come.
-    Data(u64, Bytes),
-    /// The other end has written its last.
-    End(u64),
-    /// A message with this much credit has left the outbox.
-    Taken(u64, u32),
-    /// Everything written to the stream has arrived. A guard over TCP knows only that it has left.
-    Delivered(u64),
-    /// The other end abandoned the stream.
-    Cancelled(u64),
-    /// A probe has come, which belongs to no stream.
-    Probe,
 }
 
 /// A connection, and what waits to go out on it.
@@ -130,5 +95,19 @@ impl Wire {
     pub fn cancel(&mut self, stream: u64) {
         self.outbox.forget(stream);
         self.mux.cancel(stream);
+    }
+}
+
+impl Carrier for Wire {
+    fn outbox(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    fn cancel(&mut self, stream: u64) {
+        Wire::cancel(self, stream);
+    }
+
+    fn probe(&mut self) {
+        self.mux.probe();
     }
 }

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use swarmpost_wire::link::Priority;
 
-use super::MuxEvent;
-use crate::frame;
+use crate::{MuxEvent, frame};
 
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +45,7 @@ const SMALL_BYTES_MAX: usize = 3 * 1024;
 /// Longer messages wait in pieces. A full reply is a few bytes over 16 KiB, for which the allocator sets aside 24.
 const PIECE_BYTES: usize = 8 * 1024;
 
+/// The messages of all streams that have yet to leave.
 #[derive(Default)]
 pub struct Outbox {
     streams: BTreeMap<u64, Waiting>,
@@ -55,7 +55,9 @@ pub struct Outbox {
 
 /// A stream's place in the order.
 pub struct Turn {
+    /// Its class just now.
     pub class: Class,
+    /// Its number.
     pub stream: u64,
     /// Whether it is a short text or push, which may pass a full window.
     pub is_urgent: bool,
@@ -125,10 +127,12 @@ impl Outbox {
         })
     }
 
+    /// Drops what waits on a stream.
     pub fn forget(&mut self, stream: u64) {
         self.bytes -= self.streams.remove(&stream).map_or(0, |waiting| waiting.bytes);
     }
 
+    /// All that waits.
     pub fn bytes(&self) -> usize {
         self.bytes
     }

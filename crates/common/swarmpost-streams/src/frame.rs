@@ -88,18 +88,8 @@ impl Deframer {
         self.cut(chunk, bytes_max, |bytes| decode(&bytes).map(&mut take))
     }
 
-    /// Feeds on the next chunk of `stream`. Its end is an error.
-    pub fn poll_feed<T: DeserializeOwned>(
-        &mut self,
-        cx: &mut Context<'_>,
-        stream: &mut (impl AsyncBufRead + Unpin),
-        bytes_max: usize,
-        mut take: impl FnMut(T),
-    ) -> Poll<io::Result<()>> {
-        self.poll_cut(cx, stream, bytes_max, |bytes| decode(&bytes).map(&mut take))
-    }
-
-    /// The same without decoding. A frame that came in several chunks is handed over in the buffer that gathered it.
+    /// Cuts the next chunk of `stream`, whose end is an error. A frame that came in several chunks is handed over in the
+    /// buffer that gathered it.
     pub fn poll_cut(
         &mut self,
         cx: &mut Context<'_>,
