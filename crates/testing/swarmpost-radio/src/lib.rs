@@ -4,6 +4,7 @@
 //! A [`Link`] stands before any source of sockets: the system's in the lab, and a [`MemoryNetwork`] on a paused clock in
 //! the simulator and in tests. The shipped program does not depend on this crate.
 
+mod limits;
 mod memory;
 mod proxy;
 mod shaper;
@@ -13,6 +14,7 @@ mod tcp;
 mod udp;
 
 use std::{
+    collections::VecDeque,
     io,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
@@ -27,6 +29,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use limits::Flow;
 pub use memory::{Host, MemoryNetwork, Power};
 pub use shaper::Direction;
 use shaper::Shaper;
@@ -129,6 +132,23 @@ impl Link {
         self.state().shaper.carried_bytes()
     }
 
+    fn new_flow(&self, is_udp: bool) -> Path {
+        Path { link: self.clone(), flow: Arc::new(Flow::new(is_udp)) }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0)
+    }
+}
+
+/// One flow's way over a link.
+#[derive(Clone, Debug)]
+struct Path {
+    link: Link,
+    flow: Arc<Flow>,
+}
+
+impl Path {
     /// The packet's arrival, unless it is dropped or lost.
     fn offer(&self, direction: Direction, bytes: usize) -> io::Result<Option<Instant>> {
         let mut state = self.state();
@@ -136,7 +156,7 @@ impl Link {
             return Err(io::ErrorKind::NetworkDown.into());
         }
         let (now, _in_span) = (Instant::now(), state.span.clone().entered());
-        let arrival = state.shaper.offer(direction, bytes, now);
+        let arrival = state.shaper.offer_in(&self.flow, direction, bytes, now);
         tracing::trace!(
             "{:.3?} {direction:?} {bytes}, arrives {:.3?}",
             now - state.made,
@@ -159,7 +179,7 @@ impl Link {
                     return Err(io::ErrorKind::NetworkDown.into());
                 }
                 if state.shaper.has_room(direction, bytes, now) {
-                    return Ok(state.shaper.offer(direction, bytes, now));
+                    return Ok(state.shaper.offer_in(&self.flow, direction, bytes, now));
                 }
                 state.shaper.next_departure(direction)
             };
@@ -168,7 +188,7 @@ impl Link {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.0)
+        self.link.state()
     }
 }
 
@@ -179,11 +199,11 @@ struct Shaped {
 
 impl Sockets for Shaped {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        Ok(udp::ShapedSocket::new(self.link.clone(), self.far.packet_socket(guard)?)?)
+        Ok(udp::ShapedSocket::new(self.link.new_flow(true), self.far.packet_socket(guard)?)?)
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
-        let connecting = tcp::connect(self.link.clone(), self.far.clone(), guard);
+        let connecting = tcp::connect(self.link.new_flow(false), self.far.clone(), guard);
         let proxy_rates = self.link.state().proxy_rates;
         Box::pin(async move {
             let stream: Box<dyn ByteStream> = Box::new(connecting.await?);
@@ -192,16 +212,34 @@ impl Sockets for Shaped {
     }
 }
 
-/// Yields each item at its time. The times never go back.
-struct DelayLine<T>(mpsc::UnboundedReceiver<(Instant, T)>);
+/// Yields each item at its time, and in order among those of one time.
+struct DelayLine<T> {
+    inlet: mpsc::UnboundedReceiver<(Instant, T)>,
+    held: VecDeque<(Instant, T)>,
+}
 
 impl<T> DelayLine<T> {
-    async fn next(&mut self) -> Option<T> {
-        let (arrival, item) = self.0.recv().await?;
-        // Timers round up to a millisecond, which a `lan` link must not pay.
-        if arrival > Instant::now() {
-            sleep_until(arrival).await;
-        }
-        Some(item)
+    fn new(inlet: mpsc::UnboundedReceiver<(Instant, T)>) -> Self {
+        Self { inlet, held: VecDeque::new() }
     }
+
+    async fn next(&mut self) -> Option<T> {
+        loop {
+            let item = match self.held.front() {
+                None => self.inlet.recv().await?,
+                // Timers round up to a millisecond, which a `lan` link must not pay.
+                Some((arrival, _)) if *arrival <= Instant::now() => return Some(self.held.pop_front()?.1),
+                Some((arrival, _)) => tokio::select! {
+                    biased;
+                    Some(item) = self.inlet.recv() => item,
+                    () = sleep_until(*arrival) => continue,
+                },
+            };
+            insert_by_time(&mut self.held, item);
+        }
+    }
+}
+
+fn insert_by_time<T>(line: &mut VecDeque<(Instant, T)>, item: (Instant, T)) {
+    line.insert(line.partition_point(|(at, _)| *at <= item.0), item);
 }

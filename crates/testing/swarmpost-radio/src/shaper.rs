@@ -6,9 +6,8 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
 use tokio::time::Instant;
 
+use crate::limits::{BURST_PACKETS, Flow, Policer, Throttle};
 use crate::{LinkSpec, Span, TcpModel};
-
-const QUEUE_PACKETS_MIN: usize = 8;
 
 /// One way over a link.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +32,8 @@ impl Direction {
 pub struct Shaper {
     spec: LinkSpec,
     rtt: f64,
+    /// In seconds.
+    queue: f64,
     lanes: [Lane; 2],
     random: Random,
     bursts: Option<Spells>,
@@ -53,6 +54,9 @@ struct Lane {
     is_dark: bool,
     /// What is left of a run of losses.
     losing: u32,
+    policer: Policer,
+    udp_throttle: Throttle,
+    last_udp_arrival: Instant,
 }
 
 /// Something that comes and goes.
@@ -91,6 +95,9 @@ impl Shaper {
             carried_bytes: 0,
             is_dark: false,
             losing: 0,
+            policer: Policer::default(),
+            udp_throttle: Throttle::default(),
+            last_udp_arrival: now,
         };
         let rtt = spec.rtt.draw(&mut random);
         let bursts =
@@ -100,6 +107,7 @@ impl Shaper {
         Self {
             spec,
             rtt,
+            queue: spec.queue.map_or(rtt, |queue| queue.draw(&mut random)),
             lanes: [lane(), lane()],
             random,
             bursts,
@@ -137,11 +145,41 @@ impl Shaper {
     }
 
     /// Offers a packet of `bytes`, headers included. Returns its arrival, or `None` if it is dropped or lost.
-    pub fn offer(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
+    pub fn offer_in(
+        &mut self,
+        flow: &Flow,
+        direction: Direction,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Instant> {
+        let mut arrival = match flow.is_udp && self.spec.udp_kbit > 0.0 {
+            true => self.offer_throttled(direction, bytes, now),
+            false => self.offer(direction, bytes, now),
+        }?;
+        if self.spec.reorder.high > 0.0 {
+            arrival = after(arrival, self.spec.reorder.draw(&mut self.random) * self.random.random::<f64>());
+        }
+        let bytes_max = if flow.is_udp { self.spec.udp_flow_bytes } else { self.spec.tcp_flow_bytes };
+        flow.passes(bytes, bytes_max).then_some(arrival)
+    }
+
+    fn offer_throttled(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
+        let lane = &mut self.lanes[direction as usize];
+        let Some(departure) = lane.udp_throttle.departure(bytes, self.spec.udp_kbit * 125.0, now) else {
+            lane.carried_bytes += bytes as u64;
+            return None;
+        };
+        let arrival = self.offer(direction, bytes, now)? + (departure - now);
+        let lane = &mut self.lanes[direction as usize];
+        lane.last_udp_arrival = lane.last_udp_arrival.max(arrival);
+        Some(lane.last_udp_arrival)
+    }
+
+    fn offer(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
         if !self.has_room(direction, bytes, now) {
             return None;
         }
-        let arrival = self.carry(direction, bytes, now);
+        let arrival = self.carry(direction, bytes, now)?;
         let is_on = |spells: &mut Option<Spells>| spells.as_mut().is_some_and(|spells| spells.is_on(now));
         let lane = &mut self.lanes[direction as usize];
         let run = self.spec.loss_run.max(1);
@@ -158,7 +196,7 @@ impl Shaper {
         (!is_lost).then_some(arrival)
     }
 
-    /// Whether the queue, which holds one round trip's worth, can take `bytes` more.
+    /// Whether the queue, which holds one round trip's worth unless it is told otherwise, can take `bytes` more.
     pub fn has_room(&mut self, direction: Direction, bytes: usize, now: Instant) -> bool {
         let rate = self.bytes_per_second(direction);
         let lane = &mut self.lanes[direction as usize];
@@ -169,8 +207,8 @@ impl Shaper {
             return *departure <= now + wait;
         }
         rate == 0.0
-            || lane.queue.len() < QUEUE_PACKETS_MIN
-            || (lane.queued_bytes + bytes) as f64 <= rate * self.rtt
+            || lane.queue.len() < BURST_PACKETS
+            || (lane.queued_bytes + bytes) as f64 <= rate * self.queue
     }
 
     /// When the packet at the front of the queue will have left.
@@ -178,21 +216,23 @@ impl Shaper {
         self.lanes[direction as usize].queue.front().map(|&(departure, _)| departure)
     }
 
-    /// Queues a packet, and returns when it would arrive.
-    fn carry(&mut self, direction: Direction, bytes: usize, now: Instant) -> Instant {
+    /// Queues a packet, and returns when it would arrive. What a policer drops has still been paid for.
+    fn carry(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
         self.change_rate(now);
         let rate = self.bytes_per_second(direction) * self.rate_factor.0;
         let lane = &mut self.lanes[direction as usize];
         lane.carried_bytes += bytes as u64;
         let mut departure = now;
-        if rate > 0.0 {
+        if rate > 0.0 && self.spec.queue.is_some_and(|queue| queue.high == 0.0) {
+            lane.policer.passes(bytes, rate, self.spec.mtu(), now).then_some(())?;
+        } else if rate > 0.0 {
             departure = after(lane.queue.back().map_or(now, |&(last, _)| last.max(now)), bytes as f64 / rate);
             lane.queue.push_back((departure, bytes));
             lane.queued_bytes += bytes;
         }
         let jitter = self.spec.jitter.draw(&mut self.random) * self.random.random::<f64>();
         lane.last_arrival = lane.last_arrival.max(after(departure, self.rtt / 2.0 + jitter));
-        lane.last_arrival
+        Some(lane.last_arrival)
     }
 
     fn bytes_per_second(&self, direction: Direction) -> f64 {
@@ -240,10 +280,53 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_has_its_stated_length_and_one_without_any_is_a_policer() {
+        let (mut link, now) = shaper("rtt = '1s'\nup_kbit = 160\nqueue = '10s'");
+        assert_eq!((0..900).filter_map(|_| link.offer(Direction::Up, 1000, now)).count(), 200);
+        let (mut link, now) = shaper("rtt = '1s'\nup_kbit = 120\nqueue = '0s'");
+        let mut burst =
+            |at| Vec::from_iter((0..50).filter_map(|_| link.offer(Direction::Up, 1500, after(now, at))));
+        assert_eq!(burst(0.0), [after(now, 0.5); 8]);
+        assert_eq!([burst(0.3).len(), burst(60.0).len()], [3, 8]);
+        assert_eq!(link.carried_bytes(), [150 * 1500, 0]);
+    }
+
+    #[test]
+    fn udp_alone_is_throttled_by_a_queue_of_eight_packets() {
+        let (mut link, now) = shaper("udp_kbit = 32");
+        let mut burst = |flow: Flow| {
+            Vec::from_iter((0..50).filter_map(|_| link.offer_in(&flow, Direction::Down, 1000, now)))
+        };
+        assert_eq!(burst(Flow::new(true)), Vec::from_iter((1..=8).map(|n| after(now, f64::from(n) / 4.0))));
+        assert_eq!(burst(Flow::new(false)), [now; 50]);
+    }
+
+    #[test]
+    fn each_flow_goes_silent_after_its_bytes_both_ways_together() {
+        let (mut link, now) = shaper("udp_flow_bytes = 10000\ntcp_flow_bytes = 4000");
+        for (is_udp, packets) in [(true, 10), (false, 4), (true, 10)] {
+            let (flow, ways) = (Flow::new(is_udp), [Direction::Up, Direction::Down].repeat(20));
+            assert_eq!(
+                ways.into_iter().filter_map(|way| link.offer_in(&flow, way, 1000, now)).count(),
+                packets
+            );
+        }
+    }
+
+    #[test]
+    fn reordered_packets_pass_each_other_within_the_stated_time() {
+        let ((mut link, now), flow) = (shaper("reorder = '100ms'"), Flow::new(false));
+        let arrivals = Vec::from_iter((0..99).filter_map(|_| link.offer_in(&flow, Direction::Up, 99, now)));
+        assert!(
+            arrivals.len() == 99 && !arrivals.is_sorted() && arrivals.iter().all(|at| *at < after(now, 0.1))
+        );
+    }
+
+    #[test]
     fn a_lost_packet_still_uses_the_link() {
         let (mut link, now) = shaper("up_kbit = 8\nloss = 1.0");
         assert_eq!(link.offer(Direction::Up, 1000, now), None);
-        assert_eq!(link.carry(Direction::Up, 1000, now), after(now, 2.0));
+        assert_eq!(link.carry(Direction::Up, 1000, now), Some(after(now, 2.0)));
     }
 
     #[test]

@@ -22,6 +22,16 @@ pub struct LinkSpec {
     pub loss_run: u32,
     /// Each packet is delayed by up to this much more. Packets stay in order.
     pub jitter: Span,
+    /// Each packet is held for up to this long, and others pass it.
+    pub reorder: Span,
+    /// How long the queue is at the stated rate, if not a round trip. With no length it is a policer.
+    pub queue: Option<Span>,
+    /// The rate of UDP alone, each way.
+    pub udp_kbit: f64,
+    /// A UDP flow goes silent once it has carried this much, both ways together.
+    pub udp_flow_bytes: Option<u64>,
+    /// The same for a TCP connection.
+    pub tcp_flow_bytes: Option<u64>,
     /// Spells of heavier loss.
     pub loss_bursts: Option<LossBursts>,
     /// Changes of both rates.
@@ -114,6 +124,11 @@ impl Profile {
             loss: self.loss,
             loss_run: 0,
             jitter: Span::fixed(0.0),
+            reorder: Span::fixed(0.0),
+            queue: None,
+            udp_kbit: 0.0,
+            udp_flow_bytes: None,
+            tcp_flow_bytes: None,
             loss_bursts: None,
             rate_changes: None,
             outages: None,

@@ -15,7 +15,7 @@ use swarmpost_link::lock;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::{DelayLine, Direction, Link};
+use crate::{DelayLine, Direction, Path};
 
 /// IPv4 and UDP.
 const HEADER_BYTES: usize = 28;
@@ -30,7 +30,7 @@ pub(crate) type Datagram = (SocketAddr, Vec<u8>);
 
 #[derive(Debug)]
 pub(crate) struct ShapedSocket {
-    link: Link,
+    path: Path,
     address: SocketAddr,
     has_greeted: AtomicBool,
     outgoing: mpsc::UnboundedSender<(Instant, Datagram)>,
@@ -39,13 +39,13 @@ pub(crate) struct ShapedSocket {
 
 impl ShapedSocket {
     /// `far` is where packets go once they have crossed the link.
-    pub fn new(link: Link, far: Arc<dyn AsyncUdpSocket>) -> io::Result<Arc<Self>> {
+    pub fn new(path: Path, far: Arc<dyn AsyncUdpSocket>) -> io::Result<Arc<Self>> {
         let address = far.local_addr()?;
         let (outgoing, going_up) = mpsc::unbounded_channel();
         let (deliver, arrived) = mpsc::unbounded_channel();
-        tokio::spawn(pump(link.clone(), far, going_up, deliver));
+        tokio::spawn(pump(path.clone(), far, going_up, deliver));
         Ok(Arc::new(Self {
-            link,
+            path,
             address,
             has_greeted: AtomicBool::new(false),
             outgoing,
@@ -56,7 +56,7 @@ impl ShapedSocket {
 
 /// Moves datagrams both ways until the socket is dropped and its last ones have left.
 async fn pump(
-    link: Link,
+    path: Path,
     far: Arc<dyn AsyncUdpSocket>,
     going_up: mpsc::UnboundedReceiver<(Instant, Datagram)>,
     deliver: mpsc::UnboundedSender<Datagram>,
@@ -71,14 +71,14 @@ async fn pump(
                 }
                 let [RecvMeta { addr, len, stride, .. }] = metas;
                 for packet in buffer[..len].chunks(stride.max(1)) {
-                    if let Some(arrival) = link.offer_datagram(Direction::Down, packet.len() + HEADER_BYTES) {
+                    if let Some(arrival) = path.offer_datagram(Direction::Down, packet.len() + HEADER_BYTES) {
                         let _ = incoming.send((arrival, (addr, packet.to_vec())));
                     }
                 }
             }
         })
     });
-    let (mut going_up, mut coming_down) = (DelayLine(going_up), DelayLine(coming_down));
+    let (mut going_up, mut coming_down) = (DelayLine::new(going_up), DelayLine::new(coming_down));
     let up = async {
         let mut poller = far.clone().create_io_poller();
         while let Some((destination, contents)) = going_up.next().await {
@@ -110,8 +110,8 @@ impl AsyncUdpSocket for ShapedSocket {
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         let is_initial = transmit.contents.first().is_some_and(|first| first & 0xb0 == 0x80);
         let has_greeted = self.has_greeted.fetch_or(is_initial, Ordering::Relaxed);
-        let is_cut = has_greeted && !is_initial && self.link.state().cuts_udp_flows;
-        if let Some(arrival) = self.link.offer_datagram(Direction::Up, transmit.contents.len() + HEADER_BYTES)
+        let is_cut = has_greeted && !is_initial && self.path.state().cuts_udp_flows;
+        if let Some(arrival) = self.path.offer_datagram(Direction::Up, transmit.contents.len() + HEADER_BYTES)
             && !is_cut
         {
             let _ = self.outgoing.send((arrival, (transmit.destination, transmit.contents.to_vec())));

@@ -109,7 +109,10 @@ impl Class {
 fn validate_link(link: &LinkSpec) -> Result<()> {
     wait("rtt", link.rtt)?;
     wait("jitter", link.jitter)?;
-    for (key, kbit) in [("up_kbit", link.up_kbit), ("down_kbit", link.down_kbit)] {
+    wait("reorder", link.reorder)?;
+    link.queue.into_iter().try_for_each(|queue| wait("queue", queue))?;
+    for (key, kbit) in [("up_kbit", link.up_kbit), ("down_kbit", link.down_kbit), ("udp_kbit", link.udp_kbit)]
+    {
         ensure!(kbit == 0.0 || (0.1..=1e9).contains(&kbit), "`{key}` must be 0 (unlimited) or at least 0.1");
     }
     within("loss", link.loss, 1.0)?;

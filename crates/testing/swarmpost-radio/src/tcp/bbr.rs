@@ -18,7 +18,7 @@ const FLAT_ROUNDS_MAX: u32 = 3;
 pub struct Bbr {
     segment_bytes: usize,
     window_bytes: usize,
-    rtt_min: Duration,
+    pub rtt_min: Duration,
     /// Bytes a second in each recent round, the present one last.
     rates: VecDeque<f64>,
     phase: Phase,

@@ -13,9 +13,10 @@ use tokio::{
 };
 
 use super::{
-    Direction, HEADER_BYTES, Link, read_segment,
+    Direction, HEADER_BYTES, Path, read_segment,
     sender::{Packet, Sender},
 };
+use crate::insert_by_time;
 
 /// Linux's largest receive buffer, of 6 MB.
 const RECEIVE_SEGMENTS: usize = 4096;
@@ -25,7 +26,7 @@ const ACKNOWLEDGMENT_DELAY: Duration = Duration::from_millis(40);
 type Segment = (Vec<u8>, OwnedPermit<Vec<u8>>);
 
 pub async fn relay(
-    link: &Link,
+    path: &Path,
     direction: Direction,
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
@@ -34,7 +35,7 @@ pub async fn relay(
     let (written, to_send) = mpsc::channel(1);
     let read = async move {
         while let Ok(place) = buffer.clone().reserve_owned().await
-            && let Some(data) = read_segment(link, &mut from).await
+            && let Some(data) = read_segment(path, &mut from).await
             && written.send((data, place)).await.is_ok()
         {}
         Ok(())
@@ -45,11 +46,11 @@ pub async fn relay(
         }
         to.shutdown().await
     };
-    tokio::try_join!(read, Flow::new(link, direction).carry(to_send), write).map(drop)
+    tokio::try_join!(read, Flow::new(path, direction).carry(to_send), write).map(drop)
 }
 
 struct Flow<'a> {
-    link: &'a Link,
+    path: &'a Path,
     direction: Direction,
     sender: Sender,
     /// What the receiver has yet to pass on, and which of it is there.
@@ -63,12 +64,16 @@ struct Flow<'a> {
 }
 
 impl<'a> Flow<'a> {
-    fn new(link: &'a Link, direction: Direction) -> Self {
-        let segment_bytes = link.state().shaper.mtu() - HEADER_BYTES;
+    fn new(path: &'a Path, direction: Direction) -> Self {
+        let segment_bytes = path.state().shaper.mtu() - HEADER_BYTES;
         Self {
-            link,
+            path,
             direction,
-            sender: Sender::new(segment_bytes, Duration::from_secs_f64(link.rtt()), Instant::now()),
+            sender: Sender::new(
+                segment_bytes,
+                Duration::from_secs_f64(path.state().shaper.rtt()),
+                Instant::now(),
+            ),
             undelivered: BTreeMap::new(),
             early: BTreeSet::new(),
             crossing: VecDeque::new(),
@@ -123,11 +128,11 @@ impl<'a> Flow<'a> {
         }
         while let Some(packet) = self.sender.next(now) {
             let bytes = packet.bytes + HEADER_BYTES;
-            let arrival = self.link.offer(self.direction, bytes)?.filter(|_| {
-                let state = self.link.state();
+            let arrival = self.path.offer(self.direction, bytes)?.filter(|_| {
+                let state = self.path.state();
                 !state.loses_full_segments || bytes < state.shaper.mtu()
             });
-            self.crossing.extend(arrival.map(|arrival| (arrival, packet)));
+            arrival.into_iter().for_each(|arrival| insert_by_time(&mut self.crossing, (arrival, packet)));
         }
         Ok(())
     }
@@ -147,7 +152,13 @@ impl<'a> Flow<'a> {
 
     fn acknowledge(&mut self) -> io::Result<()> {
         self.acknowledge_at = None;
-        if let Some(arrival) = self.link.offer(self.direction.reversed(), HEADER_BYTES)? {
+        if let Some(arrival) = self.path.offer(self.direction.reversed(), HEADER_BYTES)? {
+            // It tells all that those which it passes would have.
+            self.acknowledgments
+                .iter_mut()
+                .rev()
+                .take_while(|(at, _)| *at > arrival)
+                .for_each(|(at, _)| *at = arrival);
             self.acknowledgments.push_back((arrival, std::mem::take(&mut self.untold)));
         }
         Ok(())

@@ -5,25 +5,25 @@ use std::{io, time::Duration};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use super::{Direction, HEADER_BYTES, Link, TIMEOUT_MIN, arrive, read_segment};
+use super::{Direction, HEADER_BYTES, Path, TIMEOUT_MIN, arrive, read_segment};
 
 /// More than any profile's link holds.
 const WINDOW_SEGMENTS: usize = 128;
 
 pub async fn relay(
-    link: &Link,
+    path: &Path,
     direction: Direction,
     from: impl AsyncRead + Unpin + Send,
     mut to: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let offered = stream::unfold(from, |mut from| async move {
-        let segment = read_segment(link, &mut from).await?;
-        Some(((link.offer_segment(direction, segment.len() + HEADER_BYTES).await, segment), from))
+        let segment = read_segment(path, &mut from).await?;
+        Some(((path.offer_segment(direction, segment.len() + HEADER_BYTES).await, segment), from))
     })
     .boxed();
     let arriving = offered.map(|(first, segment)| async move {
-        let timeout = Duration::from_secs_f64(link.rtt()) + TIMEOUT_MIN;
-        arrive(link, direction, segment.len() + HEADER_BYTES, first?, timeout).await.map(|()| segment)
+        let timeout = Duration::from_secs_f64(path.state().shaper.rtt()) + TIMEOUT_MIN;
+        arrive(path, direction, segment.len() + HEADER_BYTES, first?, timeout).await.map(|()| segment)
     });
     let mut in_order = arriving.buffered(WINDOW_SEGMENTS).boxed();
     while let Some(segment) = in_order.try_next().await? {

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{Direction, Link, TcpModel};
+use crate::{Direction, Path, TcpModel};
 
 /// IPv4, and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
@@ -22,10 +22,10 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES: usize = 4096;
 
-pub async fn connect(link: Link, sockets: Arc<dyn Sockets>, to: SocketAddr) -> io::Result<DuplexStream> {
+pub async fn connect(path: Path, sockets: Arc<dyn Sockets>, to: SocketAddr) -> io::Result<DuplexStream> {
     for direction in [Direction::Up, Direction::Down] {
-        let first = link.offer_segment(direction, HEADER_BYTES).await?;
-        arrive(&link, direction, HEADER_BYTES, first, HANDSHAKE_TIMEOUT).await?;
+        let first = path.offer_segment(direction, HEADER_BYTES).await?;
+        arrive(&path, direction, HEADER_BYTES, first, HANDSHAKE_TIMEOUT).await?;
     }
     let stream = sockets.connect(to).await?;
     let (near, far) = tokio::io::duplex(BUFFER_BYTES);
@@ -33,29 +33,29 @@ pub async fn connect(link: Link, sockets: Arc<dyn Sockets>, to: SocketAddr) -> i
         let ((from_worker, to_worker), (from_guard, to_guard)) =
             (tokio::io::split(far), tokio::io::split(stream));
         let _ = tokio::try_join!(
-            relay(&link, Direction::Up, from_worker, to_guard),
-            relay(&link, Direction::Down, from_guard, to_worker)
+            relay(&path, Direction::Up, from_worker, to_guard),
+            relay(&path, Direction::Down, from_guard, to_worker)
         );
     });
     Ok(near)
 }
 
 async fn relay(
-    link: &Link,
+    path: &Path,
     direction: Direction,
     from: impl AsyncRead + Unpin + Send,
     to: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let model = link.state().shaper.tcp();
+    let model = path.state().shaper.tcp();
     match model {
-        TcpModel::Linux => flow::relay(link, direction, from, to).await,
-        TcpModel::Harsh => harsh::relay(link, direction, from, to).await,
+        TcpModel::Linux => flow::relay(path, direction, from, to).await,
+        TcpModel::Harsh => harsh::relay(path, direction, from, to).await,
     }
 }
 
 /// The next segment's data. A reset ends the stream like a close, after what was already on its way.
-async fn read_segment(link: &Link, from: &mut (impl AsyncRead + Unpin)) -> Option<Vec<u8>> {
-    let mut segment = vec![0; link.state().shaper.mtu() - HEADER_BYTES];
+async fn read_segment(path: &Path, from: &mut (impl AsyncRead + Unpin)) -> Option<Vec<u8>> {
+    let mut segment = vec![0; path.state().shaper.mtu() - HEADER_BYTES];
     let length = from.read(&mut segment).await.ok().filter(|&length| length > 0)?;
     segment.truncate(length);
     Some(segment)
@@ -63,7 +63,7 @@ async fn read_segment(link: &Link, from: &mut (impl AsyncRead + Unpin)) -> Optio
 
 /// Ends when a segment has arrived. Each time that it is lost, the wait before it is sent again doubles.
 async fn arrive(
-    link: &Link,
+    path: &Path,
     direction: Direction,
     bytes: usize,
     mut fate: Option<Instant>,
@@ -77,7 +77,7 @@ async fn arrive(
             None => {
                 sleep(timeout).await;
                 timeout = TIMEOUT_MAX.min(2 * timeout);
-                fate = link.offer_segment(direction, bytes).await?;
+                fate = path.offer_segment(direction, bytes).await?;
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What TCP sends, and when. Segments are known by their numbers.
 //!
-//! A link keeps its packets' order, so a segment is lost once a later one is acknowledged (RFC 8985). A silence brings
-//! one probe, and then timeouts that double (RFC 6298).
+//! A segment is lost once a later one is acknowledged, and a window has passed that widens each time one turns out only
+//! to have been late (RFC 8985). A silence brings one probe, and then timeouts that double (RFC 6298).
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -60,6 +60,10 @@ pub struct Sender {
     /// Timers that have run out since the last acknowledgment. The first is the probe's.
     alarms: u32,
     may_probe: bool,
+    /// The last sending that is known to have arrived, with its round trip.
+    newest: (u64, Duration),
+    /// The window for reordering, and when it last grew.
+    reordering: (Duration, Instant),
 }
 
 impl Sender {
@@ -81,6 +85,8 @@ impl Sender {
             silent_since: now,
             alarms: 0,
             may_probe: false,
+            newest: (0, rtt),
+            reordering: (Duration::ZERO, now),
         }
     }
 
@@ -104,11 +110,12 @@ impl Sender {
     /// When [`Sender::next`] is worth calling again, unless something arrives first.
     pub fn deadline(&self) -> Option<Instant> {
         let send = (!self.waiting.is_empty() && self.has_room()).then_some(self.next_send);
-        send.into_iter().chain(self.alarm()).min()
+        send.into_iter().chain(self.alarm()).chain(self.loss_at()).min()
     }
 
     /// A packet to send now.
     pub fn next(&mut self, now: Instant) -> Option<Packet> {
+        self.give_up_passed(now);
         if self.alarm().is_some_and(|alarm| alarm <= now) {
             self.ring(now);
         }
@@ -130,13 +137,21 @@ impl Sender {
 
     /// Takes an acknowledgment, which tells of `arrived` for the first time.
     pub fn acknowledge(&mut self, arrived: &[Packet], now: Instant) {
-        let Some(newest) = arrived.last() else { return };
+        let Some(newest) = arrived.iter().max_by_key(|packet| packet.serial) else { return };
         let mut acknowledged_bytes = 0;
         for packet in arrived {
+            match self.in_flight.binary_search_by_key(&packet.serial, |it| it.serial) {
+                Ok(place) => self.in_flight_bytes -= self.in_flight.remove(place).map_or(0, |it| it.bytes),
+                Err(_) if packet.serial < self.newest.0 && now >= self.reordering.1 + self.rtt => {
+                    self.reordering = (self.rtt.min(self.reordering.0 + self.control.rtt_min / 4), now);
+                }
+                Err(_) => {}
+            }
             self.waiting.remove(&packet.segment);
             acknowledged_bytes += self.open.remove(&packet.segment).unwrap_or(0);
         }
-        self.give_up_through(newest.serial);
+        self.newest = self.newest.max((newest.serial, now - newest.sent_at));
+        self.give_up_passed(now);
         self.delivered =
             Delivered { bytes: self.delivered.bytes + acknowledged_bytes, at: now, sent_at: newest.sent_at };
         (self.silent_since, self.alarms) = (now, 0);
@@ -184,6 +199,19 @@ impl Sender {
             self.waiting.extend(self.open.last_key_value());
         }
         (self.alarms, self.silent_since, self.may_probe) = (self.alarms + 1, now, true);
+    }
+
+    /// When the oldest sending that another has passed counts as lost.
+    fn loss_at(&self) -> Option<Instant> {
+        let (serial, rtt) = self.newest;
+        let passed = self.in_flight.front().filter(|packet| packet.serial < serial)?;
+        Some(passed.sent_at + rtt + self.reordering.0)
+    }
+
+    fn give_up_passed(&mut self, now: Instant) {
+        while self.loss_at().is_some_and(|at| at <= now) {
+            self.give_up_through(self.in_flight[0].serial);
+        }
     }
 
     /// Has all that is still open of these sendings sent again.

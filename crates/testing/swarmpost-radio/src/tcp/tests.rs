@@ -3,6 +3,7 @@ use swarmpost_base::Random;
 use tokio::io::{AsyncWriteExt, duplex};
 
 use super::*;
+use crate::Link;
 
 const EDGE: &str = "rtt = '500ms'\nup_kbit = 60\ndown_kbit = 120\nloss = 0.03";
 
@@ -16,6 +17,7 @@ fn link(table: &str, seed: u64) -> Link {
 async fn download(link: &Link, bytes: usize) -> (f64, f64) {
     let sent = Vec::from_iter((0..bytes).map(|place| (place % 251) as u8));
     let ((mut guard, from), (to, mut worker)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
+    let path = link.new_flow(false);
     let write = async { guard.write_all(&sent).await.and(guard.shutdown().await) };
     let read = async {
         let (start, mut received, mut longest) = (Instant::now(), Vec::new(), Duration::ZERO);
@@ -27,7 +29,7 @@ async fn download(link: &Link, bytes: usize) -> (f64, f64) {
         assert!(received == sent);
         Ok((start.elapsed().as_secs_f64(), longest.as_secs_f64()))
     };
-    tokio::try_join!(write, relay(link, Direction::Down, from, to), read).unwrap().2
+    tokio::try_join!(write, relay(&path, Direction::Down, from, to), read).unwrap().2
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,6 +42,13 @@ async fn a_long_download_fills_the_link_despite_loss() {
         let times_floor = download(&link(table, 1), bytes).await.0 * rate / bytes as f64;
         assert!((1.0..1.25).contains(&times_floor), "{times_floor} on {table}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reordering_is_soon_no_longer_taken_for_loss() {
+    let link = link("rtt = '100ms'\nup_kbit = 1000\ndown_kbit = 2000\nreorder = '100ms'", 1);
+    let seconds = download(&link, 5_000_000).await.0;
+    assert!(seconds < 30.0 && link.carried_bytes()[1] < 5_600_000, "{seconds} s, {:?}", link.carried_bytes());
 }
 
 #[tokio::test(start_paused = true)]
