@@ -16,6 +16,7 @@ use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::lookout::Lookout;
 use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
+use crate::seating;
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
@@ -373,6 +374,7 @@ impl Seat {
         };
         let plan = Plan {
             target,
+            reserves: self.office.as_ref().map(|_| seating::reserves(&self.state)).unwrap_or_default(),
             // It speeds up the first election. Later, taking the lead back would only discard what the leader has heard.
             preferred: holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION),
             holders,

@@ -5,19 +5,16 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{
-    DIRECTORY_NODES_MIN, Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId,
-};
+use swarmpost_map::{Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId};
 use swarmpost_wire::report::report_interval;
 
-use crate::damage::Damage;
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
-use crate::reach;
 use crate::slow_sites::SlowSites;
 use crate::state::Draft;
+use crate::{reach, seating};
 
 /// Joins and departures come in batches. Planning for half a batch would copy shards that the other half moves again.
 const QUIET: Duration = Duration::from_millis(1500);
@@ -41,7 +38,6 @@ pub(crate) struct Steward {
     unplanned_since: Option<Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
     pace: Pace,
-    damage: Damage,
     slow_sites: SlowSites,
 }
 
@@ -58,7 +54,6 @@ impl Steward {
         if fleet.has_listened(&draft.roster) {
             self.judge_absences(draft, fleet);
             if draft.roster.founded {
-                self.damage.give_up(draft, fleet);
                 self.plan(draft, fleet);
                 draft.start_moves(fleet, &mut self.pace);
                 draft.publish_placements(fleet);
@@ -66,7 +61,7 @@ impl Steward {
             raise_feature_level(&mut draft.roster, fleet);
         }
         publish_nodes(draft, fleet);
-        reseat_directory(draft, fleet, signers, voters);
+        seating::reseat(draft, fleet, signers, voters);
         self.release_retired(draft, fleet, voters);
     }
 
@@ -249,28 +244,6 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
             map.onion_keys.remove(&node);
         }
     }
-}
-
-/// A directory node joins the group before it becomes a signer, and stops being one before it leaves, so that the
-/// signers can always read what they are to sign.
-fn reseat_directory(draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters: &[NodeId]) {
-    let Draft { roster, ledger, handover, .. } = draft;
-    let signers = handover.as_ref().map_or(signers, |handover| &handover.next);
-    let (mut members, mut keys) = (Vec::new(), Vec::new());
-    for (node, record) in roster.with_role(NodeRole::Directory) {
-        let (signs, staying) = (signers.keys.contains(&record.contact.key), !ledger.leaving.contains(&node));
-        if signs || staying && (fleet.is_up(node) || ledger.directory.contains(&node)) {
-            members.push(node);
-        }
-        if staying && (signs || voters.contains(&node) && fleet.is_up(node)) {
-            keys.push(record.contact.key);
-        }
-    }
-    ledger.directory = members;
-    // An evicted key goes at once, without waiting for a replacement.
-    let has_evicted = signers.keys.iter().any(|&key| roster.departure(key) == Some(Departure::Evicted));
-    let differs = keys != signers.keys && keys.len() >= DIRECTORY_NODES_MIN - usize::from(has_evicted);
-    ledger.next_signers = differs.then_some(Signers { epoch: signers.epoch + 1, keys });
 }
 
 /// A feature turns on only when every node has it, and never turns off.

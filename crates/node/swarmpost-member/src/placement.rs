@@ -16,6 +16,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     replicas.set_copy_pace(cx.network.copy_pace(cx.me));
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
         let plan = Plan {
+            reserves: Vec::new(),
             target: plan.target.clone(),
             preferred: Some(placement.leader),
             holders: plan.holders.clone(),

@@ -100,6 +100,8 @@ pub struct Io<'a> {
 pub struct Plan {
     /// The members that the leader works towards. If it is empty, they stay as they are.
     pub target: Vec<NodeId>,
+    /// Those of them that keep a copy, and have no vote.
+    pub reserves: Vec<NodeId>,
     /// The member that leads whenever it can.
     pub preferred: Option<NodeId>,
     /// The members of the last reported configuration.

@@ -329,3 +329,73 @@ fn sites_fail_in_turn_in_drawn_ways() {
         }
     }
 }
+
+/// Directory nodes in three sites, with so many more in the first.
+fn crowded_directory(seed: u64, more: usize) -> World {
+    let policy = Policy { replace_after: REPLACE_AFTER, ..Policy::default() };
+    let layout = Layout { directory: 3, relays: 9, storage: 18, sites: 3, policy, ..Layout::default() };
+    let mut world = World::new(shifted(seed), layout);
+    (0..more).for_each(|_| _ = world.admit_to(Some(0), NodeRole::Directory));
+    world.heal();
+    world.run(seconds(20));
+    world
+}
+
+fn await_spread_signers(world: &mut World, count: usize, without: &[NodeId]) {
+    world.wait_for_status("the signers to be spread", REPLACE_AFTER + seconds(30), |status| {
+        status.signers.len() == count
+            && status.sites.iter().all(|site| !site.stops_directory)
+            && !status.signers.iter().any(|signer| without.contains(signer))
+    });
+}
+
+#[test]
+fn the_directory_outlives_a_site_that_has_most_of_its_nodes() {
+    for (seed, more) in [(0, 1), (1, 2), (2, 4)] {
+        let mut world = crowded_directory(seed, more);
+        assert!(world.status().ready);
+        let gone = burn(&mut world, 0);
+        await_repair(&mut world, &gone);
+        world.audit();
+    }
+}
+
+#[test]
+fn a_reserve_takes_the_seat_of_a_lost_or_retired_signer() {
+    let mut world = crowded_directory(3, 2);
+    let [first, .., second, third] = world.nodes(NodeRole::Directory)[..] else { panic!("there are five") };
+    world.destroy(first);
+    await_spread_signers(&mut world, 3, &[first, third]);
+    world.retire(second);
+    await_spread_signers(&mut world, 3, &[first, second]);
+    let gone = burn(&mut world, 1);
+    await_repair(&mut world, &gone);
+    world.audit();
+}
+
+#[test]
+fn a_directory_that_began_in_one_site_is_mended_as_others_get_nodes() {
+    let layout = Layout { directory: 3, relays: 9, storage: 6, sites: 1, ..Layout::default() };
+    let mut world = World::new(shifted(4), layout);
+    for (sites, signers) in [([1, 2], 3), ([1, 2], 7)] {
+        sites.into_iter().for_each(|site| _ = world.admit_to(Some(site), NodeRole::Directory));
+        world.heal();
+        await_spread_signers(&mut world, signers, &[]);
+        world.run(seconds(10));
+        cut_all_power(&mut world);
+        world.heal();
+        world.add_pass();
+    }
+}
+
+#[test]
+fn a_directory_that_has_lost_a_node_for_good_is_mended_to_outlive_any_site() {
+    let (mut world, _) = fleet(5, 3);
+    let lost = world.nodes(NodeRole::Directory)[0];
+    world.destroy(lost);
+    await_spread_signers(&mut world, 3, &[lost]);
+    world.run(seconds(10));
+    let gone = burn(&mut world, 1);
+    await_repair(&mut world, &gone);
+    world.audit();
+}

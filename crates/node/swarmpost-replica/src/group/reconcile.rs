@@ -59,6 +59,7 @@ impl ShardCopy {
             if node.plan_version >= present.plan_version { self.plan.target.as_slice() } else { &[] };
         let is_in_place = !present.is_joint()
             && present.learners.is_empty()
+            && self.plan.reserves.is_empty()
             && (planned.is_empty()
                 || (planned.len() == present.voters.len()
                     && planned.iter().all(|id| present.voters.contains(id))))
@@ -78,7 +79,7 @@ impl ShardCopy {
         let learners = &target - &present.voters;
         let next = if learners == present.learners {
             // Even one voter changes by joint consensus: single steps lose entries when a disk goes back in time.
-            let voters = self.choose_voters(node, &target);
+            let voters = self.choose_voters(node, &(&target - &self.plan.reserves.iter().copied().collect()));
             (voters != present.voters).then(|| Membership {
                 index,
                 plan_version,
@@ -107,7 +108,8 @@ impl ShardCopy {
             voters.iter().partition(|id| self.is_absent(node, **id));
         // A former member that has not heard that it is back may still delete its copy.
         let is_ready = |id| self.is_caught_up(node, id) && self.matched(id) >= self.membership.index;
-        let (ready, unready): (BTreeSet<_>, BTreeSet<_>) = learners.iter().partition(|id| is_ready(**id));
+        let (ready, unready): (BTreeSet<_>, BTreeSet<_>) =
+            (learners & target).iter().partition(|id| is_ready(**id));
         let wanted = &(&present & target) | &ready;
         // A move is made in one step, once all who are coming have arrived.
         let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);

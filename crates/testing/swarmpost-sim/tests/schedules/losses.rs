@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::codec;
+use swarmpost_base::{MessageId, codec};
 use swarmpost_directory::admin::{Outlook, Request};
 use swarmpost_map::{NodeRole, Policy};
 use swarmpost_wire::{mail::Item, peer::PeerFrame, report::Control};
@@ -171,8 +171,8 @@ fn damage_that_blocks_a_refill_can_be_given_up_once_no_voter_may_return() {
     assert_only_damage_is_given_up(world, &mailbox, &letters, &rest);
 }
 
-#[test]
-fn damage_that_blocks_a_refill_is_given_up_unasked_and_a_member_that_returns_makes_it_good() {
+/// The only sound copy of the letter is on the node that is returned, which is off and has been declared lost.
+fn sound_only_on_a_lost_member() -> (World, Mailbox, Item, Vec<MessageId>, [NodeId; 6]) {
     let (mut world, mailbox, [away, rest @ ..]) = swarm::<5>();
     let letter = world.item(200);
     world.save(&mailbox, &letter);
@@ -184,10 +184,33 @@ fn damage_that_blocks_a_refill_is_given_up_unasked_and_a_member_that_returns_mak
     world.insist(Request::DeclareLost(vec![away]));
     world.run(Policy::default().replace_after);
     assert!(world.status().is_blocked_by_damage(SHARD));
+    let [a, b, c, d] = rest;
+    (world, mailbox, letter, later, [away, newcomer, a, b, c, d])
+}
 
+#[test]
+fn damage_is_never_given_up_unasked_and_a_member_that_returns_mends_it_in_place() {
+    let (mut world, mailbox, letter, mut later, [_, _, member, ..]) = sound_only_on_a_lost_member();
+    world.run(Policy::default().replace_after);
+    assert!(world.status().is_blocked_by_damage(SHARD));
+    later.extend(world.save_many(&mailbox, 1));
+    world.heal();
+    later.insert(0, letter.id);
+    assert!(world.read(member, &mailbox).ids.windows(later.len()).any(|run| run == later));
+    assert_eq!(world.network().roster.shards[0].history, 0);
+}
+
+#[test]
+fn damage_that_the_operator_gives_up_is_told_to_its_sender_and_a_member_that_returns_makes_it_good() {
+    let (mut world, mailbox, letter, later, [_, newcomer, rest @ ..]) = sound_only_on_a_lost_member();
     world.give_up(&[SHARD], &rest);
     world.expect_stand_ins(&[SHARD]);
     world.expect_word_of_loss(&[SHARD]);
+    world.wait_for("the loss to be accepted", seconds(120), |world| {
+        world.admin(Request::AcceptLoss(vec![SHARD])).ok();
+        world.run(seconds(1));
+        world.copy(newcomer, SHARD).is_some_and(|copy| copy.history > 0 && copy.voters.len() == 5)
+    });
     world.wait_for("its sender to be told", seconds(120), |world| {
         world.called_lost(&mailbox).contains(&letter.id)
     });
