@@ -11,6 +11,8 @@ key, picture, page = worker("group", "list").lines("group")[0]["key"], photo("pu
 need(page.post(key, "last photo", picture, "photo")[0] == page.post(key, "goodbye")[0] == 200, "the page refused")
 if CONTROL:
     need(within(30, lambda: not page.state()["unqueued"]), "they were never queued")
-need(page.act("leave_group", key=key)[0] == 200, "the leave was refused")
+need(
+    page.call("ChangeGroup", group={"Key": list(bytes.fromhex(key))}, change="Leave")[0] == 200, "the leave was refused"
+)
 came = within(15, lambda: {"last photo", "goodbye"} <= set(admin.fetch()))
 verdict(came, f"the admin has {admin.shown}; the page says {[one['problem'] for one in page.state()['unqueued']]}")

@@ -12,5 +12,5 @@ if not CONTROL:
 second("send", first.address, "note", "--id", "n", "--wait").must()
 second("fetch").must()
 key = second("history").must().lines("conversation")[0]["key"]
-listed = [line["state"] for line in Page(second).ask(f"conversations/{key}?limit=9")[1]]
+listed = [line["state"] for line in Page(second).thread(key)]
 verdict(len(listed) == 1, f"its history has {listed}")

@@ -9,6 +9,6 @@ to = Worker() if CONTROL else me
 need(me.send(to.address, "Fuel on Friday", 60), "the note was not saved")
 me("sync").must()
 key = me("history").must().lines("conversation")[0]["key"]
-shown = Page(me).ask(f"conversations/{key}?limit=9")[1]
+shown = Page(me).thread(key)
 need(shown, "the note is not in the history")
 verdict(len(shown) == 1, f"the note is shown {len(shown)} times")

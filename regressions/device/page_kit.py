@@ -47,8 +47,12 @@ class Page:
     def state(self) -> dict[str, Any]:
         return self.ask("state")[1]
 
-    def act(self, action: str, **fields: Any) -> tuple[int, Any]:
-        return self.ask("actions", json.dumps({"action": action, **fields}).encode())
+    def call(self, name: str, **fields: Any) -> tuple[int, Any]:
+        return self.ask("call", json.dumps({"name": name, "with": fields}).encode())
+
+    def thread(self, key: str) -> Any:
+        stretch = {"at": None, "before": 9, "from": 0, "text_bytes": 999}
+        return self.call("Thread", conversation=list(bytes.fromhex(key)), **stretch)[1]
 
     def post(self, key: str, text: str, file: Path | None = None, *flags: str) -> tuple[int, Any]:
         fields = {"text": text.encode(), **dict.fromkeys(flags, b"")}

@@ -2,7 +2,7 @@
 Promises: W21, W36, U6. Control: the message is discarded on the page first."""
 
 from local_network import CONTROL, Worker, need, up, verdict, within
-from page_kit import act, end, picture, post
+from page_kit import end, picture, post
 from rig import Page, at
 
 up()
@@ -19,7 +19,7 @@ post(
 )
 need(within(20, lambda: page.ask("state")["unqueued"][0]["problem"]), "the page did not ask about the location")
 if CONTROL:
-    act(page, "discard", id=page.ask("state")["unqueued"][0]["id"])
+    page.call("Discard", {"id": page.ask("state")["unqueued"][0]["id"]})
 end(page)
 deleted = me("delete", "--conversation", stranger.address)
 erased = deleted.code == 0 and deleted.lines("deleted")[0]["erased"]

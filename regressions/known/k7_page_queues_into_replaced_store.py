@@ -26,7 +26,8 @@ for what in "the whole home", "only mail.db":
     time.sleep(3)
     page.write(key, what)
     time.sleep(1)
-    states = [line["state"] for line in page.ask(f"conversations/{key}?limit=10") or [] if line["text"] == what]
+    stretch = {"conversation": list(bytes.fromhex(key)), "at": None, "before": 10, "from": 0, "text_bytes": 999}
+    states = [line["state"] for line in page.call("Thread", stretch) or [] if line["text"] == what]
     page.process.terminate()
     say(f"the page showed {states}, and ended with {page.process.wait()}")
     synced = at(sender, "sync")

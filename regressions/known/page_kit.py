@@ -1,6 +1,5 @@
 """The requests of the chat page, for checks that need no browser. Put regressions/kit and regressions/known on PYTHONPATH."""
 
-import json
 import signal
 import subprocess
 
@@ -47,10 +46,6 @@ def post(page: Page, key: str, text: str, file=None, photo: bool = False, may_be
     kind = {"Content-Type": f"multipart/form-data; boundary={edge[2:].decode()}"}
     is_taken = page.ask(f"conversations/{key}", form + edge + b"--\r\n", kind) is not None
     need(is_taken or may_be_refused, "the page refused a message")
-
-
-def act(page: Page, action: str, **fields: object):
-    return page.ask("actions", json.dumps({"action": action, **fields}).encode(), {"Content-Type": "application/json"})
 
 
 def end(page: Page, how: signal.Signals = signal.SIGINT) -> None:

@@ -4,16 +4,18 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use rand::distr::{Alphanumeric, SampleString};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{Worker, World, eventually, texts};
 use crate::routes::{Proxy, closed_address, use_proxy};
 
 /// What the page's server answers.
-fn page_gets(url: &str, path: &str) -> Value {
+fn page_calls(url: &str, name: &str, with: Value) -> Value {
     let (host, secret) = url.trim_start_matches("http://").split_once('/').unwrap();
     let (mut server, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
-    write!(server, "GET /{secret}{path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n").unwrap();
+    let body = json!({ "name": name, "with": with }).to_string();
+    write!(server, "POST /{secret}api/call HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n").unwrap();
+    write!(server, "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
     server.read_to_string(&mut answer).unwrap();
     serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
@@ -40,9 +42,10 @@ fn come_back(mut bob: Worker, alice: &Worker, sent: &[String], is_page_killed: b
     let url = ui.next_line()["url"].as_str().unwrap().to_owned();
     let newest = || bob.json(&["history", &alice.address, "--limit", "50"]);
     eventually(|| texts(&newest()) == sent[170..]);
-    let (early, state) = (newest(), page_gets(&url, "api/state"));
-    let key = state["conversations"][0]["key"].as_str().unwrap();
-    let on_page = page_gets(&url, &format!("api/conversations/{key}?limit=50"));
+    let (early, state) = (newest(), page_calls(&url, "GetOverview", json!({})));
+    let key = page_calls(&url, "LookUp", json!({ "name": alice.address }));
+    let stretch = json!({ "conversation": key, "at": null, "before": 50, "from": 0, "text_bytes": 9999 });
+    let on_page = page_calls(&url, "Thread", stretch);
     assert_eq!(texts(on_page.as_array().unwrap()), sent[170..]);
     let count = |name: &str| state["progress"][name].as_u64().unwrap();
     assert!(count("new") < 120 && count("messages_left") > 0, "{}", state["progress"]);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
-use swarmpost_core::{Call, Core, Value, feed::Mark};
+use swarmpost_core::{Call, Core, UsageMeter, Value, feed::Mark};
 use swarmpost_link::GuardEvent;
 use swarmpost_map::Duty;
 use swarmpost_wire::link::LinkId;
@@ -14,12 +14,8 @@ use crate::engine::Output;
 use crate::owner::{CallerId, Callers};
 use crate::printed::{MARKS_MAX, MarkFile};
 use crate::trial::Trial;
-use crate::{Error, Event, GuardLinks, Observer, Options, Result, Usage, WallClock};
+use crate::{Error, Event, GuardLinks, Observer, Options, Result, WallClock};
 
-/// The data used is recorded this often while it is worth a write, and otherwise seldom.
-const USAGE_INTERVAL: Duration = Duration::from_secs(5);
-const IDLE_USAGE_INTERVAL: Duration = Duration::from_secs(600);
-const USAGE_BYTES_MIN: u64 = 2048;
 /// The runtime's timers stop while the device sleeps, so one that fell due meanwhile is at most this late.
 const IDLE_WAIT: Duration = Duration::from_secs(60);
 /// Link events that may wait, and so the most that one transaction takes in.
@@ -56,8 +52,7 @@ pub(crate) struct Driver {
     events: Option<broadcast::Sender<Event>>,
     changes: watch::Sender<()>,
     revision: u64,
-    usage_recorded: (u64, u64),
-    usage_recorded_at: Moment,
+    usage: UsageMeter,
 }
 
 impl Driver {
@@ -77,8 +72,7 @@ impl Driver {
         let (link_events, inbox) = mpsc::channel(INBOX_EVENTS);
         let mut driver = Self {
             core,
-            usage_recorded: options.dialer.bytes(),
-
+            usage: UsageMeter::new(options.dialer.bytes(), moment()),
             links: GuardLinks::new(options.dialer, link_events),
             callers,
             marks,
@@ -89,7 +83,6 @@ impl Driver {
             events: None,
             changes,
             revision: 0,
-            usage_recorded_at: moment(),
         };
         driver.follow_callers();
         if !driver.online {
@@ -172,7 +165,7 @@ impl Driver {
         let mut outputs = Vec::new();
         self.core.engine.tick(now.moment, &mut outputs);
         outputs.drain(..).for_each(|output| self.act(output));
-        self.record_usage(now);
+        self.usage.record(&mut self.core, now, self.links.bytes(), self.online);
         let next = self.core.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
         let trial = self.trial.advance(&mut self.core, now);
@@ -192,27 +185,6 @@ impl Driver {
         }
         if let Some(events) = &self.events {
             events.send(event).ok();
-        }
-    }
-
-    fn record_usage(&mut self, now: Now) {
-        let (sent, received) = self.links.bytes();
-        let more = Usage {
-            sent_bytes: sent - self.usage_recorded.0,
-            received_bytes: received - self.usage_recorded.1,
-        };
-        let interval = match more.sent_bytes + more.received_bytes {
-            0 => return,
-            _ if !self.online => Duration::ZERO,
-            1..USAGE_BYTES_MIN => IDLE_USAGE_INTERVAL,
-            _ => USAGE_INTERVAL,
-        };
-        if now.moment < self.usage_recorded_at + interval {
-            return;
-        }
-        self.usage_recorded_at = now.moment;
-        if self.core.engine.write(now.wall, |tx| tx.add_usage(more)).is_ok() {
-            self.usage_recorded = (sent, received);
         }
     }
 }

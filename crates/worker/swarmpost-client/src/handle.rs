@@ -54,6 +54,12 @@ impl Drop for Carrier {
     }
 }
 
+impl swarmpost_core::Caller for Handle {
+    fn call<R: Request>(&self, request: R) -> Result<R::Answer> {
+        Handle::call(self, request)
+    }
+}
+
 impl Handle {
     /// Calls the home's owner. If there is none, it starts `swarmpost` from the `PATH` as one. It begins offline.
     pub fn connect(home: &Home) -> Result<Self> {
@@ -96,6 +102,17 @@ impl Handle {
                 if R::KIND == Kind::Query { host.look(work)? } else { host.with_driver(work)? }
             }
         }
+    }
+
+    /// Makes a request by its name, for a caller in another language. What the worker wrote before it goes first, if it must.
+    pub fn call_by_name(&self, mut call: Call) -> Result<Value> {
+        if call.is_command() {
+            if self.call(requests::FollowsUnqueued { call: call.clone() })? {
+                self.queue_unqueued()?;
+            }
+            call.key.get_or_insert_with(|| Key(rand::random()));
+        }
+        self.order(Order::Call(call))
     }
 
     fn order(&self, order: Order) -> Result<Value> {

@@ -53,7 +53,7 @@ pub use handle::Handle;
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
 pub use owner::{forbid_core_dumps, serve_as_owner};
-pub use swarmpost_core::{Founder, Founding, Key, Request, feed, requests};
+pub use swarmpost_core::{Call, Founder, Founding, Key, Request, Value, feed, requests};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{
     Address, Destination, Identity, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError, abort_on_other_panics,

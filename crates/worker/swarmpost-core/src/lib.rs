@@ -6,19 +6,22 @@
 
 pub mod feed;
 mod founding;
+pub mod preparing;
 mod request;
 pub mod requests;
 mod rounds;
+mod usage;
 
 pub use ciborium::Value;
 pub use founding::{Founder, Founding};
 use rand::RngExt;
-pub use request::{Call, Context, Key, Kind, Request, decode, encode};
+pub use request::{Call, Caller, Context, Key, Kind, Request, decode, encode};
 pub use rounds::Ticket;
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{Random, WallTime};
 use swarmpost_engine::Engine;
 use swarmpost_mail::{Error, Event, Result, Tx};
+pub use usage::UsageMeter;
 
 use crate::feed::Mark;
 use crate::rounds::Rounds;

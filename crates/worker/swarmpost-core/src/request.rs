@@ -20,6 +20,12 @@ pub trait Request: Serialize + DeserializeOwned {
     fn carry_out(self, core: &mut Core, context: &Context) -> Result<Self::Answer>;
 }
 
+/// Whatever makes requests of a core, near or far.
+pub trait Caller {
+    /// Makes one.
+    fn call<R: Request>(&self, request: R) -> Result<R::Answer>;
+}
+
 /// What a request may do. Each kind is safe to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -62,6 +68,11 @@ impl Call {
     /// Whether it changes nothing, so that the engine need not be driven after it.
     pub fn is_query(&self) -> bool {
         self.named().is_ok_and(|(_, kind, _)| kind == Kind::Query)
+    }
+
+    /// Whether it changes the store.
+    pub fn is_command(&self) -> bool {
+        self.named().is_ok_and(|(_, kind, _)| kind == Kind::Command)
     }
 
     pub(crate) fn named(&self) -> Result<Named> {

@@ -1,6 +1,6 @@
 //! Lossless packing of what goes in parts.
 
-use crate::{lepton, ppmd};
+use crate::slow::linked;
 
 /// Nothing unpacks to more than this many times its size, so a sender pays for the work that they cause.
 pub const RATIO_MAX: usize = 64;
@@ -43,8 +43,8 @@ impl Codec {
     pub fn pack(self, plain: &[u8]) -> Option<Vec<u8>> {
         let packed = match self {
             Self::Zstd => zstd(plain),
-            Self::Lepton => lepton::pack(plain),
-            Self::Ppmd if plain.len() <= THOROUGH_BYTES_MAX => ppmd::pack(plain),
+            Self::Lepton => linked()?.lepton.0(plain),
+            Self::Ppmd if plain.len() <= THOROUGH_BYTES_MAX => linked()?.ppmd.0(plain),
             Self::Ppmd => None,
         };
         packed.filter(|packed| {
@@ -64,8 +64,8 @@ impl Codec {
                 let mut plain = Vec::with_capacity(bytes);
                 zstd_safe::decompress(&mut plain, frame).ok().map(|_| plain)
             }
-            Self::Lepton => lepton::unpack(packed, bytes),
-            Self::Ppmd if bytes <= THOROUGH_BYTES_MAX => ppmd::unpack(packed, bytes),
+            Self::Lepton => linked()?.lepton.1(packed, bytes),
+            Self::Ppmd if bytes <= THOROUGH_BYTES_MAX => linked()?.ppmd.1(packed, bytes),
             Self::Ppmd => None,
         };
         plain.filter(|plain| plain.len() == bytes)

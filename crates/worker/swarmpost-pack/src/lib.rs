@@ -20,6 +20,7 @@ mod pixels;
 mod ppmd;
 mod preview;
 mod recipe;
+mod slow;
 pub mod testing;
 
 pub use codec::{Codec, RATIO_MAX};
@@ -31,3 +32,5 @@ pub use location::{Location, holds_location, location, location_warning, without
 pub use photo::{PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, Photo, photo};
 pub use pixels::PhotoError;
 pub use preview::{PREVIEW_BYTES_MAX, is_preview, preview};
+#[cfg(target_family = "wasm")]
+pub use slow::link_slow_codecs;

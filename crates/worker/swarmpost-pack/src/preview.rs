@@ -13,6 +13,10 @@ const PREVIEW_PIXELS_MAX: usize = 256;
 
 /// A JPEG of about 1 kB by which a picture can be recognised, if it is a JPEG, PNG, WebP or GIF.
 pub fn preview(file: &[u8]) -> Option<Vec<u8>> {
+    (crate::slow::linked()?.preview)(file)
+}
+
+pub(crate) fn make(file: &[u8]) -> Option<Vec<u8>> {
     let work = || {
         let (picture, mut encoded) = (pixels::decode(file, |_| STEPS[0].0).ok()??.picture, Vec::new());
         for (side, quality) in STEPS {

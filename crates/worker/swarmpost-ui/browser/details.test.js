@@ -21,7 +21,7 @@ test("nothing that a browser records lets another caller in", async (context) =>
   await message("The list").getByText("names.txt").click();
   assert.match((await saved).url(), /^blob:/);
   const link = page.url().split("#")[0];
-  for (const path of ["api/state", "address.svg", `api/files/${me.run("history", "Amina")[0].row}`]) {
+  for (const path of ["api/state", "api/call", `api/files/${me.run("history", "Amina")[0].row}`]) {
     assert.equal((await fetch(link + path)).status, 403, path);
   }
   const other = await browser.newPage();
@@ -130,7 +130,7 @@ test("a double click adds a member once", async (context) => {
   await open("Depot");
   await button("Details").click();
   await page.getByLabel("Add a member").fill("Amina");
-  page.on("request", (request) => void (actions += Number(request.postData()?.includes("add_member") ?? 0)));
+  page.on("request", (request) => void (actions += Number(request.postData()?.includes("ChangeGroup") ?? 0)));
   await button("Add member").dblclick();
   await page.locator("#details-body li", { hasText: "Amina" }).waitFor();
   assert.equal(actions, 1);

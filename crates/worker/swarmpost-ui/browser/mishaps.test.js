@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { file, largePhoto, newWorker, start, world } from "./setting.js";
-import { apiOf } from "./world.js";
+import { askCore, keyBytes } from "./world.js";
 
 test("no name hides a tag", async (context) => {
   const { me, amina, page, screenshot } = await start(context);
@@ -75,7 +75,7 @@ test("an urgent mark stays until its message has been on screen", async (context
   await screenshot("unseen");
   await button("Show").click();
   const urgentLeft = async () =>
-    (await (await fetch(`${await apiOf(page)}conversations/${page.url().split("#")[1]}/unread`)).json()).urgent;
+    (await askCore(page, "GetUnread", { conversation: keyBytes(page.url().split("#")[1]), limit: 9 })).urgent;
   for (let looks = 0; looks < 300 && (await urgentLeft()).length === 2; looks++) await setTimeout(100);
   assert.equal((await urgentLeft()).length, 1);
   await page.getByText("1 urgent message that you have not seen").waitFor();

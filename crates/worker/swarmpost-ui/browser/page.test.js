@@ -389,7 +389,9 @@ test("a message that may have been delivered is not called cancelled", async () 
     reason: "it may have been delivered",
   };
   await open("Amina");
-  await page.route(/conversations\/\w+\?/, (route) => route.fulfill({ json: [doubted] }));
+  await page.route(/api\/call$/, (route) =>
+    route.request().postDataJSON().name === "Thread" ? route.fulfill({ json: [doubted] }) : route.continue(),
+  );
   await open("Jonas");
   await message("In doubt").getByText("Stopped, but it may have been delivered").waitFor();
   await page.unrouteAll();
@@ -417,14 +419,14 @@ test("another site in the same browser gets nothing, even with the link", async 
   await other.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
   const key = me.run("contact", "list").find((contact) => contact.name === "Jonas").key;
   const outcomes = await other.evaluate(
-    async ([link, key]) => {
+    async ([link, key, row]) => {
       const body = new FormData();
       body.set("text", "forged");
-      const image = Object.assign(new Image(), { src: `${link}../address.svg` });
+      const image = Object.assign(new Image(), { src: `${link}files/${row}` });
       const post = fetch(`${link}conversations/${key}`, { method: "POST", body, mode: "no-cors" });
       return (await Promise.allSettled([fetch(`${link}state`), image.decode(), post])).map(({ status }) => status);
     },
-    [await apiOf(page), key],
+    [await apiOf(page), key, me.run("history", "Jonas").find((line) => line.text === "For your report").row],
   );
   site.close();
   assert.deepEqual(outcomes.slice(0, 2), ["rejected", "rejected"]);

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { largePhoto, newWorker, start, world } from "./setting.js";
-import { run } from "./world.js";
+import { keyBytes, run } from "./world.js";
 
 /**
  * Sends a file as the page does.
@@ -39,8 +39,9 @@ test("leaving sends first what is still being prepared", async () => {
   me.run("sync");
   const [link, { key }] = [await world.serve(me.home), me.run("group", "list")[0]];
   assert.ok((await post(link, key, photo, true)).ok);
-  const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify({ action: "leave_group", key })];
-  assert.ok((await fetch(`${link}api/actions`, { method: "POST", headers, body })).ok);
+  const leave = { name: "ChangeGroup", with: { group: { Key: keyBytes(key) }, change: "Leave" } };
+  const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify(leave)];
+  assert.ok((await fetch(`${link}api/call`, { method: "POST", headers, body })).ok);
   me.run("sync");
   assert.equal(admin.run("fetch").filter(({ text }) => text === "With a file").length, 1);
 });

@@ -131,6 +131,22 @@ export function apiOf(page) {
 }
 
 /**
+ * Makes a request of the core, as the page would.
+ * @param {import("playwright-core").Page} page
+ * @param {string} name
+ * @param {object} fields
+ */
+export function askCore(page, name, fields) {
+  return page.evaluate(
+    async ({ name, fields }) => (await import(new URL("api.js", location.href).href)).call(name, fields),
+    { name, fields },
+  );
+}
+
+/** @param {string} key */
+export const keyBytes = (key) => [...Buffer.from(key, "hex")];
+
+/**
  * What a worker does with a page. With SCREENSHOTS set to a folder, `screenshot` saves a picture there.
  * @param {import("playwright-core").Page} page
  */

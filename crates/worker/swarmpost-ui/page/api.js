@@ -1,6 +1,7 @@
-// What the page asks of the program that serves it.
+// What the page asks of the core. `call` makes any request of `swarmpost-core`, by its name there.
+// Only `shell.js` differs between the places where the page runs.
 
-import { CLAIM, ROOT } from "./secret.js";
+import { shell } from "./shell.js";
 
 /**
  * @typedef {object} Attachment
@@ -26,6 +27,7 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {boolean} [unread]
  * @property {boolean} [ahead] Whether it has come ahead of a backlog.
  * @property {boolean} [textless] Whether its text is still in the swarm.
+ * @property {boolean} [cut] Whether this is only the start of its text.
  * @property {boolean} [onward] Whether it is the row that was asked for, or after it.
  *
  * @typedef {object} Unread A conversation's, oldest first.
@@ -107,48 +109,67 @@ import { CLAIM, ROOT } from "./secret.js";
  * @property {string} address
  * @property {boolean} online
  * @property {string | null} obstacle What keeps mail from moving, besides the link.
+ * @property {boolean} needs_invite Whether that is the invite.
  * @property {Progress} progress
  * @property {Conversation[]} conversations
+ *
+ * @typedef {object} Written A message as it leaves the box.
+ * @property {string} text
+ * @property {{name: string, data: ArrayBuffer}} [file]
+ * @property {boolean} asPhoto
+ * @property {boolean} urgent
+ * @property {number} [replaces] The unqueued message that it was edited from.
+ *
+ * @typedef {object} Shell The way to the core.
+ * @property {(change?: number) => Promise<State | null>} nextState Waits until something has changed since `change`.
+ *   While other tabs are waiting, it may give nothing at once.
+ * @property {(name: string, fields: object) => Promise<any>} call
+ * @property {(key: string, message: Written) => Promise<void>} post Once it has answered, the message is stored.
+ * @property {(row: number) => Promise<ArrayBuffer>} fileOf
+ * @property {(id: number) => Promise<ArrayBuffer>} unqueuedFile
+ * @property {(row: number) => Promise<string[]>} erase Answers with the files that may still hold the message.
  */
 
-let isClaimed = false;
+/** What the page shows, and one more at each end. */
+const HISTORY_MESSAGES_MAX = 202;
+/** A longer text would freeze the page. */
+const TEXT_BYTES_MAX = 64 * 1024;
+
+/** A file's type is judged by its first bytes. Nothing that can hold a script is here, SVG least of all. */
+const TYPES = Object.entries({
+  "image/jpeg": /^\xff\xd8\xff/,
+  "image/png": /^\x89PNG/,
+  "image/gif": /^GIF8/,
+  "image/webp": /^RIFF.{4}WEBP/s,
+  // By its type the page decides whether to prepare a file. HEIF, AVIF and the videos are one family to it.
+  "video/mp4": /^.{4}(ftyp|moov|mdat)/s,
+});
 
 /**
- * @param {string} path
- * @param {RequestInit} [options]
+ * @param {string} name
+ * @param {object} [fields]
  */
-async function request(path, options) {
-  isClaimed ||= (await reach(CLAIM, { method: "POST" })).ok;
-  return reach(`${ROOT}api/${path}`, options);
+export function call(name, fields = {}) {
+  return shell.call(name, fields);
 }
 
 /**
- * @param {string} url
- * @param {RequestInit} [options]
+ * A conversation's key as the core takes it.
+ * @param {string} key
  */
-async function reach(url, options) {
-  const response = await fetch(url, options).catch(() => {
-    throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
-  });
-  if (!response.ok) throw new Error(await response.text(), { cause: response.status });
-  return response;
+export function keyBytes(key) {
+  return (key.match(/../g) ?? []).map((pair) => parseInt(pair, 16));
 }
 
-/**
- * @param {string} path
- * @param {RequestInit} [options]
- */
-async function ask(path, options) {
-  return (await request(path, options)).json();
+/** @param {number[]} bytes */
+export function keyText(bytes) {
+  return bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/**
- * Waits until something has changed since `change`. While other tabs are waiting, it may give nothing at once.
- * @param {number | undefined} change
- * @returns {Promise<State | null>}
- */
-export function nextState(change) {
-  return ask(change === undefined ? "state" : `state?after=${change}`);
+/** @param {ArrayBuffer} data */
+function typed(data) {
+  const start = String.fromCharCode(...new Uint8Array(data.slice(0, 12)));
+  return new Blob([data], { type: TYPES.find(([, sign]) => sign.test(start))?.[0] ?? "application/octet-stream" });
 }
 
 /**
@@ -159,7 +180,7 @@ export function nextState(change) {
  * @returns {Promise<Entry[]>} Oldest first.
  */
 export function history(key, at, before, from) {
-  return ask(`conversations/${key}?limit=${before}${at ? `&at=${at}&from=${from}` : ""}`);
+  return call("Thread", { conversation: keyBytes(key), at: at ?? null, before, from, text_bytes: TEXT_BYTES_MAX });
 }
 
 /**
@@ -167,7 +188,7 @@ export function history(key, at, before, from) {
  * @returns {Promise<GroupEvent[]>}
  */
 export function groupEvents(key) {
-  return ask(`conversations/${key}/events`);
+  return call("GroupLog", { key: keyBytes(key), limit: HISTORY_MESSAGES_MAX });
 }
 
 /**
@@ -175,20 +196,15 @@ export function groupEvents(key) {
  * @returns {Promise<Unread>}
  */
 export function unread(key) {
-  return ask(`conversations/${key}/unread`);
-}
-
-/** @returns {Promise<Owed[]>} */
-export function owed() {
-  return ask("owed");
+  return call("GetUnread", { conversation: keyBytes(key), limit: HISTORY_MESSAGES_MAX });
 }
 
 /**
- * @param {number} id
- * @returns {Promise<string>} All of it, where the state has only its start.
+ * @param {string | undefined} key
+ * @param {string | object} change One of the core's `GroupChange`.
  */
-export function unqueuedText(id) {
-  return ask(`unqueued/${id}/text`);
+export function changeGroup(key, change) {
+  return call("ChangeGroup", { group: { Key: keyBytes(key ?? "") }, change });
 }
 
 /**
@@ -196,32 +212,18 @@ export function unqueuedText(id) {
  * @param {string} name
  */
 export async function unqueuedFile(id, name) {
-  const blob = await (await request(`unqueued/${id}/file`)).blob();
+  const blob = typed(await shell.unqueuedFile(id));
   return new File([blob], name, { type: blob.type });
 }
 
-/**
- * A link to the file would leave the secret in the browser's list of downloads.
- * @param {number} row
- */
+/** @param {number} row */
 export async function fileOf(row) {
-  return (await request(`files/${row}`)).blob();
+  return typed(await shell.fileOf(row));
 }
 
-/**
- * @param {number} row
- * @returns {Promise<string[]>} The files that may still hold it.
- */
-export function erase(row) {
-  return ask(`messages/${row}`, { method: "DELETE" });
-}
-
-/**
- * @param {string} address
- * @returns {Promise<string | null>} What the worker calls that person, if they are a contact.
- */
-export function contactName(address) {
-  return ask(`contact-name?${new URLSearchParams({ address })}`);
+/** @param {number} row */
+export async function previewOf(row) {
+  return typed(Uint8Array.from(await call("GetPreview", { row })).buffer);
 }
 
 /**
@@ -230,33 +232,9 @@ export function contactName(address) {
  * @param {File | undefined} file
  * @param {{asPhoto: boolean, urgent: boolean, replaces?: number}} how
  */
-export async function post(key, text, file, { asPhoto, urgent, replaces }) {
-  const body = new FormData();
-  // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
-  body.set("text", new Blob([text]));
-  if (file) {
-    // A failed upload would look like a program that has stopped.
-    const contents = await file.arrayBuffer().catch(() => {
-      throw new Error("That file has been changed or moved since you attached it. Attach it again.");
-    });
-    body.set("file", new Blob([contents]));
-    body.set("file_name", new Blob([file.name]));
-  }
-  if (asPhoto) body.set("photo", "");
-  if (urgent) body.set("urgent", "");
-  if (replaces) body.set("replaces", String(replaces));
-  return ask(`conversations/${key}`, { method: "POST", body }).catch((error) => {
-    // With no answer, the program may have stored it just before it ended.
-    throw error.cause ? error : new Error(`Perhaps not sent. ${error.message} Look there before you send this again.`);
+export async function post(key, text, file, how) {
+  const data = await file?.arrayBuffer().catch(() => {
+    throw new Error("That file has been changed or moved since you attached it. Attach it again.");
   });
-}
-
-/**
- * @param {string} action
- * @param {Record<string, unknown>} fields
- * @returns {Promise<string | null>} The conversation that it made, if any.
- */
-export function act(action, fields) {
-  const headers = { "Content-Type": "application/json" };
-  return ask("actions", { method: "POST", headers, body: JSON.stringify({ action, ...fields }) });
+  await shell.post(key, { text, file: file && data && { name: file.name, data }, ...how });
 }

@@ -1,6 +1,6 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
-import { act, post, unqueuedFile, unqueuedText } from "./api.js";
+import { call, changeGroup, post, unqueuedFile } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { isolated, nameOr, size } from "./format.js";
 
@@ -151,7 +151,7 @@ export function showUnqueued() {
             !!message.problem.is_location &&
               make(
                 "button",
-                { onclick: attempt(() => act("send_with_location", { id: message.id })) },
+                { onclick: attempt(() => call("KeepLocation", { id: message.id })) },
                 "Send with location",
               ),
             make("button", { onclick: attempt(() => takeBack(message)) }, "Edit"),
@@ -166,7 +166,7 @@ export function showUnqueued() {
 async function takeBack(message) {
   const { id, key, file_name } = message;
   const written = leaving.get(message) ?? {
-    text: await unqueuedText(id),
+    text: await call("GetUnqueuedText", { id }),
     file: file_name ? await unqueuedFile(id, file_name) : undefined,
     replaces: id,
   };
@@ -190,7 +190,7 @@ async function takeBack(message) {
 
 /** @param {Unqueued} message */
 async function discard(message) {
-  if (!leaving.delete(message)) await act("discard", { id: message.id });
+  if (!leaving.delete(message)) await call("Discard", { id: message.id });
   showUnqueued();
 }
 
@@ -227,7 +227,7 @@ function handOver(key, { text, file, urgent, replaces }) {
 async function join({ key, name, inviter }) {
   const question = `${isolated(name ?? "")} is a group. ${nameOr(null, inviter)}, who is not in your contacts, added you. Join it, and send this to all its members?`;
   if (!(await ask(question, "Join and send"))) return false;
-  await act("join_group", { key });
+  await changeGroup(key, "Join");
   return true;
 }
 

@@ -1,10 +1,9 @@
 // Contacts, groups and one's own address.
 
-import { act, contactName } from "./api.js";
+import { call, changeGroup, keyText } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { count, isolated, nameOr } from "./format.js";
 import { listOwed } from "./owed.js";
-import { ROOT } from "./secret.js";
 
 /** @import { Conversation, Group, State } from "./api.js" */
 
@@ -16,7 +15,6 @@ const lowData = find("input", "low-data");
  */
 export function showDialogs(state, open) {
   find("code", "address").textContent = state.address;
-  find("img", "address-code").src ||= `${ROOT}address.svg`;
   lowData.checked = state.progress.low_data;
   if (!open) return;
 
@@ -29,10 +27,10 @@ export function showDialogs(state, open) {
     if (group) {
       const closing = `Close ${title} for everyone? If it proves to have another admin, you only leave.`;
       if (!(await ask(closes ? closing : `Leave ${title}?`, groupEnding))) return;
-      await act(closes ? "close_group" : "leave_group", { key });
+      await changeGroup(key, closes ? "Close" : "Leave");
     } else {
       if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
-      await act("block", { address, blocked: !blocked });
+      await call("SetBlocked", { person: address, blocked: !blocked });
     }
     find("dialog", "details").close();
   });
@@ -63,7 +61,7 @@ export function showDialogs(state, open) {
     const member = input.value;
     // At once, so that a second click finds nobody to add.
     memberForm.reset();
-    await act("add_member", { key, member }).catch((error) => {
+    await changeGroup(key, { Add: [member] }).catch((error) => {
       input.value ||= member;
       throw error;
     });
@@ -71,7 +69,7 @@ export function showDialogs(state, open) {
   const renameForm = find("form", "rename-form");
   renameForm.hidden = !isAdmin;
   renameForm.onsubmit = attempt(async () => {
-    await act("rename_group", { key, name: find("input", "new-name").value });
+    await changeGroup(key, { Rename: find("input", "new-name").value });
     renameForm.reset();
   });
 }
@@ -97,8 +95,8 @@ function drawMembers(state, key, { admins, members, member_count, state: members
     make("button", { onclick: attempt(async () => (await ask(question, verb)) && change()) }, verb);
   const rows = members.map((member) => {
     const [name, admin] = [nameOr(names.get(member), member), admins.includes(member)];
-    const setAdmin = () => act("set_admin", { key, member, admin: !admin });
-    const remove = () => act("remove_member", { key, member });
+    const setAdmin = () => changeGroup(key, { [admin ? "Demote" : "Promote"]: [member] });
+    const remove = () => changeGroup(key, { Remove: [member] });
     const changes = [
       admin
         ? offer("End admin", `Stop ${isolated(name)} from changing this group?`, setAdmin)
@@ -126,7 +124,12 @@ function openAfresh(id) {
   dialog.querySelectorAll("form").forEach((form) => form.reset());
   find("ul", "group-owed").replaceChildren();
   dialog.showModal();
-  attempt(listOwed)();
+  attempt(id === "me" ? showCode : listOwed)();
+}
+
+async function showCode() {
+  const code = find("img", "address-code");
+  code.src ||= URL.createObjectURL(new Blob([await call("AddressCode")], { type: "image/svg+xml" }));
 }
 
 /**
@@ -146,16 +149,17 @@ function opensConversation(id, create) {
 
 opensConversation("contact-form", async () => {
   const [name, address] = [find("input", "contact-name").value, find("textarea", "contact-address").value];
-  const known = await contactName(address);
+  const known = (await call("FindPerson", { person: address })).name;
   const question = `That address is your contact ${isolated(known ?? "")}. Rename them to ${isolated(name)}?`;
   if (known !== null && known !== name && !(await ask(question, "Rename"))) return null;
-  return act("add_contact", { name, address });
+  return keyText(await call("AddContact", { name, person: address }));
 });
-opensConversation("group-form", () =>
-  act("create_group", { name: find("input", "group-name").value, announce: find("input", "announce").checked }),
-);
+opensConversation("group-form", async () => {
+  const [name, announce] = [find("input", "group-name").value, find("input", "announce").checked];
+  return keyText((await call("CreateGroup", { name, people: [], announce })).key);
+});
 
-lowData.onchange = attempt(() => act("low_data", { on: lowData.checked }));
+lowData.onchange = attempt(() => call("SetLowData", { on: lowData.checked }));
 find("button", "copy").onclick = attempt(() => navigator.clipboard.writeText(find("code", "address").innerText));
 
 for (const button of document.querySelectorAll("button")) {

@@ -1,12 +1,12 @@
 // Follows the program's state, and redraws on each change. The open conversation is named in the URL's fragment.
 
-import { nextState } from "./api.js";
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
 import "./focus.js";
 import { showOwed } from "./owed.js";
+import { shell } from "./shell.js";
 import { showLink, showStatus } from "./status.js";
 import { showThread } from "./thread.js";
 
@@ -55,7 +55,7 @@ document.onkeydown = (event) => {
 for (;;) {
   let pause = REDRAW_MILLISECONDS;
   try {
-    const next = await nextState(trouble ? undefined : state?.change);
+    const next = await shell.nextState(trouble ? undefined : state?.change);
     [state, trouble] = [next ?? state, undefined];
     if (next) await draw();
   } catch (error) {

@@ -1,9 +1,10 @@
 // One message, with its file and its state.
 
-import { act, erase, fileOf } from "./api.js";
+import { call, fileOf, previewOf } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
 import { nameOr, size, time } from "./format.js";
-import { ROOT } from "./secret.js";
+import { picture } from "./picture.js";
+import { shell } from "./shell.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
 
@@ -24,7 +25,8 @@ const STATES = {
  * @param {Entry} entry
  * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
  */
-export function drawMessage({ row, from, from_name, text, written_at, state, resend, reason, file, urgent }, where) {
+export function drawMessage(entry, where) {
+  const { row, from, from_name, text, cut, written_at, state, resend, reason, file, urgent } = entry;
   const { inGroup, me, isOver } = where;
   const mine = state !== "received" || (inGroup && from === me);
   let label = STATES[state];
@@ -33,7 +35,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, res
   if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
   const remove = attempt(async () => {
     if (!(await ask("Delete this message from this device?", "Delete"))) return;
-    const staying = await erase(row);
+    const staying = await shell.erase(row);
     if (staying.length) throw new Error(`Deleted, but these files stay, and may still hold it: ${staying.join(", ")}`);
   });
   const unsent = ["queued", "unknown", "refused"].includes(resend ?? state);
@@ -46,25 +48,31 @@ export function drawMessage({ row, from, from_name, text, written_at, state, res
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     file && drawFile(row, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),
-    text !== "" && make("p", { className: "text", dir: "auto" }, text),
+    text !== "" && make("p", { className: "text", dir: "auto" }, text, !!cut && "…"),
+    !!cut && make("button", { onclick: attempt(() => saveText(row)) }, "Save the whole text"),
     make(
       "p",
       { className: "meta" },
       time(written_at),
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
       unsent
-        ? make("button", { onclick: attempt(() => act("cancel", { row })) }, "Cancel")
+        ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, "Cancel")
         : make("button", { className: "quiet", onclick: remove }, "Delete"),
     ),
   );
 }
 
+/** @param {number} row */
+async function saveText(row) {
+  save(new Blob([(await call("GetLine", { row })).text], { type: "text/plain" }), "message.txt");
+}
+
 /**
- * @param {number} row
+ * @param {Blob} contents
  * @param {string} name
  */
-async function save(row, name) {
-  const href = URL.createObjectURL(await fileOf(row));
+function save(contents, name) {
+  const href = URL.createObjectURL(contents);
   make("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), SAVE_MILLISECONDS);
 }
@@ -76,18 +84,27 @@ async function save(row, name) {
 function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, reason }) {
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
-  const src = `${ROOT}api/files/${row}`;
-  const fetchNow = attempt(() => act("download", { row }));
+  const fetchNow = attempt(() => call("RequestFile", { row }));
   if (preview && state !== "here") {
     const onclick = state === "fetching" ? fetchNow : null;
     box.append(
-      make("div", { onclick }, make("img", { className: "preview", src: `${src}/preview`, alt: `Preview of ${name}` })),
+      make(
+        "div",
+        { onclick },
+        picture(() => previewOf(row), { className: "preview", alt: `Preview of ${name}` }),
+      ),
     );
   }
   if (state === "here") {
-    const photo = PHOTO.test(name) && make("img", { src, alt: name, loading: "lazy" });
-    if (photo) photo.onerror = () => photo.remove();
-    box.append(make("button", { className: "save", onclick: attempt(() => save(row, name)) }, photo, ...title));
+    const photo = PHOTO.test(name) && picture(() => fileOf(row), { alt: name });
+    box.append(
+      make(
+        "button",
+        { className: "save", onclick: attempt(async () => save(await fileOf(row), name)) },
+        photo,
+        ...title,
+      ),
+    );
   } else if (state === "fetching") {
     box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
     box.append(make("button", { className: "quiet", onclick: fetchNow }, "Get this first"));

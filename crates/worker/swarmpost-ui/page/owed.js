@@ -1,6 +1,6 @@
 // What this device still has to do for its groups, and the changes that wait for the worker's answer.
 
-import { act, owed } from "./api.js";
+import { call, changeGroup } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { isolated } from "./format.js";
 
@@ -44,7 +44,9 @@ function showLoss(open) {
 /** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */
 export async function listOwed() {
   if (!find("dialog", "owed").open && !find("dialog", "details").open) return;
-  const [thisLoad, all] = [++loads, await owed()];
+  const thisLoad = ++loads;
+  /** @type {Owed[]} */
+  const all = await call("ListOwed", { group: null });
   if (thisLoad !== loads) return;
   /** @param {Owed} one */
   const words = ({ held, text }) => (held ? `For your answer: ${text}` : `Waiting: ${text}`);
@@ -55,22 +57,22 @@ export async function listOwed() {
   showAll(find("ul", "group-owed"), all.filter(({ key }) => key === openKey).map(words), draw);
 }
 
-find("button", "confirm-held").onclick = attempt(() => act("confirm_changes", { key: openKey }));
+find("button", "confirm-held").onclick = attempt(() => changeGroup(openKey, "Confirm"));
 find("button", "cancel-held").onclick = attempt(async () => {
   const key = openKey;
   const question =
     "Give up what is held? Posts that wait behind a removal then go, to that person too. Those from before you were added again are cancelled.";
-  if (await ask(question, "Give up")) await act("cancel_changes", { key });
+  if (await ask(question, "Give up")) await changeGroup(key, "Cancel");
 });
 find("button", "vouch").onclick = attempt(async () => {
   const key = openKey;
   const question =
     "Has each of your devices that changed this group connected since the loss, and is nobody whom you removed among its members?";
-  if (await ask(question, "Vouch")) await act("vouch_for_group", { key });
+  if (await ask(question, "Vouch")) await changeGroup(key, "Vouch");
 });
 find("button", "go-on").onclick = attempt(async () => {
   const key = openKey;
   const question =
     "Send without waiting? Your posts then go to all who are listed as members, even one who was removed.";
-  if (await ask(question, "Send anyway")) await act("join_group", { key });
+  if (await ask(question, "Send anyway")) await changeGroup(key, "Join");
 });

@@ -38,7 +38,7 @@ export function showStatus({ online, obstacle, progress }, trouble) {
   ];
   find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
   const missed = [
-    expired && `${count(expired, "message")} expired before you fetched them`,
+    expired && `up to ${count(expired, "message")} expired before you fetched them`,
     progress.dropped && `${count(progress.dropped, "message")} dropped by another of your devices`,
     progress.unopened && `${count(progress.unopened, "message")} will open when you upgrade Swarmpost`,
     progress.losses && "The network gave up some mail after a failure",

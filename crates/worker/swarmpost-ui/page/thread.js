@@ -1,6 +1,6 @@
 // The open conversation and its messages.
 
-import { act, groupEvents, unread } from "./api.js";
+import { changeGroup, groupEvents, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
 import { attempt, find, make, showAll } from "./dom.js";
 import { count, nameOr } from "./format.js";
@@ -170,5 +170,5 @@ const showLatest = () => show(LATEST);
 find("button", "earlier").onclick = attempt(() => show(kept(shown, hasLater, "earlier")));
 find("button", "later").onclick = attempt(() => show(kept(shown, hasLater, "later")));
 find("button", "latest").onclick = attempt(showLatest);
-find("button", "join").onclick = find("button", "stay").onclick = attempt(() => act("join_group", { key: open?.key }));
+find("button", "join").onclick = find("button", "stay").onclick = attempt(() => changeGroup(open?.key, "Join"));
 whenSent(showLatest);

@@ -1,6 +1,6 @@
 // Messages that have yet to be seen. Opening their conversation is not enough: each must have been on screen.
 
-import { act } from "./api.js";
+import { call, keyBytes } from "./api.js";
 import { ask, attempt, find } from "./dom.js";
 import { count } from "./format.js";
 
@@ -48,7 +48,8 @@ export function showUnread(open, shown, { urgent, first }, goTo) {
   find("button", "show-unread").onclick = attempt(() => goTo(others[0]));
   find("button", "mark-read").onclick = attempt(async () => {
     const question = "Mark them as read without seeing them? Urgent ones stay unread.";
-    if (await ask(question, "Mark as read")) await act("mark_read", { key: open?.key, row: open?.last?.row });
+    if (await ask(question, "Mark as read"))
+      await call("MarkRead", { conversation: keyBytes(open?.key ?? ""), row: open?.last?.row });
   });
 }
 
@@ -77,7 +78,7 @@ setInterval(
     glimpsed = isCovered ? [] : unseen.flatMap(endsInView);
     glimpsed.filter((end) => before.includes(end)).forEach((end) => seen.add(end));
     const rows = unseen.filter((row) => seen.has(`${row} start`) && seen.has(`${row} end`));
-    if (rows.length > 0) await act("mark_seen", { rows });
+    if (rows.length > 0) await call("MarkSeen", { rows });
   }),
   LOOK_MILLISECONDS,
 );

@@ -24,7 +24,7 @@ const REFUSAL: &str = "This link is old, or another browser has used it. Run “
 const HEADERS: [(&str, &str); 5] = [
     (
         "content-security-policy",
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; \
          base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
     ),
     ("cross-origin-resource-policy", "same-origin"),
@@ -135,7 +135,7 @@ mod tests {
         // Each tab claims it again.
         assert!((0..2).all(|_| passes("POST", format!("/abc/claim/{first}"))));
         assert!(!passes("POST", format!("/abc/claim/{second}")));
-        for path in ["api/state", "address.svg", "api/files/1"] {
+        for path in ["api/state", "api/call", "api/files/1"] {
             assert!(passes("GET", format!("/{first}/{path}")));
             assert!(!passes("GET", format!("/abc/{path}")) && !passes("GET", format!("/{second}/{path}")));
         }

@@ -38,6 +38,16 @@ pub enum GroupChange {
     Cancel,
 }
 
+impl GroupChange {
+    pub(super) fn ends_own_posting(&self, tx: &Tx) -> Result<bool> {
+        Ok(match self {
+            Self::Leave | Self::Close => true,
+            Self::Demote(people) => tx.resolve_people(people)?.contains(&tx.identity().address()),
+            _ => false,
+        })
+    }
+}
+
 /// A change that this device has taken on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QueuedChange {
@@ -169,11 +179,7 @@ queries!(
     /// Whether what the worker wrote before a change must be prepared and queued first. That can take minutes, so
     /// nothing that takes away another's rights waits for it.
     fn EndsOwnPosting(tx: &Tx, change: GroupChange) -> Result<bool> {
-        Ok(match change {
-            GroupChange::Leave | GroupChange::Close => true,
-            GroupChange::Demote(people) => tx.resolve_people(&people)?.contains(&tx.identity().address()),
-            _ => false,
-        })
+        change.ends_own_posting(tx)
     }
 );
 

@@ -5,11 +5,12 @@ mod files;
 mod groups;
 mod link;
 mod news;
+mod page;
 mod people;
 mod reading;
 mod sending;
 
-pub use {device::*, files::*, groups::*, link::*, news::*, people::*, reading::*, sending::*};
+pub use {device::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*};
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
     device::QUERIES,
@@ -23,6 +24,8 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     news::QUERIES,
     news::COMMANDS,
     news::CONTROLS,
+    page::QUERIES,
+    page::CONTROLS,
     people::QUERIES,
     people::COMMANDS,
     reading::QUERIES,

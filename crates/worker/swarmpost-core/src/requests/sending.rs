@@ -31,6 +31,11 @@ queries!(
     fn GetUnqueued(tx: &Tx, id: u64) -> Result<Message> {
         tx.unqueued_message(id)
     }
+
+    /// All of its text, where the list has only the start.
+    fn GetUnqueuedText(tx: &Tx, id: u64) -> Result<String> {
+        Ok(tx.unqueued_message(id)?.text)
+    }
 );
 
 commands!(

@@ -1,0 +1,90 @@
+//! What the chat page needs beyond the other requests, in whichever shell it runs.
+
+use qrcode::{QrCode, render::svg};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::Now;
+use swarmpost_envelope::Address;
+use swarmpost_mail::social::{Conversation, Progress, Unqueued};
+use swarmpost_mail::{Error, Result, Tx};
+
+use super::{ChangeGroup, MovePosts};
+use crate::request::{controls, queries};
+use crate::{Call, Core, decode};
+
+const CROWDED: &str =
+    "Strangers’ messages wait in the network until you make room on the disk, or read their earlier ones";
+
+/// All that the page shows outside a conversation. The field names are its JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// The worker's own.
+    pub address: String,
+    /// Whether there is a link.
+    pub online: bool,
+    /// What keeps mail from moving, besides the link.
+    pub obstacle: Option<String>,
+    /// Whether that is the invite.
+    pub needs_invite: bool,
+    /// What is queued, waiting and used.
+    pub progress: Progress,
+    /// The latest first.
+    pub conversations: Vec<Conversation>,
+    /// In the order written.
+    pub unqueued: Vec<Addressed>,
+}
+
+/// A message that has yet to be queued.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Addressed {
+    /// Its conversation's.
+    pub key: String,
+    /// For a person who is not on the list of conversations.
+    pub address: String,
+    /// The message.
+    #[serde(flatten)]
+    pub message: Unqueued,
+}
+
+controls!(
+    /// One consistent view of the store and the link.
+    fn GetOverview((core, now): (&mut Core, Now)) -> Result<Overview> {
+        let (online, health) = (core.engine.link().is_some(), core.engine.check_health().err());
+        core.read(now.wall, |tx| {
+            let addressed = |message: Unqueued| {
+                let key = data_encoding::HEXLOWER.encode(&message.conversation.0);
+                Ok(Addressed { key, address: tx.address_text(&Address(message.conversation))?, message })
+            };
+            let crowded = (tx.crowded_out()? > 0).then(|| CROWDED.to_owned());
+            Ok(Overview {
+                address: tx.own_address_text()?,
+                online,
+                needs_invite: matches!(health, Some(Error::BadPass)),
+                obstacle: health.map(|error| format!("Mail has stopped: {error}")).or(crowded),
+                progress: tx.progress()?,
+                conversations: tx.conversations()?,
+                unqueued: tx.unqueued()?.into_iter().map(addressed).collect::<Result<_>>()?,
+            })
+        })
+    }
+);
+
+queries!(
+    /// The worker's address as a QR code, in SVG.
+    fn AddressCode(tx: &Tx) -> Result<String> {
+        let code = QrCode::new(tx.own_address_text()?.to_uppercase()).expect("an address fits a QR code");
+        Ok(code.render::<svg::Color>().build())
+    }
+
+    /// A message's preview, which is a small JPEG.
+    fn GetPreview(tx: &Tx, row: swarmpost_mail::Row) -> Result<Vec<u8>> {
+        Ok(tx.entry(row)?.preview.ok_or(Error::NoMessage)?.into())
+    }
+
+    /// Whether what the worker wrote before a call must be prepared and queued first.
+    fn FollowsUnqueued(tx: &Tx, call: Call) -> Result<bool> {
+        match call.name.as_str() {
+            ChangeGroup::NAME => decode::<ChangeGroup>(&call.with)?.change.ends_own_posting(tx),
+            name => Ok(name == MovePosts::NAME),
+        }
+    }
+);

@@ -1,0 +1,58 @@
+// The shell of `swarmpost ui`: the core is in a program that serves this page. The web app has `app/shell.js` instead.
+
+import { CLAIM, ROOT } from "./secret.js";
+
+let isClaimed = false;
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [options]
+ */
+async function request(path, options) {
+  isClaimed ||= (await reach(CLAIM, { method: "POST" })).ok;
+  return reach(`${ROOT}api/${path}`, options);
+}
+
+/**
+ * @param {string} url
+ * @param {RequestInit} [options]
+ */
+async function reach(url, options) {
+  const response = await fetch(url, options).catch(() => {
+    throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
+  });
+  if (!response.ok) throw new Error(await response.text(), { cause: response.status });
+  return response;
+}
+
+/** @type {import("./api.js").Shell} */
+export const shell = {
+  nextState: async (change) => (await request(change === undefined ? "state" : `state?after=${change}`)).json(),
+  fileOf: async (row) => (await request(`files/${row}`)).arrayBuffer(),
+  unqueuedFile: async (id) => (await request(`unqueued/${id}/file`)).arrayBuffer(),
+  erase: async (row) => (await request(`messages/${row}`, { method: "DELETE" })).json(),
+
+  async call(name, fields) {
+    const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify({ name, with: fields })];
+    return (await request("call", { method: "POST", headers, body })).json();
+  },
+
+  async post(key, { text, file, asPhoto, urgent, replaces }) {
+    const body = new FormData();
+    // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
+    body.set("text", new Blob([text]));
+    if (file) {
+      body.set("file", new Blob([file.data]));
+      body.set("file_name", new Blob([file.name]));
+    }
+    if (asPhoto) body.set("photo", "");
+    if (urgent) body.set("urgent", "");
+    if (replaces) body.set("replaces", String(replaces));
+    await request(`conversations/${key}`, { method: "POST", body }).catch((error) => {
+      // With no answer, the program may have stored it just before it ended.
+      throw error.cause
+        ? error
+        : new Error(`Perhaps not sent. ${error.message} Look there before you send this again.`);
+    });
+  },
+};
