@@ -1,4 +1,4 @@
-"""Contacts of earlier releases reach the worker's other devices after the upgrade. A name that two devices had for
+"""Contacts and blocks of earlier releases reach the worker's other devices after the upgrade. A name that two devices had for
 different people leads to neither. Promises: W24, W26. Control: there is one old device."""
 
 import os
@@ -26,7 +26,7 @@ for release in "0_2", "0_3", "0_4":
     for device in laptop, phone, new:
         device.send("Amina", "hello")
         found = amina.fetch(), device.fetch(), device.send("Mum", "private")
-        if found != (["hello"], [] if device is phone else ["unwanted"], CONTROL):
+        if found != (["hello"], [], CONTROL):
             wrong.append((release, found))
         amina.shown.clear()
 verdict(not wrong, f"what Amina read, what the device read, and whether `Mum` was taken: {wrong}")

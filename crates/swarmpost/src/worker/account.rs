@@ -74,7 +74,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 &Founder { identity, invite, is_restored: true },
                 passphrase.as_deref(),
             )?,
-            "Restored. `swarmpost fetch` brings back your contacts and groups, and the mail that has not expired."
+            "Restored. `swarmpost fetch` brings back your contacts, blocks and groups, and the mail that has not expired."
                 .to_owned(),
         ),
     };

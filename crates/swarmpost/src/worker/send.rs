@@ -139,16 +139,20 @@ async fn queue_and_report(
     messages: &[Message],
     rows: &mut Vec<Row>,
 ) -> anyhow::Result<()> {
-    let post = |message: &Message| {
+    let post = |(place, message): (usize, &Message)| {
+        // Files from different folders can have the same name.
+        let earlier = messages[..place].iter().filter(|other| other.file_name == message.file_name).count();
         let name = message.file_name.as_ref().filter(|_| messages.len() > 1);
+        let name =
+            name.map(|name| if earlier == 0 { name.clone() } else { format!("{name}/{}", earlier + 1) });
         // A blank one stays so, and is refused.
         let label = |id: &String| {
-            name.filter(|_| !id.trim().is_empty()).map_or(id.clone(), |name| format!("{id}/{name}"))
+            name.as_ref().filter(|_| !id.trim().is_empty()).map_or(id.clone(), |name| format!("{id}/{name}"))
         };
         let (to, label) = (ask::Who::Named(send.to.clone().unwrap_or_default()), send.id.as_ref().map(label));
         Ok::<_, Error>(ask::Post { to, packed: Packed::with_compression(message, !send.no_compress)?, label })
     };
-    let posts = messages.iter().map(post).collect::<Result<_, _>>()?;
+    let posts = messages.iter().enumerate().map(post).collect::<Result<_, _>>()?;
     let client = session.offline()?;
     let mut tried = try_to_send(&client, send.delivery, posts, rows).await;
     let taken = tried.as_ref().ok().map(|tried| tried[0].row);
@@ -161,7 +165,7 @@ async fn queue_and_report(
     };
     // Its ID may stand for this very picture, as an earlier release scaled it.
     if is_refused && let Some(former) = former_photo(send) {
-        let former = post(&Message { text: messages[0].text.clone(), urgent: send.urgent, ..former })?;
+        let former = post((0, &Message { text: messages[0].text.clone(), urgent: send.urgent, ..former }))?;
         if let Ok(again) = try_to_send(&client, send.delivery, vec![former], rows).await {
             taken.map_or(Ok(()), |row| client.call(ask::DeleteEvenUnsent { row }))?;
             tried = Ok(again);

@@ -29,7 +29,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     let mut text = format!(
         "Address    {address}\n\
          Outbox     {queued} queued, {refused} refused, {unknown} unknown{held}{failed}\n\
-         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them{others}{unreadable}\n\
+         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} messages or notices expired before you fetched them{others}{unreadable}\n\
          Last sync  {}\n\
          Data used  {} sent, {} received\n\
          Low data   {}",

@@ -91,11 +91,17 @@ impl Warnings {
             let text = format!("warning: {} {what}", count(number, "message"));
             self.output.notice(kind, &json!({ "count": number }), text);
         };
+        // A swarm cannot tell a group's notice from a message, and nobody else has seen them.
+        let gone = |kind, number, what| {
+            let text =
+                format!("warning: up to {} {what}; groups' notices count too", count(number, "message"));
+            self.output.notice(kind, &json!({ "count": number }), text);
+        };
         match news {
             News::Message(..) => {}
-            News::Expired(number) => missed("expired", number, "expired before you could fetch"),
+            News::Expired(number) => gone("expired", number, "expired before you could fetch"),
             News::Dropped(number) => {
-                missed("dropped", number, "dropped by another of your devices before this one fetched")
+                gone("dropped", number, "dropped by another of your devices before this one fetched")
             }
             News::Unopened(number) => {
                 missed("unopened", number, "from a newer Swarmpost, to be opened when you upgrade")

@@ -68,6 +68,23 @@ fn several_files_all_go_or_none_does() {
 }
 
 #[test]
+fn files_of_one_name_from_two_folders_go_once_each_under_one_id() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    std::fs::create_dir(world.path("monday")).unwrap();
+    let [(one, first), (two, second)] =
+        [("day.csv", 100), ("monday/day.csv", 200)].map(|(name, bytes)| world.file(name, bytes));
+    for _ in 0..2 {
+        assert_eq!(
+            ann.json(&["send", &bob.address, "--id", "week", "--wait", "--file", &one, &two]).len(),
+            2
+        );
+    }
+    let got = bob.json(&["fetch"]);
+    assert!(got.len() == 2 && contents(&got[0]) == first && contents(&got[1]) == second);
+}
+
+#[test]
 fn a_send_that_fails_after_its_commit_says_that_the_message_is_queued() {
     let world = World::stopped();
     let ann = world.worker("ann");

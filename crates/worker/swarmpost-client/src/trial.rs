@@ -22,12 +22,14 @@ impl Trial {
             let unpacks = thread.join().unwrap_or(false);
             core.engine.write(now.wall, |tx| tx.end_trial(row, unpacks)).ok();
         } else if self.0.is_none() {
-            let store = core.engine.store();
-            let row = store.trials.first()?;
-            let packed = store.read(now.wall, |tx| tx.packed_content(row)).ok();
+            let row = core.engine.store().trials.first()?;
+            let packed = core
+                .engine
+                .write(now.wall, |tx| tx.begin_trial(row).and_then(|()| tx.packed_content(row)))
+                .ok();
             match packed.and_then(|packed| Builder::new().spawn(|| packed.unpack().is_ok()).ok()) {
                 Some(thread) => self.0 = Some((row, thread)),
-                None => store.trials.remove(row),
+                None => core.engine.store().trials.remove(row),
             }
         }
         Some(if self.0.is_some() { now.moment + POLL_INTERVAL } else { now.moment })

@@ -15,6 +15,7 @@ mod discretion;
 mod downloads;
 mod dropper;
 mod exchange;
+mod gate;
 mod grace;
 mod guards;
 mod keeper;
@@ -43,6 +44,7 @@ use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, 
 use custodian::Custodian;
 use downloads::Downloads;
 use dropper::Dropper;
+use gate::Gate;
 use keeper::Keeper;
 pub use map_cache::MapMemo;
 use network::Network;
@@ -215,6 +217,7 @@ struct Work {
     sender: Sender,
     downloads: Downloads,
     dropper: Dropper,
+    gate: Gate,
     keeper: Keeper,
     custodian: Custodian,
 
@@ -241,6 +244,7 @@ impl Engine {
             sender: Sender::new(),
             downloads: Downloads::new(),
             dropper: Dropper::default(),
+            gate: Gate::default(),
             keeper: Keeper::default(),
             custodian: Custodian::default(),
 
@@ -293,6 +297,7 @@ impl Engine {
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
         self.hurry();
+        self.work.gate.before_fetch();
         self.work.reader.fetch(now);
     }
 
@@ -325,6 +330,7 @@ impl Engine {
     /// Drops from the device's own mailbox what it has fetched. See [`Engine::is_dropped`].
     pub fn drop_fetched(&mut self) {
         self.stir().network.hurry();
+        self.work.gate.before_drop();
         self.work.dropper.request();
     }
 
@@ -477,7 +483,7 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, keeper, custodian, room_needed } = self;
+        let Self { network, reader, sender, downloads, dropper, gate, keeper, custodian, room_needed } = self;
         network.load_needs(tx, now)?;
         network.save(tx)?;
         custodian.follow_map(tx, network)?;
@@ -485,6 +491,7 @@ impl Work {
             custodian.overhear(tx, network, now, owner, &report)?;
             match owner {
                 Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
+                Owner::Reader(mailbox) if gate.is_shut() => gate.hold(mailbox, report),
                 Owner::Reader(mailbox) => reader.hear(tx, network, now, mailbox, report)?,
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
                 Owner::Keeper(name) => keeper.hear(tx, network, now, name, report)?,
@@ -492,6 +499,7 @@ impl Work {
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
+        gate.advance(tx, network, reader, now)?;
         let relief = network.take_relief();
         if relief != Relief::default() {
             let retries =
@@ -503,7 +511,9 @@ impl Work {
         if may_fetch {
             reader.advance(tx, network, now)?;
         }
-        dropper.advance(tx, network, now)?;
+        if !gate.is_shut() {
+            dropper.advance(tx, network, now)?;
+        }
         custodian.advance(tx, network, now)?;
         if may_fetch {
             downloads.advance(tx, network, now)?;
@@ -515,6 +525,7 @@ impl Work {
     fn forget(&mut self, now: Moment) -> (usize, Moment) {
         self.reader.forget(now);
         self.dropper.forget();
+        self.gate.forget();
         self.keeper.forget();
         self.custodian.forget();
         (self.sender, self.downloads) = (Sender::new(), Downloads::new());
@@ -529,6 +540,7 @@ impl Work {
             .timers()
             .chain(self.downloads.timers())
             .chain(self.dropper.timer())
+            .chain(self.gate.timer())
             .chain(self.keeper.timers())
             .chain(self.custodian.timers())
             .filter(|&at| at > now);

@@ -116,7 +116,9 @@ impl Incoming<'_> {
             let (passed, repeated) = (false, false);
             let arrival =
                 Arrival { mailbox, id, number, expires_at, passed, repeated, reserved, timing, awaited };
-            tx.show_head(&arrival, row, opened)?;
+            if !tx.came_while_blocked(&arrival, &opened)? {
+                tx.show_head(&arrival, row, opened)?;
+            }
         }
         Ok(true)
     }

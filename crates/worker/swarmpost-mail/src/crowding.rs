@@ -45,7 +45,11 @@ impl Crowding {
     }
 }
 
-fn is_among(left: &Left, number: u64) -> bool {
+pub(crate) fn joined(one: Left, other: Left) -> Left {
+    Left { first: one.first.min(other.first), last: one.last.max(other.last), count: one.count + other.count }
+}
+
+pub(crate) fn is_among(left: &Left, number: u64) -> bool {
     (left.first..=left.last).contains(&number)
 }
 
@@ -144,20 +148,22 @@ impl Tx<'_> {
         if crowding.bytes == 0 || !self.has_room_again()? {
             return Ok(());
         }
-        for (name, mut left) in std::mem::take(&mut crowding.left) {
+        let left = std::mem::take(&mut crowding.left);
+        self.put_crowding(&Crowding { bytes: 0, ..crowding })?;
+        for (name, left) in left {
             let Some(mut mailbox) = self.db.mailboxes().find(&name)? else { continue };
-            mailbox.rewind();
-            self.db.mailboxes().put(&mailbox)?;
-            if let Some(owed) = crowding.owed.get(&name) {
-                left = Left {
-                    first: left.first,
-                    last: left.last.max(owed.last),
-                    count: left.count + owed.count,
-                };
-            }
-            crowding.owed.insert(name, left);
+            self.read_again_for(&mut mailbox, left)?;
         }
-        self.put_crowding(&Crowding { bytes: 0, ..crowding })
+        Ok(())
+    }
+
+    /// Has a mailbox read again for the sake of `heads`. Those that are gone by then are counted as missed.
+    pub(crate) fn read_again_for(&self, mailbox: &mut Mailbox, heads: Left) -> Result<()> {
+        let mut crowding = self.crowding()?;
+        crowding.owed.entry(mailbox.name).and_modify(|owed| *owed = joined(*owed, heads)).or_insert(heads);
+        mailbox.rewind();
+        self.db.mailboxes().put(mailbox)?;
+        self.put_crowding(&crowding)
     }
 
     /// Forgets what was left in a mailbox whose history has changed, since all of it is read again.

@@ -90,8 +90,8 @@ impl Downloading<'_> {
         let Some((manifest, id)) = self.may_go_on(row)?.zip(self.item(row)?) else { return Ok(None) };
         let held = self.0.db.files().indexes_held(row)?;
         if held.len() == manifest.parts().into() {
-            let is_on_trial = self.0.trials().contains(row);
-            return if is_on_trial { Ok(None) } else { self.0.end_trial(row, true).map(|()| None) };
+            let is_settled = self.0.trials().contains(row) || self.0.give_up_trials(row)?;
+            return if is_settled { Ok(None) } else { self.finish(row, &manifest).map(|()| None) };
         }
         let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
         let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
@@ -156,7 +156,9 @@ impl Downloading<'_> {
     fn finish(&self, row: Row, manifest: &Manifest) -> Result<()> {
         let (tx, files) = (self.0, self.0.db.files());
         let is_deferred = manifest.text_bytes == 0
-            && manifest.packing.is_some_and(|packing| packing.bytes > TRIED_BYTES_MAX)
+            && manifest
+                .packing
+                .is_some_and(|packing| packing.bytes > TRIED_BYTES_MAX || tx.trials().takes_small())
             && tx.trials().add(row);
         let is_tried = !is_deferred && (manifest.text_bytes > 0 || manifest.packing.is_some());
         let (mut hasher, mut whole) = (blake3::Hasher::new(), is_tried.then(Vec::new));

@@ -167,6 +167,7 @@ impl Incoming<'_> {
             self.0.changes.borrow_mut().mailboxes = true;
             self.0.db.ahead().doubt(name)?;
             self.0.forget_crowding(name)?;
+            self.0.forget_blocked_mail(name)?;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
         }
@@ -258,6 +259,9 @@ impl Incoming<'_> {
         }
         let Arrival { number, expires_at, passed, .. } = *arrival;
         match (open_with_any(keys, item), item.kind) {
+            (Ok(opened), _) if self.0.pass_if_blocked(mailbox, arrival, &opened)? => {
+                return Ok(Some(opened.content.digest()));
+            }
             (Ok(opened), _)
                 if arrival.awaited.is_crowded
                     && self.0.crowd_out(mailbox, arrival, &opened, item.body.len())? => {}

@@ -6,6 +6,7 @@
 
 mod ahead;
 mod asking;
+mod blocked;
 mod budget;
 mod compose;
 mod crowding;

@@ -138,7 +138,12 @@ impl Tx<'_> {
             .into_iter()
             .try_for_each(|row| self.mend_message(self.listed(row)?, &mut salvage))?;
         let lost_kept = counts.missing(db, "unopened")? != Some(0);
-        if !whole.keys || !whole.names || lost_kept || salvage.lost_messages != Some(0) {
+        if !whole.keys
+            || !whole.names
+            || !whole.settings && self.has_blocks()?
+            || lost_kept
+            || salvage.lost_messages != Some(0)
+        {
             self.read_everything_again()?;
         }
         Ok(salvage)

@@ -234,6 +234,8 @@ pub struct Changes {
     pub retry: bool,
     /// Whether the mailboxes to read have changed, or a cursor has gone back.
     pub mailboxes: bool,
+    /// Whether a cursor has gone back for mail from somebody who proved to be blocked no longer.
+    pub unblocked: bool,
     /// Whether the wanted downloads have changed.
     pub downloads: bool,
     /// Whether groups may have other requests to make.

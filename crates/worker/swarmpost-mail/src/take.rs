@@ -349,6 +349,15 @@ impl Tx<'_> {
         self.await_parts(row, &listed.record, arrival.number, arrival.expires_at)
     }
 
+    /// Keeps a head that is passed over from counting as missing.
+    pub(crate) fn count_passed(&self, arrival: &Arrival, opened: &Opened) -> Result<()> {
+        if !arrival.repeated {
+            let (stamp, sequence) = (opened.stamp, opened.stamp.sequence.try_into().unwrap_or(u32::MAX));
+            self.db.seen().add_sequence(&opened.from.0, &arrival.mailbox, stamp.device, sequence)?;
+        }
+        if arrival.awaited.is_crowded { self.meet_ahead(arrival) } else { Ok(()) }
+    }
+
     /// Returns whether a later message from the same device has come first.
     pub(crate) fn count_sequence(&self, record: &Record) -> Result<bool> {
         let (sequence, Some(highest)) = self.note_sequence(record)? else { return Ok(false) };

@@ -79,6 +79,8 @@ pub enum Loss {
     Barred = 6,
     /// It is outgoing, and the swarm holds a different message under its label, from another of the worker's devices.
     IdTaken = 7,
+    /// They are here, but the program ended each time that it tried to unpack them.
+    Untried = 8,
 }
 
 /// One row of the table.
@@ -322,6 +324,7 @@ impl Messages<'_> {
             Loss::Damaged,
             Loss::Barred,
             Loss::IdTaken,
+            Loss::Untried,
         ];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }

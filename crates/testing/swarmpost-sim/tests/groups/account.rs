@@ -1,4 +1,4 @@
-//! A worker's devices share their contacts and names.
+//! A worker's devices share their contacts, names and blocks.
 
 use rand::RngExt;
 
@@ -13,9 +13,11 @@ fn named(world: &World, worker: Worker, name: &str) -> Option<Address> {
     world.look(worker, |tx| Ok(tx.resolve(name).ok().map(Address)))
 }
 
-fn known(world: &World, worker: Worker) -> Vec<(String, Option<String>)> {
+fn known(world: &World, worker: Worker) -> Vec<(String, Option<String>, bool)> {
     let all = world.look(worker, |tx| tx.all_conversations()).into_iter();
-    let mut all = Vec::from_iter(all.filter(|one| one.name.is_some()).map(|one| (one.key, one.name)));
+    let mut all = Vec::from_iter(
+        all.filter(|one| one.name.is_some() || one.blocked).map(|one| (one.key, one.name, one.blocked)),
+    );
     all.sort();
     all
 }
@@ -23,7 +25,7 @@ fn known(world: &World, worker: Worker) -> Vec<(String, Option<String>)> {
 fn two_devices(world: &mut World) -> [Worker; 2] {
     let laptop = world.add_worker();
     world.command(laptop, |tx| tx.add_contact("Ann", &person(1))).unwrap();
-    world.command(laptop, |tx| tx.add_contact("Bea", &person(2))).unwrap();
+    world.command(laptop, |tx| tx.set_blocked(&person(2), true)).unwrap();
     world.sync(&[laptop]);
     let phone = world.restore_from_phrase(laptop);
     world.sync(&[phone]);
@@ -35,13 +37,13 @@ fn exchange(world: &mut World, devices: &[Worker]) {
 }
 
 #[test]
-fn contacts_reach_a_restored_device_and_its_changes_come_back() {
+fn contacts_and_blocks_reach_a_restored_device_and_its_changes_come_back() {
     let mut world = world(310);
     let [laptop, phone] = two_devices(&mut world);
     assert!(known(&world, phone).len() == 2 && known(&world, phone) == known(&world, laptop));
     let backup = world.back_up_home(laptop);
     world.command(phone, |tx| tx.remove_contact(&person(1))).unwrap();
-    world.command(phone, |tx| tx.remove_contact(&person(2))).unwrap();
+    world.command(phone, |tx| tx.set_blocked(&person(2), false)).unwrap();
     world.command(phone, |tx| tx.add_contact("Ann", &person(3))).unwrap();
     let old = world.restore_home(&backup);
     exchange(&mut world, &[phone, old, laptop]);
@@ -109,8 +111,48 @@ fn three_devices_end_alike_and_a_name_leads_only_to_somebody_it_was_chosen_for()
 }
 
 #[test]
-#[should_panic(expected = "unwanted")]
-fn open_k48_a_restored_device_shows_nothing_that_a_blocked_sender_had_sent() {
+fn devices_end_with_the_same_names_for_groups_that_compete_for_them() {
+    const NAMES: [&str; 3] = ["Ali", "Ali-2", "Bea"];
+    let mut wrong = Vec::new();
+    for seed in 400..520 {
+        let mut world = world(seed);
+        let (group, [admin, first]) = team(&mut world, 0);
+        let (me, mut groups) = (world.address(first), vec![(admin, group)]);
+        let devices = [first, world.restore_from_phrase(first), world.restore_from_phrase(first)];
+        for _ in 0..22 {
+            go_offline(&mut world, &devices);
+            let random = world.random();
+            let (device, name) = (devices[random.random_range(0..3)], NAMES[random.random_range(0..3)]);
+            let (who, (owner, group)) =
+                (person(random.random_range(1..3)), groups[random.random_range(0..groups.len())]);
+            match random.random_range(0..9) {
+                0 => _ = world.command(device, |tx| tx.add_contact(name, &who)),
+                1 => _ = world.command(device, |tx| tx.remove_contact(&who)),
+                2 => {
+                    groups.extend(world.command(device, |tx| tx.create_group(name)).map(|key| (device, key)))
+                }
+                3 => {
+                    let create = |tx: &Tx| {
+                        tx.create_group(name).and_then(|key| tx.add_members(&key, &[me]).map(|()| key))
+                    };
+                    groups.extend(world.command(admin, create).map(|key| (admin, key)));
+                }
+                4 | 5 => _ = world.command(owner, |tx| tx.rename_group(&group, name)),
+                _ => world.sync(&[device]),
+            }
+            world.sync(&[admin]);
+        }
+        exchange(&mut world, &devices);
+        let names = devices.map(|device| known(&world, device));
+        if names.iter().any(|one| *one != names[0]) {
+            wrong.push((seed, names.map(|all| Vec::from_iter(all.into_iter().flat_map(|one| one.1)))));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[test]
+fn a_restored_device_shows_nothing_that_a_blocked_sender_had_sent() {
     for seed in 340..348 {
         let mut world = world(seed);
         let [laptop, pest] = [(); 2].map(|()| world.add_worker());
@@ -122,6 +164,103 @@ fn open_k48_a_restored_device_shows_nothing_that_a_blocked_sender_had_sent() {
         let phone = world.restore_from_phrase(laptop);
         world.sync(&[phone]);
         assert_eq!(texts(&world, phone, sender.0), [""; 0], "{seed}");
+    }
+}
+
+/// A laptop and a phone that both know of a block, and the blocked person.
+fn blocked_on_both(world: &mut World) -> [Worker; 3] {
+    let ([laptop, phone], pest) = (two_devices(world), world.add_worker());
+    set_blocked(world, laptop, pest, true);
+    exchange(world, &[phone, laptop]);
+    [laptop, phone, pest]
+}
+
+fn set_blocked(world: &mut World, device: Worker, person: Worker, is_blocked: bool) {
+    let person = world.address(person);
+    world.command(device, |tx| tx.set_blocked(&person, is_blocked)).unwrap();
+    world.sync(&[device]);
+}
+
+fn write(world: &mut World, from: Worker, to: Worker, text: &str) {
+    let to = world.address(to).0;
+    post(world, from, to, text);
+    world.sync(&[from]);
+    world.run(Duration::from_secs(10));
+}
+
+#[test]
+fn a_follower_with_a_stale_block_gets_only_the_mail_from_after_its_end() {
+    let mut world = world(350);
+    let [laptop, phone, pest] = blocked_on_both(&mut world);
+    let (group, sender) = (world.command(laptop, |tx| tx.create_group("team")).unwrap(), world.address(pest));
+    world.command(laptop, |tx| tx.add_members(&group, &[sender])).unwrap();
+    exchange(&mut world, &[laptop, phone, pest]);
+    write(&mut world, pest, laptop, "abuse");
+    exchange(&mut world, &[phone, laptop]);
+    world.run(Duration::from_secs(10));
+    set_blocked(&mut world, laptop, pest, false);
+    let requests =
+        |world: &World| world.events(phone).iter().filter(|one| matches!(one, Event::Path { .. })).count();
+    let before = requests(&world);
+    post(&mut world, pest, group, "to all");
+    write(&mut world, pest, laptop, "the road is mined");
+    assert_eq!(requests(&world), before, "their mail made the phone show itself");
+    assert_eq!(texts(&world, phone, sender.0), [""; 0]);
+    world.run(Duration::from_mins(25));
+    for device in [laptop, phone] {
+        assert_eq!(texts(&world, device, sender.0), ["the road is mined"]);
+        assert_eq!(texts(&world, device, group), ["to all"]);
+        assert_eq!(world.look(device, |tx| tx.missing_from(&sender)), 0);
+    }
+    assert_eq!(world.command(phone, |tx| tx.take_missed()).unwrap().expired, 0);
+}
+
+#[test]
+fn a_stale_block_loses_nothing_to_a_drop_or_to_being_lifted_here_too() {
+    for drops in [true, false] {
+        let mut world = world(351);
+        let [laptop, phone, pest] = blocked_on_both(&mut world);
+        set_blocked(&mut world, laptop, pest, false);
+        write(&mut world, pest, laptop, "the road is mined");
+        if drops {
+            world.with_engine(phone, |engine, _| engine.drop_fetched());
+            world.run(Duration::from_secs(20));
+            assert!(world.engine(phone).is_dropped().unwrap());
+        } else {
+            set_blocked(&mut world, phone, pest, false);
+        }
+        assert_eq!(texts(&world, phone, world.address(pest).0), ["the road is mined"]);
+    }
+}
+
+#[test]
+fn mail_that_another_device_drops_behind_a_stale_block_is_told_as_dropped() {
+    let mut world = world(352);
+    let [laptop, phone, pest] = blocked_on_both(&mut world);
+    set_blocked(&mut world, laptop, pest, false);
+    write(&mut world, pest, laptop, "the road is mined");
+    world.with_engine(laptop, |engine, _| engine.drop_fetched());
+    world.run(Duration::from_secs(20));
+    world.sync(&[phone]);
+    assert_eq!(world.command(phone, |tx| tx.take_missed()).unwrap().dropped, 1);
+}
+
+#[test]
+fn a_fetch_heeds_a_block_that_another_device_has_just_made_and_a_drop_takes_that_mail() {
+    for seed in 353..359 {
+        let mut world = world(seed);
+        let ([laptop, phone], pest) = (two_devices(&mut world), world.add_worker());
+        world.set_receive(phone, Receive::Manual);
+        set_blocked(&mut world, laptop, pest, true);
+        write(&mut world, pest, laptop, "abuse");
+        world.sync(&[phone]);
+        assert_eq!(texts(&world, phone, world.address(pest).0), [""; 0], "{seed}");
+        write(&mut world, pest, laptop, "more");
+        world.with_engine(laptop, |engine, _| engine.drop_fetched());
+        world.run(Duration::from_secs(20));
+        assert!(
+            world.engine(laptop).is_dropped().unwrap() && world.look(laptop, |tx| tx.last_drop()).kept == 0
+        );
     }
 }
 

@@ -40,7 +40,7 @@ impl Tx<'_> {
     }
 
     /// Whether the worker is known to have had more than one device.
-    pub(super) fn has_other_devices(&self) -> Result<bool> {
+    pub fn has_other_devices(&self) -> Result<bool> {
         Ok(!self.db.account().on::<Fact>(&DEVICES)?.is_empty())
     }
 

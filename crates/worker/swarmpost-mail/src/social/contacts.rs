@@ -67,15 +67,18 @@ impl Tx<'_> {
         self.put_about(&address.0, &About { name: None, written_to: false, ..about })
     }
 
-    /// From now on, this device passes over what a person sends, in groups too; or stops doing so. They are not told.
+    /// From now on, the worker's devices pass over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
         if blocked {
             self.check_other(address)?;
+        } else {
+            // It shows whether another device lifted the block earlier.
+            self.groups().read_list_again()?;
         }
         self.apply_block(&address.0, blocked).and_then(|()| self.decide_block(address.0, blocked))
     }
 
-    fn apply_block(&self, person: &PublicKey, blocked: bool) -> Result<()> {
+    pub(super) fn apply_block(&self, person: &PublicKey, blocked: bool) -> Result<()> {
         self.put_about(person, &About { blocked, ..self.person(person)? })?;
         self.review_files_from(person)
     }
@@ -104,6 +107,11 @@ impl Tx<'_> {
             about if about.written_to || about.group.is_some() => Ok(()),
             about => self.put_about(&person.0, &About { written_to: true, ..about }),
         }
+    }
+
+    /// Whether anybody is blocked.
+    pub fn has_blocks(&self) -> Result<bool> {
+        Ok(self.every_about()?.iter().any(|(_, about)| about.blocked))
     }
 
     pub(crate) fn is_blocked(&self, person: &PublicKey) -> Result<bool> {

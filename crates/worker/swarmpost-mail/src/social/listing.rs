@@ -356,6 +356,7 @@ impl File {
                     Loss::Dropped => "another of your devices dropped it",
                     Loss::GivenUp => "its swarm gave it up after a failure",
                     Loss::Wrong => "it is not what its sender announced",
+                    Loss::Untried => "Swarmpost ended three times while unpacking it; saving it tries again",
                     Loss::Barred => "you are no longer in that group",
                     Loss::IdTaken => ID_TAKEN,
                     Loss::Damaged => "it was damaged on this device",

@@ -68,24 +68,28 @@ fn a_file_that_its_sender_packed_wrongly_is_lost() {
 }
 
 #[test]
-fn a_large_file_waits_for_its_trial_unless_that_was_cut_short() {
-    for (is_sound, is_cut) in [(true, false), (false, false), (true, true)] {
+fn a_large_file_is_delivered_only_after_a_trial_that_ends() {
+    for (is_sound, cuts) in [(true, 0), (false, 0), (true, 2), (false, 2), (true, 3), (false, 3)] {
         let device = Device::new();
         let trials = &device.store.trials;
         trials.take_over();
         receive_packed(&device, large_report(), is_sound);
-        assert_eq!(
-            (device.wanted(), device.state(Row(1)), trials.first()),
-            (None, State::Downloading, Some(Row(1)))
-        );
-        trials.remove(Row(1));
-        if !is_cut {
+        let stands = || (device.wanted(), device.state(Row(1)), trials.first());
+        let begin = || {
+            assert_eq!(stands(), (None, State::Downloading, Some(Row(1))));
+            device.with(|tx| tx.begin_trial(Row(1)));
+            trials.remove(Row(1));
+        };
+        (0..cuts).for_each(|_| begin());
+        if cuts < 3 {
+            begin();
             device.with(|tx| tx.end_trial(Row(1), tx.content(Row(1)).is_ok()));
+        } else {
+            assert_eq!(stands(), (None, State::Lost, None));
+            assert_eq!(device.with(|tx| tx.entry(Row(1))).loss, Some(Loss::Untried));
+            device.with(|tx| tx.note_unpacking(Row(1), tx.content(Row(1)).is_ok()));
         }
-        assert_eq!(
-            (device.wanted(), device.state(Row(1))),
-            (None, if is_sound { State::Delivered } else { State::Lost })
-        );
+        assert_eq!(stands(), (None, if is_sound { State::Delivered } else { State::Lost }, None));
     }
 }
 

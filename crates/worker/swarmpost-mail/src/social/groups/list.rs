@@ -115,12 +115,18 @@ impl Groups<'_> {
         Ok(matches!(self.list_state()?.search, Search::List | Search::Spare))
     }
 
-    /// Whether mail should wait for the list, which says whom the worker knows.
+    /// Whether mail should wait for the list, which says whom the worker knows and has blocked.
     pub fn awaits_list(self) -> Result<bool> {
         Ok(self.list_state()?.search == Search::List)
     }
 
-    pub(super) fn is_list_in_doubt(self) -> Result<bool> {
+    /// A request for the list that carries a higher count was made after now.
+    pub(crate) fn list_doubts(self) -> Result<u32> {
+        Ok(self.list_state()?.doubts)
+    }
+
+    /// Whether the list is to be fetched.
+    pub fn is_list_in_doubt(self) -> Result<bool> {
         self.list_state().map(|state| state.is_in_doubt())
     }
 
@@ -227,6 +233,9 @@ impl Groups<'_> {
         if !is_answered {
             return Ok(());
         }
+        self.align_names()?;
+        self.follow_kept_blocks()?;
+        tx.review_blocked_mail(task.doubts, || list.state(&next))?;
         self.change_list(|state| {
             state.renewed_at = state.renewed_at.or(next.record().map(|_| WallTime(0)));
             state.doubts_answered = task.doubts;

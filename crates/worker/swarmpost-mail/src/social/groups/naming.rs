@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::Wish;
-use swarmpost_group::account::{AccountState, Claim, Fact, Use};
+use swarmpost_group::account::{AccountState, Claim, Fact, NameHash, Use};
 use swarmpost_group::tracker::{Archive, Decisions};
 use swarmpost_store::Setting;
 
@@ -19,6 +19,7 @@ use crate::social::is_request;
 use crate::social::names::{is_numbered_from, shapes};
 
 const NAMELESS: Setting<BTreeSet<PublicKey>> = Setting::new("groups that only the spare list had");
+const FOLLOWS_BLOCKS: Setting<()> = Setting::new("follows blocks");
 
 /// Each owner's claims that have not ended, the latest first.
 type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;
@@ -26,20 +27,31 @@ type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;
 impl Groups<'_> {
     /// Acts on what has changed in the account's state.
     pub(super) fn follow_account(self, news: &AccountState) -> Result<()> {
-        let (tx, mut owners) = (self.0, BTreeSet::new());
+        let mut owners = BTreeSet::new();
         for fact in news.facts() {
             match fact {
-                // Not followed (K48): a block discards mail for good, and news of its end can come after that mail.
-                Fact::Block { .. } => {}
+                Fact::Block { .. } => self.follow_block(fact)?,
                 Fact::Word { group, .. } => self.share_words(group)?,
                 Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
                 _ => {}
             }
         }
         let changed = BTreeSet::from_iter(news.claims().map(|claim| claim.name));
-        if changed.is_empty() && owners.is_empty() {
-            return Ok(());
+        if changed.is_empty() && owners.is_empty() { Ok(()) } else { self.follow_names(&changed, owners) }
+    }
+
+    /// Gives each group the name that the worker's other devices have for it. That can change with no news from them,
+    /// as when this device hears of a rename after it has heard of the new name.
+    pub(super) fn align_names(self) -> Result<()> {
+        if self.0.has_other_devices()? {
+            self.follow_names(&BTreeSet::new(), BTreeSet::new())
+        } else {
+            Ok(())
         }
+    }
+
+    fn follow_names(self, changed: &BTreeSet<NameHash>, mut owners: BTreeSet<PublicKey>) -> Result<()> {
+        let tx = self.0;
         let (account, mut names) = (tx.account()?, Names::new());
         for claim in account.claims() {
             owners.extend(changed.contains(&claim.name).then_some(claim.owner));
@@ -52,11 +64,8 @@ impl Groups<'_> {
         // Every name is taken away before any is given, since two owners may have swapped.
         let people = self.unname_people(&owners, &names)?;
         let taken = people.iter().filter_map(|(_, name, _)| name.map(shapes));
-        let groups = self.unname_groups(
-            &owners,
-            &names,
-            &taken.flat_map(|all| all.into_iter().enumerate()).collect(),
-        )?;
+        let groups =
+            self.unname_groups(&names, &taken.flat_map(|all| all.into_iter().enumerate()).collect())?;
         let inviters = BTreeSet::from_iter(self.all()?.into_iter().map(|kept| kept.inviter.0));
         for (person, name, _) in &people {
             let Some(mut name) = name.map(str::to_owned) else { continue };
@@ -83,6 +92,24 @@ impl Groups<'_> {
             {
                 self.take_up(&key)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Acts once on the blocks that the store has heard of, since an earlier program may have only kept them.
+    pub(super) fn follow_kept_blocks(self) -> Result<()> {
+        if self.0.setting(FOLLOWS_BLOCKS)?.is_some() {
+            return Ok(());
+        }
+        self.0.account()?.facts().try_for_each(|fact| self.follow_block(fact))?;
+        self.0.set_setting(FOLLOWS_BLOCKS, &())
+    }
+
+    fn follow_block(self, fact: &Fact) -> Result<()> {
+        if let Fact::Block { person, is_blocked, .. } = fact
+            && self.0.is_blocked(person)? != *is_blocked
+        {
+            self.0.unless_rejected(|| self.0.apply_block(person, *is_blocked))?;
         }
         Ok(())
     }
@@ -119,7 +146,6 @@ impl Groups<'_> {
     /// The same for groups, each with a name to start from, and its inviter. `taken` has the shapes of new contacts' names.
     fn unname_groups(
         self,
-        owners: &BTreeSet<PublicKey>,
         names: &Names,
         taken: &BTreeSet<(usize, String)>,
     ) -> Result<Vec<(PublicKey, String, Address)>> {
@@ -127,7 +153,7 @@ impl Groups<'_> {
         for (key, about) in tx.group_conversations()? {
             let (Some(name), Some(group)) = (about.name, about.group) else { continue };
             let stem = self.get(&key)?.map_or(name.clone(), |kept| kept.named_after);
-            let claims = names.get(&key).filter(|_| owners.contains(&key)).into_iter().flatten();
+            let claims = names.get(&key).into_iter().flatten();
             let mut texts =
                 Vec::from_iter(claims.map(|(_, text)| *text).filter(|text| is_numbered_from(text, &stem)));
             texts.sort_by_key(|text| (text.len(), *text));
