@@ -14,12 +14,14 @@ pub mod tls;
 pub mod transport;
 mod udp_record;
 mod ways;
+mod web_tls;
 
 pub use dialer::{Dialer, GuardLink, LinkStatus};
 pub use proxy::ProxySetting;
 pub use quinn;
 pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};
 pub use swarmpost_streams::{GuardEvent, STREAMS_MAX, frame, violation};
+pub use web_tls::WebIdentity;
 
 use std::sync::{Mutex, MutexGuard};
 

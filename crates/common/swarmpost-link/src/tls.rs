@@ -29,9 +29,11 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 /// Keys are pinned, so the name is never looked at. An address keeps it off the wire.
 pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
+pub(crate) const HTTP_3: &[u8] = b"h3";
+
 pub(crate) const ANOTHER_KEY: &str = "another key answers at this address";
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
             aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -69,6 +71,12 @@ impl Purpose {
         };
         format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
     }
+
+    /// All that a node answers to. A worker may use the web's names, which say nothing to a filter.
+    pub fn names(self) -> Vec<Vec<u8>> {
+        let common: &[&[u8]] = if self == Self::Worker { &[HTTP_3, b"h2", b"http/1.1"] } else { &[] };
+        [self.alpn()].into_iter().chain(common.iter().map(|name| name.to_vec())).collect()
+    }
 }
 
 /// A key, ready to prove itself in handshakes.
@@ -96,7 +104,7 @@ impl Identity {
         };
         let mut config =
             builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
-        config.alpn_protocols = vec![purpose.alpn()];
+        config.alpn_protocols = purpose.names();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Arc::new(config)
@@ -180,7 +188,7 @@ macro_rules! verify_raw_signatures {
 
 /// Raw keys have no dates, and rustls's own clock panics before 1970.
 #[derive(Debug)]
-struct NoClock;
+pub(crate) struct NoClock;
 
 impl TimeProvider for NoClock {
     fn current_time(&self) -> Option<UnixTime> {

@@ -6,6 +6,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use swarmpost_base::{NetworkId, NodeId, PublicKey, SigningKey, codec};
 
+use crate::web_key::INVITED_WEB_KEYS;
 use crate::{Contact, Duty, Extras, FORMAT, Map, Relay, Signers, TextError, text};
 
 const KIND: &str = "invite";
@@ -64,6 +65,11 @@ impl Invite {
             }
         }
         listed.sort_by_key(|(node, _)| *node);
+        let (web_keys, mut extras) =
+            (Vec::from_iter(listed.iter().map(|(_, relay)| relay.web_key())), Extras::default());
+        if web_keys.iter().any(Option::is_some) {
+            extras.set(INVITED_WEB_KEYS, &web_keys);
+        }
         let invited = |(_, relay): (_, &Relay)| InvitedRelay {
             contact: relay.contact,
             more_addresses: relay.more_addresses.clone(),
@@ -77,7 +83,7 @@ impl Invite {
             operator: map.about.operator,
             history_start: map.about.history_start(),
             dns_name: map.about.dns_name.clone(),
-            extras: Extras::default(),
+            extras,
         }
     }
 }

@@ -21,6 +21,7 @@ mod sites;
 pub mod testing;
 mod text;
 mod trust;
+mod web_key;
 mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
@@ -37,6 +38,7 @@ pub use sites::{SiteId, check_site_name, members_per_site_max};
 pub use swarmpost_base::Extras;
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
+pub use web_key::WebKey;
 pub use worker::{WorkerMap, without_annex};
 
 /// The version of updates, stored maps, invites, cards and the network file. See [`encode_with_tail`] for the next.

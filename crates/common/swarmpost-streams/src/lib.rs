@@ -2,6 +2,7 @@
 //!
 //! The native client, a guard and a browser all run this, and differ only in what carries it.
 
+pub mod certificate;
 pub mod frame;
 mod outbox;
 mod session;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId};
+use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
@@ -93,6 +93,8 @@ pub enum Control {
     Epochs(BTreeMap<ShardId, Epochs>),
     /// After `Progress` or `Record`: the epoch in which each shard had got that far.
     ReachedIn(BTreeMap<ShardId, (Reached, EpochName)>),
+    /// From a guard, ahead of a report, while its map lacks this.
+    WebKey(WebKey),
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

@@ -22,7 +22,7 @@ use std::{io, rc::Rc, sync::Arc};
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
 use swarmpost_disk::Disk;
-use swarmpost_map::{Genesis, Network, NodeRole, UpdateError};
+use swarmpost_map::{Duty, Genesis, Network, NodeRole, UpdateError, WebKey};
 use swarmpost_onion::Keyring;
 use swarmpost_service::{
     Action, CallId, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
@@ -49,6 +49,7 @@ type Build<R> = Rc<dyn Fn(&mut Context<'_>) -> io::Result<R>>;
 /// One node. A directory node's role also gets calls, and the control frames that other roles never see.
 pub struct Agent<R> {
     key: PublicKey,
+    web_key: Option<WebKey>,
     genesis: Genesis,
     disks: Disks,
     random: Random,
@@ -104,6 +105,7 @@ impl<R: Role> Agent<R> {
         let operator = network.operator().unwrap_or(genesis.operator);
         Ok(Self {
             key,
+            web_key: None,
             genesis: genesis.clone(),
             addresses: Addresses::load(&disks, |list| list.is_by(operator, &genesis.salt)),
             storing_addresses: BTreeMap::new(),
@@ -482,6 +484,18 @@ impl<R: Role> Agent<R> {
         }
     }
 
+    /// Has `key` published, if this node is a guard.
+    pub fn with_web_key(self, key: WebKey) -> Self {
+        Self { web_key: Some(key), ..self }
+    }
+
+    fn unpublished_web_key(&self) -> Option<WebKey> {
+        let me =
+            self.me.filter(|&me| self.network.roster.duty(me).is_some_and(|duty| duty != Duty::Middle))?;
+        self.web_key
+            .filter(|&key| self.network.map.relays.get(&me).and_then(|relay| relay.web_key()) != Some(key))
+    }
+
     fn report_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
         if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
             return;
@@ -512,6 +526,7 @@ impl<R: Role> Agent<R> {
             if is_overloaded {
                 send(out, to, &Control::Overloaded);
             }
+            self.unpublished_web_key().into_iter().for_each(|key| send(out, to, &Control::WebKey(key)));
             send(out, to, &Control::Report(Box::new(report)));
             let round_trips = self.soundings.report(now.moment);
             if !round_trips.is_empty() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
-use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId};
+use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId, WebKey};
 use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
@@ -27,6 +27,8 @@ pub(crate) struct Fleet {
     sightings: BTreeMap<NodeId, Sighting>,
     /// The nodes whose reports this leader does not hear. See [`crate::admin::Request::Shun`].
     pub shunned: Vec<NodeId>,
+    /// What guards have asked to have published.
+    pub web_keys: BTreeMap<NodeId, WebKey>,
     /// When this leader first saw each node in the roster. Nothing was expected of it before.
     listed_since: BTreeMap<NodeId, Moment>,
     /// For each lost node, a version of the network that says so.
@@ -75,6 +77,7 @@ impl Fleet {
             patience: patience(roster),
             sightings: BTreeMap::new(),
             shunned: Vec::new(),
+            web_keys: BTreeMap::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
             loads: vec![0.0; shard_count as usize],

@@ -175,6 +175,10 @@ impl Office {
         self.fleet.hear_unlinked(relay, hops);
     }
 
+    pub fn hear_web_key(&mut self, guard: NodeId, key: swarmpost_map::WebKey) {
+        self.fleet.web_keys.insert(guard, key);
+    }
+
     pub fn hear_round_trips(&mut self, relay: NodeId, round_trips: RoundTrips) {
         self.fleet.hear_round_trips(relay, round_trips);
     }

@@ -157,6 +157,7 @@ impl Seat {
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),
+            Control::WebKey(key) => office.hear_web_key(from, key),
             Control::DiskProof { is_done } => office.hear_of_write(from, is_done),
             Control::Compared { question, lacking, led } => {
                 office.comparisons.hear(from, question, lacking, led)

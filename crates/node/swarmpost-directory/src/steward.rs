@@ -224,7 +224,8 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
         }
         let active = record.state == NodeState::Active;
         if let Some(relay) = roster.relay(node).filter(|_| active && map.onion_keys.contains_key(&node)) {
-            map.relays.insert(node, relay);
+            let web_key = fleet.web_keys.get(&node).copied().or_else(|| map.relays.get(&node)?.web_key());
+            map.relays.insert(node, relay.with_web_key(web_key));
         }
         if let Some(duty) = map.relays.get(&node).filter(|_| !active).map(|relay| relay.duty) {
             let others = map.relays.iter().filter(|(other, _)| **other != node);

@@ -88,7 +88,9 @@ impl Door {
             .alpn()
             .into_iter()
             .flatten()
-            .find_map(|asked| self.offers.iter().find(|(purpose, _)| purpose.alpn() == asked))
+            .find_map(|asked| {
+                self.offers.iter().find(|(purpose, _)| purpose.names().iter().any(|name| name == asked))
+            })
             .ok_or_else(|| violation("this node offers no such protocol"))?;
         let stream = start.into_stream(config.clone()).await?;
         let (Tcp { stream: socket, .. }, session) = stream.get_ref();

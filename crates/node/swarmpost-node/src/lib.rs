@@ -33,7 +33,7 @@ use swarmpost_directory::Directory;
 use swarmpost_disk::RealDisk;
 use swarmpost_map::{Genesis, NodeRole};
 use swarmpost_member::{FjallIndex, Member};
-use swarmpost_net::Calls;
+use swarmpost_net::{Calls, WebIdentity};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Disks, Exit, Service};
 
@@ -120,7 +120,7 @@ fn open_service(
             let agent = Agent::open(key.public(), genesis, disks, random, |cx| {
                 expect_role(cx, NodeRole::Relay).map(|()| Relay::new(cx.random))
             })?;
-            answering::join(agent, Agent::network, calls)
+            answering::join(agent.with_web_key(WebIdentity::new(key).public()), Agent::network, calls)
         }
         NodeRole::Storage => {
             let index = Arc::new(FjallIndex::open(&config.data_folder().join(owner::INDEX_FOLDER))?);
