@@ -50,6 +50,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Records: where a shard keeps them](records.md)
 - [Mirrors: a record that outlives its swarm](mirrors.md)
 - [One state for a worker's devices](account-state.md)
+- [Blocks that a worker's devices share](shared-blocks.md)
 - [A change that waited assumes nothing](intents.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)
@@ -160,7 +161,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [A leaver's keys worked until an admin connected](bug-K40-leaver-keeps-keys.md)
-- [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
@@ -170,6 +170,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Fixed
 
+- [K42: strangers' text had no disk budget, and files were delivered untried](bug-K42-strangers-text-has-no-budget.md)
+- [K47: expired notices were told as messages](bug-K47-notices-told-as-messages.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](bug-N1121-follower-believes-a-cut-off-middle.md)
 - [A follower stays with a guard that reaches no middle, though another does again](bug-N960-follower-stays-with-a-cut-off-guard.md)

@@ -32,16 +32,10 @@ One sealed blob would hide the count, but each new contact would upload everythi
 
 At first a restored device asked for both at once. Whatever a blocked sender had sent in 14 days was then shown if the mail came first. The mail now waits one round trip, once in a device's life.
 
-## Blocks were shared, and are not now (K48)
+## Blocks were shared, withdrawn, and shared again (K48)
 
-Sharing them [lost mail with no fault](seams-check.md). A device discards a blocked sender's mail for good. It heard of a block from the list, but read that person's next message before it heard of the unblocking: 2 times of 3 by `sync`, and always with a follower open.
-
-| option | |
-|---|---|
-| A block acts only where it was made, as in 0.4.0 | Chosen for now. It loses nothing, but unwanted mail shows on the other devices. The facts are still written and merged |
-| Keep such mail unseen, within a bound, until a list that is newer than it has been read | The likely fix. Not built. It needs a table, and a read of the list that a blocked sender cannot time or amplify |
-| Read the list before each page | Not built. It adds a round trip to every catch-up |
-| Read the mailbox again after an unblocking | Not built. It costs the whole mailbox, and the mail may have expired or been dropped |
+Sharing them [lost mail with no fault](seams-check.md). A device discarded a blocked sender's mail for good. It heard of a block from the list, but read that person's next message before it heard of the unblocking: 2 times of 3 by `sync`, and always with a follower open.
+For a while a block acted only where it was made. [The present design](shared-blocks.md) reads the mailbox again.
 
 ## Left out
 

@@ -22,5 +22,10 @@ That costs a wait of 1 s, or up to 16 for a follower, and the stopped command ru
 
 **What is left.** It needs Linux, and both must be commands. Another program that is stopped inside a write, or one that a debugger or a cgroup has frozen, still keeps others from writing.
 
+**What one owner took away.** In 0.4.0 a frozen program held a home only if it was inside a write. A frozen `Client` now holds it at any time. Nothing is lost, and commands say why they fail.
+Inside a write that cannot be helped, short of killing the program, since nothing else takes SQLite's lock from it. Outside one it can, and has not been built:
+a caller would put a new `owner.lock` in place, and each write would check for that once it has SQLite's lock. The woken program would then take the home back and load its engine again.
+Taking the lock alone is not safe. The woken engine would settle attempts that the next owner had made again, and could call saved mail refused.
+
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
 `a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.

@@ -1,6 +1,6 @@
 # N27: the count of missed mail was too high
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the device (a model).
 
@@ -24,7 +24,7 @@ Hiding the runs in version 2, as extra mailboxes, was rejected: an old member wo
 **A held file** that expired before a drop was still called dropped, since the one page that answers a look cannot tell. If its time is up by the device's clock, the reason is now that its swarm no longer has it.
 The test is `a_held_file_that_may_have_expired_before_a_drop_…`.
 
-**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932). `regressions/groups/old_posts_counted_for_newcomer` is expected to fail.
+**What is left.** Somebody whose own mail has ever expired unread is also told of posts that expired before they joined (N801), and so is a device that has missed a drop (N932).
 
 **What failed.** Marking first invitations was built: the device whose record gave out a seat said so in its invitation's stamp, and the reader trusted that. The newcomer's count was then right.
 But adding a member again gives a new seat, so that invitation was marked too, and N801 came back: three posts that had been missed went untold. A count that is too high is the lesser harm, so it was not landed.
@@ -35,4 +35,17 @@ An admin's device hears from the swarm's turns how many posts there have been, a
 The number is not sealed: the swarm knows when a leaf was written. With the whole era beside it, a full group would by arithmetic have passed the record's 16 MiB, so it has two bytes of the era's hash.
 Those whom 0.4.0 added, or whose swarm has had a loss since, get the earlier rule.
 
-**Still open.** The script was right in at least two runs of CI, and wrong in a later one, at a load average of 73. The cause is not traced. A guess is that the admin can write the leaf before it has heard the count.
+## The script that failed now and then
+It was wrong once in CI, at a load average of 73. The guess was that the admin can write the leaf before it has heard the count. That cannot be: each wish has the record fetched, and no change is planned until the answer has come.
+
+The script took the expiry of a third mailbox for that of the posts, and of the member's own text. But each shard has its own clock, which stops while it has no leader. With a retention of 20 s:
+
+| the member is added | runs | told, with one text of their own |
+|---|---|---|
+| 20.6 to 22 s after the posts | 12 | 1 |
+| 16 s after, and first fetches 8 s later | 4 | 4 |
+
+The 4 is true. A newcomer may read every unexpired post, and these expired after they had joined. So a shard that lags by the time of one command fails the script, though the count is right.
+That is the only way that was found to fail it. CI's own run was not reproduced. The script now waits on the two mailboxes themselves.
+
+Having the swarm give its last number was rejected. Anybody may ask for a record, so a removed member could then have watched the group post.

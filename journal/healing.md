@@ -82,6 +82,14 @@ That costs low-data workers its bytes and its cover at once. Its dummy is hurrie
 
 `status`, `sync` and `outbox` still count lost mail as waiting, since no swarm has it. A leave waits for it, and `delete` asks for a `cancel` first, since the device has the only copy.
 
+## The promise of order
+
+0.4.0 promised one order for all that a swarm holds, and that a resend "takes its place in the order when it is stored". Lost mail stayed lost, or was resent by hand, and then followed all that had survived.
+Healing does that resend unasked, so no reader gets an order that 0.4.0 forbade. The manual's "may follow a later message that survived" read as a retreat, and now says this.
+
+Giving lost mail its old place cannot be done. Let A be lost, and B be saved later by somebody else, while A's sender is away. B must be visible within five seconds, so a reader's cursor passes it.
+A then comes back. Before B, it lies behind a cursor and is skipped. Holding B until every possible sender has returned has no end. So A follows B, or stays lost.
+
 ## Not done
 
 - Receipts. Without them every lost file is uploaded again, read or not: 4.3 MB a worker against 0.9 MB, in the model.

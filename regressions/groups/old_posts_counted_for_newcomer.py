@@ -6,15 +6,23 @@ from teams import change, team
 
 up()
 run("network", "set", "--retention", "20s", "--yes").must()
-admin, member, clock = Worker(), Worker(), Worker()
+admin, member = Worker(), Worker()
 member("contact", "add", "admin", admin.address).must()
 member("sync").must()
 change(admin, "create", "team")
 for number in range(3):
     need(admin.send("team", f"post {number}"), "a post was not saved")
 need(CONTROL or admin.send(member.address, "unread"), "a text was not saved")
-need(admin.send(clock.address, "last"), "a text was not saved")
-need(within(90, lambda: not clock.restored().fetch()), "the mail never expired")
+
+
+def has_expired() -> bool:
+    """Each shard has a clock of its own, so only these two mailboxes can say."""
+    spare = admin.restored()
+    spare("sync").must()
+    return not spare("history", "team").must().lines("message") and not member.restored().fetch()
+
+
+need(within(90, has_expired), "the mail never expired")
 change(admin, "add", "team", member.address)
 
 

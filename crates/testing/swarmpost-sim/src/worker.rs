@@ -38,6 +38,8 @@ pub(crate) struct Device {
     /// What its wall clock is ahead of 1970 by when the world begins.
     clock: Duration,
     pub spending: Spending,
+    /// For each of [`Engine::held_pages`], the reply that brought it.
+    held: Vec<((MailboxId, u64), Witness)>,
     events: Vec<Event>,
     letters: BTreeMap<MessageId, Letter>,
     last_texts: BTreeMap<MailboxId, MessageId>,
@@ -76,6 +78,7 @@ impl World {
             online: true,
             receive: Receive::Push,
             next_step: None,
+            held: Vec::new(),
             links: BTreeMap::new(),
             crashes: 0,
             awaits_word_of_loss: false,
@@ -255,6 +258,13 @@ impl World {
         let Some(engine) = &mut device.engine else { return };
         statuses.into_iter().for_each(|(link, status)| engine.handle(now.moment, link, status));
         let wake = engine.flush(now, &mut outputs);
+        let held = std::mem::take(&mut device.held);
+        let witness_of = |page| held.iter().find(|(of, _)| *of == page).map(|(_, witness)| witness);
+        device.held.extend(
+            engine
+                .held_pages()
+                .filter_map(|page| Some((page, witness_of(page).or(witness.as_ref())?.clone()))),
+        );
         device.next_step = None;
         if let Some(wake) = wake {
             self.schedule_worker(worker, (wake - now.moment).max(STEP_DELAY));
@@ -266,7 +276,13 @@ impl World {
                 continue;
             };
             tracing::debug!(?event);
-            let verdict = self.judge_event(worker, &event, witness.as_ref());
+            let earlier = match &event {
+                // One that was kept ahead is passed on the word of the page before it.
+                Event::Page(page) => witness_of((page.mailbox, page.cursor))
+                    .or_else(|| Some(&held.iter().rfind(|((of, _), _)| *of == page.mailbox)?.1)),
+                _ => None,
+            };
+            let verdict = self.judge_event(worker, &event, earlier.or(witness.as_ref()));
             self.check(verdict);
             self.devices[worker.0].events.push(event);
         }

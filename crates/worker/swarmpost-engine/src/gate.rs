@@ -9,10 +9,11 @@ use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_map::Duty;
+use swarmpost_wire::mail::Reply;
 
 use crate::network::Network;
 use crate::reader::Reader;
-use crate::requests::Report;
+use crate::requests::{News, Report};
 
 /// How long the list's swarm may keep mail waiting, besides the time on the worker's own link.
 const WAIT: Duration = Duration::from_secs(2);
@@ -47,6 +48,13 @@ impl Gate {
 
     pub(crate) fn hold(&mut self, mailbox: MailboxId, report: Report) {
         self.held.push((mailbox, report));
+    }
+
+    pub(crate) fn held_pages(&self) -> impl Iterator<Item = (MailboxId, u64)> {
+        self.held.iter().filter_map(|(mailbox, report)| match &report.news {
+            News::Reply { reply: Reply::Page(page), .. } => Some((*mailbox, page.after)),
+            _ => None,
+        })
     }
 
     /// Forgets answers to requests that the network has given up.

@@ -378,6 +378,11 @@ impl Engine {
         self.work.network.used_tcp()
     }
 
+    /// The pages that have come and wait for the worker's list: each one's mailbox, and the number before it.
+    pub fn held_pages(&self) -> impl Iterator<Item = (swarmpost_base::MailboxId, u64)> {
+        self.work.gate.held_pages()
+    }
+
     /// The newest verified map.
     pub fn map(&self) -> &WorkerMap {
         self.work.network.map()

@@ -247,12 +247,19 @@ fn mail_that_another_device_drops_behind_a_stale_block_is_told_as_dropped() {
 
 #[test]
 fn a_fetch_heeds_a_block_that_another_device_has_just_made_and_a_drop_takes_that_mail() {
-    for seed in 353..359 {
-        let mut world = world(seed);
+    let mut waits = 0;
+    for seed in 353..365 {
+        let mut world =
+            World::new(shifted(seed), Layout { storage: 10, shards: 2, ..World::layout_for_groups() });
+        world.allow_groups();
         let ([laptop, phone], pest) = (two_devices(&mut world), world.add_worker());
         world.set_receive(phone, Receive::Manual);
         set_blocked(&mut world, laptop, pest, true);
         write(&mut world, pest, laptop, "abuse");
+        world.with_engine(phone, |engine, now| engine.fetch(now.moment));
+        waits += u32::from(
+            world.run_until(Duration::from_secs(5), |world| world.engine(phone).held_pages().count() > 0),
+        );
         world.sync(&[phone]);
         assert_eq!(texts(&world, phone, world.address(pest).0), [""; 0], "{seed}");
         write(&mut world, pest, laptop, "more");
@@ -262,6 +269,7 @@ fn a_fetch_heeds_a_block_that_another_device_has_just_made_and_a_drop_takes_that
             world.engine(laptop).is_dropped().unwrap() && world.look(laptop, |tx| tx.last_drop()).kept == 0
         );
     }
+    assert!(waits > 0, "the list always came first");
 }
 
 #[test]
