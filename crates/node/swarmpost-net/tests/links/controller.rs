@@ -13,7 +13,7 @@ use crate::guard::Worker;
 const SEEDS: u64 = 15;
 
 /// Prints the median and the worst over the seeds, and checks the median.
-async fn check_median(name: &str, limit: f64, trial: impl AsyncFn(u64) -> f64) {
+pub async fn check_median(name: &str, limit: f64, trial: impl AsyncFn(u64) -> f64) {
     let mut figures = Vec::new();
     for seed in 0..SEEDS {
         figures.push(trial(seed).await);
@@ -28,14 +28,14 @@ fn times_floor(start: Instant, seconds: u64, profile: LinkSpec) -> f64 {
     start.elapsed().as_secs_f64() / (seconds as f64 + 2.0 * profile.rtt.low + 0.5)
 }
 
-async fn download(profile: LinkSpec, seconds: u64, seed: u64) -> f64 {
+pub async fn download(profile: LinkSpec, seconds: u64, seed: u64) -> f64 {
     let (start, (_link, mut worker)) = (Instant::now(), bad_link::start(profile, seed));
     let stream = worker.ask(256, (profile.down_kbit as u64 * 125 * seconds) as u32, true);
     worker.answer(stream).await;
     times_floor(start, seconds, profile)
 }
 
-async fn receive_for(worker: &mut Worker, seconds: u64) {
+pub async fn receive_for(worker: &mut Worker, seconds: u64) {
     let receiving = async {
         loop {
             worker.take_event().await;

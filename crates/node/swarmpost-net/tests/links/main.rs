@@ -4,6 +4,7 @@ mod bad_link;
 mod controller;
 mod copies;
 mod guard;
+mod hostile;
 mod lanes;
 mod peers;
 mod pulses;

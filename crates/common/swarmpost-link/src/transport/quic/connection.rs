@@ -148,7 +148,8 @@ impl QuicMux {
             let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
             let before = self.connection.stats().frame_tx;
             bytes.clear();
-            let Some(transmit) = self.connection.poll_transmit(now, packets as usize, bytes) else {
+            let date = self.flight.state().slack.date(now);
+            let Some(transmit) = self.connection.poll_transmit(date, packets as usize, bytes) else {
                 if std::mem::take(&mut self.flight.state().owes_resends) {
                     continue;
                 }
@@ -171,7 +172,7 @@ impl QuicMux {
             for packet in bytes[..transmit.size].chunks(packet_bytes) {
                 self.copier.note_sent(now, packet, written.twice);
                 if has_data && !written.is_full {
-                    self.copier.keep_tail(now, packet, self.connection.rtt());
+                    self.copier.keep_tail(now, packet, flight.rtt(self.connection.rtt()));
                 } else if has_data {
                     self.copier.settle_tail(now);
                 }
@@ -301,7 +302,7 @@ impl Mux for QuicMux {
                 .note_download(gauge.downloaded_bytes - std::mem::replace(seen, gauge.downloaded_bytes));
             controller.measured_rate.take().into_iter().for_each(|rate| gauge.note_upload(rate));
         }
-        let rtt = self.connection.rtt();
+        let rtt = self.flight.state().rtt(self.connection.rtt());
         if self.flight.state().ask_at(rtt).is_some_and(|at| at <= now) {
             self.flight.state().note_asked(now);
             self.connection.ping();
@@ -335,7 +336,8 @@ impl Mux for QuicMux {
     }
 
     fn rtt(&self) -> Duration {
-        self.flight.state().round_trip.believed(self.connection.rtt())
+        let flight = self.flight.state();
+        flight.round_trip.believed(flight.rtt(self.connection.rtt()))
     }
 
     fn share(&mut self, gauge: Arc<Mutex<Gauge>>) {

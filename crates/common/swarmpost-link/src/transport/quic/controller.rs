@@ -2,10 +2,12 @@
 //!
 //! The window is a gain times the best recent delivery rate times the round trip of an empty link. The gain is high while
 //! no queue shows, and low once one does, so that live mail and sends wait little. Loss does not shrink the window, unless
-//! it is heavy or total. A round ends when a packet sent in it is acknowledged.
+//! it is heavy or total, or sending less would end it. A round ends when a packet sent in it is acknowledged.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use super::ceiling::Ceiling;
 
 const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
@@ -29,8 +31,9 @@ const FIRST_RATE_ROUNDS: u8 = 2;
 const STARTUP_GAINS: (f64, f64) = (2.5, 3.0);
 const RISING_GAINS: (f64, f64) = (1.35, 1.6);
 const QUEUEING_GAINS: (f64, f64) = (1.25, 1.15);
-/// Used while more than [`HEAVY_LOSS`] of the bytes are lost, as they are behind a shallow queue or a policer.
-const LOSSY_GAINS: (f64, f64) = (1.15, 1.25);
+/// The gains cover this much loss. Beyond it they grow, or each round would deliver less than the last.
+const COVERED_LOSS: f64 = 0.08;
+const LOSS_MAX: f64 = 0.5;
 const HEAVY_LOSS: f64 = 0.25;
 /// An upload and a download share one round trip, and each takes the other's queue for part of the link. If both made up
 /// for it, both queues would fill. So an upload keeps its measures of the idle link, and leaves the queue to the download.
@@ -59,6 +62,8 @@ pub struct RateController {
     pub has_more: bool,
     /// The link's rate, if a busy round has shown it since this was last taken.
     pub measured_rate: Option<u64>,
+    /// How much longer than the packets which pass it one may take. Only those are timed.
+    pub lateness: Duration,
     /// What has come down a worker's link in this round, on any connection.
     downloaded_bytes: u64,
     yielding_rounds: u8,
@@ -75,6 +80,7 @@ pub struct RateController {
     /// Whether the last busy round showed a queue.
     is_queueing: bool,
     loss: f64,
+    ceiling: Ceiling,
     rounds_until_probe: u32,
     round: Round,
     delivered: u64,
@@ -136,6 +142,7 @@ impl RateController {
         Self {
             has_more: false,
             measured_rate: None,
+            lateness: Duration::ZERO,
             downloaded_bytes: 0,
             yielding_rounds: 0,
             rising_rounds: 0,
@@ -147,6 +154,7 @@ impl RateController {
             first_rate: None,
             is_queueing: false,
             loss: 0.0,
+            ceiling: Ceiling::default(),
             rounds_until_probe: PROBE_SOON_ROUNDS,
             round: Round::new(now),
             delivered: 0,
@@ -174,7 +182,7 @@ impl RateController {
     fn rate(&self) -> f64 {
         let rounds = if self.is_queueing { QUEUEING_RATE_ROUNDS } else { RATE_ROUNDS };
         let first = self.first_rate.filter(|(_, rounds)| *rounds > 0).map_or(0.0, |(rate, _)| rate);
-        best(&self.rates[..rounds]).max(first)
+        best(&self.rates[..rounds]).max(first).min(self.ceiling.rate())
     }
 
     /// The gains, and the packets to spare.
@@ -182,26 +190,33 @@ impl RateController {
         match self.phase {
             Phase::Startup { .. } => (STARTUP_GAINS, SPARE_PACKETS),
             Phase::Drain => (DRAIN_GAINS, 1),
-            _ if self.loss > HEAVY_LOSS => (LOSSY_GAINS, SPARE_PACKETS),
             _ if self.is_queueing && self.yielding_rounds > 0 => (YIELDING_GAINS, 1),
             _ if self.is_queueing => (QUEUEING_GAINS, 1),
-            _ => (RISING_GAINS, SPARE_PACKETS),
+            _ => {
+                let boost = (1.0 - COVERED_LOSS) / (1.0 - self.loss.clamp(COVERED_LOSS, LOSS_MAX));
+                ((boost * RISING_GAINS.0, boost * RISING_GAINS.1), SPARE_PACKETS)
+            }
         }
     }
 
     pub fn window_bytes(&self) -> u64 {
         let ((gain, _), spare) = self.gains();
         let least = if matches!(self.phase, Phase::Startup { .. }) { INITIAL_PACKETS } else { PACKETS_MIN };
-        let bytes = (gain * self.rate() * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
+        let rtt = self.base_rtt.unwrap_or_default() + self.lateness / 2;
+        let bytes = (gain * self.rate() * rtt.as_secs_f64()) as u64;
         (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes, WINDOW_BYTES_MAX)
     }
 
     /// Bytes a second, once the round trip is known and if it is long enough to spread packets over.
     pub fn pace(&self) -> Option<f64> {
-        let rtt = self.base_rtt.filter(|rtt| *rtt > BASE_RTT_MIN)?;
+        let ceiling = self.ceiling.rate();
+        let Some(rtt) = self.base_rtt.filter(|rtt| *rtt > BASE_RTT_MIN) else {
+            return Some(ceiling).filter(|rate| rate.is_finite());
+        };
         let least =
             if matches!(self.phase, Phase::Startup { .. }) { 2 * INITIAL_PACKETS } else { PACKETS_MIN };
-        Some((self.gains().0.1 * self.rate()).max((least * self.packet_bytes) as f64 / rtt.as_secs_f64()))
+        let floor = (least * self.packet_bytes) as f64 / rtt.as_secs_f64();
+        Some((self.gains().0.1 * self.rate()).max(floor).min(ceiling))
     }
 
     pub fn note_download(&mut self, bytes: u64) {
@@ -220,12 +235,15 @@ impl RateController {
 
     pub fn note_acknowledged(&mut self, sent: Instant, bytes: u64) {
         self.delivered += bytes;
+        self.ceiling.note_fate(sent, bytes, 0);
         self.round.acked_bytes += bytes;
         self.newest_sent = self.newest_sent.max(Some(sent));
     }
 
     pub fn end_acknowledgments(&mut self, now: Instant, in_flight: u64) {
         let Some(sent) = self.newest_sent.take() else { return };
+        let rtt = (now - sent).max(BASE_RTT_MIN);
+        self.ceiling.end_acknowledgments(now, sent, rtt, self.packet_bytes);
         self.sample_rate(now, sent);
         self.remember(now, sent);
         self.idle = in_flight == 0;
@@ -238,10 +256,12 @@ impl RateController {
         }
     }
 
-    pub fn note_lost(&mut self, now: Instant, bytes: u64, is_persistent: bool) {
+    pub fn note_lost(&mut self, now: Instant, sent: Instant, bytes: u64, is_persistent: bool) {
         self.round.lost_bytes += bytes;
+        self.ceiling.note_fate(sent, 0, bytes);
         if is_persistent {
-            *self = Self { base_rtt: self.base_rtt, ..Self::new(now, self.packet_bytes) };
+            let ceiling = std::mem::take(&mut self.ceiling);
+            *self = Self { base_rtt: self.base_rtt, ceiling, ..Self::new(now, self.packet_bytes) };
         }
     }
 

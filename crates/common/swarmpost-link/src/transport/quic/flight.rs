@@ -17,6 +17,7 @@ use super::controller::RateController;
 use super::now;
 use super::round_trip::RoundTrip;
 use super::settings::FIRST_PACKET_BYTES;
+use super::slack::Slack;
 use super::stall::Stall;
 use crate::lock;
 
@@ -41,6 +42,8 @@ pub struct State {
     pub controller: RateController,
     pub stall: Stall,
     pub round_trip: RoundTrip,
+    /// quinn knows a packet by the date that this gives it.
+    pub slack: Slack,
     bytes: u64,
     /// Whether quinn may hold lost data, which goes before any new.
     pub owes_resends: bool,
@@ -69,6 +72,7 @@ impl State {
             controller,
             stall: Stall::default(),
             round_trip: RoundTrip::default(),
+            slack: Slack::default(),
             bytes: 0,
             owes_resends: false,
             acknowledged_through: None,
@@ -96,6 +100,11 @@ impl State {
     pub fn ask_at(&self, rtt: Duration) -> Option<Instant> {
         let (count, sent_at) = self.asked;
         (self.bytes >= LARGE_WINDOW_BYTES && count < ASKS_MAX).then(|| sent_at + (2 * rtt).max(ASK_GAP_MIN))
+    }
+
+    /// The smoothed round trip, given quinn's, which counts the slack's lead too.
+    pub fn rtt(&self, quinns: Duration) -> Duration {
+        if self.slack.is_used() { self.round_trip.smoothed } else { quinns }
     }
 
     pub fn note_asked(&mut self, now: Instant) {
@@ -134,21 +143,29 @@ impl State {
 impl ControllerFactory for Flight {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
         let mut state = self.state();
-        *state = State::new(now, packet_bytes);
+        *state = State { slack: state.slack.clone(), ..State::new(now, packet_bytes) };
         self.clone_box()
     }
 }
 
 impl Controller for Flight {
-    fn on_sent(&mut self, now: Instant, _bytes: u64, _packet_number: u64) {
-        self.state().controller.note_sent(now);
+    fn on_sent(&mut self, date: Instant, _bytes: u64, _packet_number: u64) {
+        let mut state = self.state();
+        let now = state.slack.sent_at(date);
+        state.controller.note_sent(now);
     }
 
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, rtt: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, date: Instant, bytes: u64, _app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state();
+        let sent = state.slack.sent_at(date);
         state.stall.note_acknowledged(sent, bytes as usize);
         if state.acknowledged_through < Some(sent) {
-            state.round_trip.note_sample(now - sent, rtt.get());
+            let smoothed = (!state.slack.is_used()).then(|| rtt.get());
+            state.round_trip.note_sample(now - sent, smoothed);
+        } else if state.acknowledged_through > Some(sent) {
+            let rtt = state.round_trip.latest.unwrap_or_default();
+            state.slack.note_late(now, now - sent, rtt);
+            state.controller.lateness = state.slack.lateness;
         }
         state.acknowledged_through = state.acknowledged_through.max(Some(sent));
         state.controller.note_acknowledged(sent, bytes);
@@ -160,10 +177,11 @@ impl Controller for Flight {
         state.controller.end_acknowledgments(now, in_flight);
     }
 
-    fn on_congestion_event(&mut self, now: Instant, _sent: Instant, persistent: bool, lost_bytes: u64) {
+    fn on_congestion_event(&mut self, now: Instant, date: Instant, persistent: bool, lost_bytes: u64) {
         let mut state = self.state();
+        let sent = state.slack.sent_at(date);
         (state.bytes, state.owes_resends) = (state.bytes.saturating_sub(lost_bytes), true);
-        state.controller.note_lost(now, lost_bytes, persistent);
+        state.controller.note_lost(now, sent, lost_bytes, persistent);
     }
 
     fn on_mtu_update(&mut self, packet_bytes: u16) {

@@ -3,6 +3,7 @@
 //! A link's own task drives quinn's state machine, and decides when each packet leaves. Data waits in the outbox, where
 //! anything more urgent can overtake it, until the moment at which it can be sent.
 
+mod ceiling;
 mod connection;
 mod controller;
 mod copier;
@@ -13,6 +14,7 @@ mod handshake;
 mod port;
 mod round_trip;
 mod settings;
+mod slack;
 mod stall;
 mod streams;
 

@@ -13,13 +13,17 @@ const JUMP_MIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct RoundTrip {
-    latest: Option<Duration>,
+    pub latest: Option<Duration>,
+    pub smoothed: Duration,
     /// Whether another sample is wanted at once.
     pub is_disputed: bool,
 }
 
 impl RoundTrip {
-    pub fn note_sample(&mut self, sample: Duration, smoothed: Duration) {
+    /// `smoothed` is quinn's estimate, if that is of any use.
+    pub fn note_sample(&mut self, sample: Duration, smoothed: Option<Duration>) {
+        let smoothed = smoothed.unwrap_or((7 * self.smoothed + sample) / 8);
+        self.smoothed = smoothed;
         let has_jumped = sample > JUMP_MIN && self.latest.is_some_and(|last| sample > 2 * last);
         self.latest = Some(sample);
         self.is_disputed = has_jumped || smoothed > DOUBTFUL && self.believed(smoothed) < smoothed;

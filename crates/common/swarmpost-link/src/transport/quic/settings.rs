@@ -74,6 +74,8 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         .mtu_discovery_config((end == End::Guard).then_some(discovery))
         .max_idle_timeout(SEND_SILENCE_MAX.try_into().ok())
         .initial_rtt(GUARD_RTT_GUESS)
+        // Time alone says what is lost, since any number of packets may pass one. See `Slack`.
+        .packet_threshold(u32::MAX)
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(stream_window.into())

@@ -1,0 +1,125 @@
+//! Holds the pace to what gets through, where sending more only loses more.
+//!
+//! A policer shows no queue, and nor does a link that has become far slower than its queue is long. The window then
+//! stays wide, and each lost packet makes room for another. Random loss is told apart by slowing down: it stays the same.
+
+use std::time::{Duration, Instant};
+
+/// A span lasts a round trip and this many packets at least, so that chance seldom makes its loss heavy.
+const SPAN_PACKETS: u64 = 24;
+/// Enough to show a rate.
+const ARRIVED_PACKETS_MIN: u64 = 3;
+/// Under a low ceiling, a third of those packets will do after this long.
+const LONG_SPAN: Duration = Duration::from_secs(3);
+/// A silence of this long, beside two round trips, is an outage or a rest, and says nothing of the rate.
+const GAP_MAX: Duration = Duration::from_secs(1);
+const HEAVY_LOSS: f64 = 0.22;
+const LIGHT_LOSS: f64 = 0.07;
+/// Heavy spans in a row that set a ceiling. It doubles each time that the loss proves to be random.
+const HEAVY_SPANS: u32 = 2;
+const HEAVY_SPANS_MAX: u32 = 32;
+/// The ceiling, times what arrived: in a span with loss, and in each of a row with little. After the last it is lifted.
+const GAINS: [f64; 4] = [1.15, 1.15, 1.4, 2.0];
+/// The loss is random if what arrives has fallen to this share of its best, while the loss has moved by less than that.
+const FALL: f64 = 0.8;
+const SAME_LOSS: f64 = 0.15;
+
+#[derive(Clone, Default)]
+pub struct Ceiling {
+    held: Option<Held>,
+    heavy_spans: u32,
+    false_alarms: u32,
+    /// Packets that left before this were paced otherwise, or met an outage.
+    counts_from: Option<Instant>,
+    span: Option<Span>,
+}
+
+#[derive(Clone, Copy)]
+struct Held {
+    /// Bytes a second.
+    rate: f64,
+    /// The most that has arrived since the loss last jumped, and the last span's loss.
+    best: f64,
+    loss: f64,
+    light_spans: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    start: Instant,
+    last: Instant,
+    arrived_bytes: u64,
+    lost_bytes: u64,
+}
+
+impl Ceiling {
+    /// Bytes a second.
+    pub fn rate(&self) -> f64 {
+        self.held.map_or(f64::INFINITY, |held| held.rate)
+    }
+
+    pub fn note_fate(&mut self, sent: Instant, arrived_bytes: u64, lost_bytes: u64) {
+        if let Some(span) = self.span.as_mut().filter(|_| Some(sent) >= self.counts_from) {
+            span.arrived_bytes += arrived_bytes;
+            span.lost_bytes += lost_bytes;
+        }
+    }
+
+    /// After each batch of acknowledgments, of which the newest is for a packet that left at `sent`.
+    pub fn end_acknowledgments(&mut self, now: Instant, sent: Instant, rtt: Duration, packet_bytes: u64) {
+        let fresh = Span { start: now, last: now, arrived_bytes: 0, lost_bytes: 0 };
+        if Some(sent) < self.counts_from {
+            return;
+        }
+        let span = self.span.get_or_insert(fresh);
+        let packet_time =
+            Duration::from_secs_f64(packet_bytes as f64 / self.held.map_or(f64::MAX, |it| it.rate));
+        if now - std::mem::replace(&mut span.last, now) > GAP_MAX + 2 * (rtt + packet_time) {
+            (self.span, self.counts_from) = (None, Some(now));
+            return;
+        }
+        let (time, bytes) = (now - span.start, span.arrived_bytes + span.lost_bytes);
+        let packets = if self.held.is_some() && time >= LONG_SPAN { SPAN_PACKETS / 3 } else { SPAN_PACKETS };
+        if time < rtt
+            || bytes < packets * packet_bytes
+            || span.arrived_bytes < ARRIVED_PACKETS_MIN * packet_bytes
+        {
+            return;
+        }
+        let (rate, loss) =
+            (span.arrived_bytes as f64 / time.as_secs_f64(), span.lost_bytes as f64 / bytes as f64);
+        let before = self.rate();
+        self.end_span(rate, loss);
+        self.span = Some(fresh);
+        if self.rate() < FALL * before {
+            (self.span, self.counts_from) = (None, Some(now));
+        }
+    }
+
+    fn end_span(&mut self, rate: f64, loss: f64) {
+        let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
+        self.held = match self.held {
+            None => {
+                self.heavy_spans = if loss > HEAVY_LOSS { self.heavy_spans + 1 } else { 0 };
+                let needed = HEAVY_SPANS_MAX.min(HEAVY_SPANS << self.false_alarms.min(8));
+                (self.heavy_spans >= needed).then_some(lowered)
+            }
+            // The sender had too little to send, so the ceiling has not been tried.
+            Some(held) if loss < LIGHT_LOSS && rate < FALL * FALL * held.rate => Some(held),
+            Some(held) if loss < LIGHT_LOSS => GAINS.get(held.light_spans + 1).map(|gain| Held {
+                rate: gain * held.rate,
+                light_spans: held.light_spans + 1,
+                ..lowered
+            }),
+            Some(held) if (loss - held.loss).abs() >= SAME_LOSS => Some(lowered),
+            Some(held) if rate < FALL * held.best => {
+                self.false_alarms += 1;
+                None
+            }
+            Some(held) => Some(Held { best: held.best.max(rate), ..lowered }),
+        };
+        if self.held.is_some() {
+            self.heavy_spans = 0;
+        }
+    }
+}
