@@ -146,7 +146,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
-- [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
 - [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
@@ -157,7 +156,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
 - [A few large records kept new groups out of a shard for 400 days](bug-K32-records-fill-a-shard.md)
 - [A swarm's restore quietly undid a removal](bug-K35-restore-undoes-removal.md)
-- [A post could be shown under a removed person's key](bug-K36-post-under-removed-key.md)
 - [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [A leaver's keys worked until an admin connected](bug-K40-leaver-keeps-keys.md)
@@ -165,6 +163,13 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
+
+### Fixed as far as they can be
+
+Each entry argues why the rest is a limit.
+
+- [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
+- [A post could be shown under a removed person's key](bug-K36-post-under-removed-key.md)
 - [A backup carries out old changes, and only one device repeated an invitation](bug-K17-old-changes-and-invitations.md)
 - [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
 

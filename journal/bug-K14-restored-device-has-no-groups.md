@@ -1,6 +1,6 @@
 # A restored device had no groups after its swarm's loss
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Found by** an earlier issue and the documents' caveats. The worker's list and their invitation were both lost, and a device that was restored from
 the phrase never got the group's posts.
@@ -26,3 +26,5 @@ wrote no spare, though a `fetch` or a `sync` did. The list is now owed until it 
 
 **Left.** The list's swarm and both mirrors' can be lost together with the worker's last device. Nothing that the phrase can find then names the group, and an admin must invite them again.
 `standing::open_k14_…` shows that, and is expected to fail.
+
+That is a limit. The group's record still has a leaf for them, but no swarm may learn whose a leaf is, so nothing can look it up by the phrase. Only an admin's device can link the two. The restored device says that groups may be missing.

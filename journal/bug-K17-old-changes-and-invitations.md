@@ -1,6 +1,6 @@
 # A backup carries out old changes, and only one device repeated an invitation
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Found by** an earlier issue and the documents' caveats. A restored backup makes the changes that it had queued, if they never took effect and
 nothing has overtaken them. If the inviting device was lost, an invitation that expired unread never came again.
@@ -25,3 +25,5 @@ The image cannot be told from an offline device, but it need not be: both can be
 A removal is not held, since that would leave somebody in while a returning admin has yet to see the question.
 
 The age is by the device's clock. The map's hour was the plan, but a device that has been offline for 15 days would stamp a new change with an old hour, and be asked at once. A wrong clock costs one needless question, or misses one.
+
+What remains is a limit. For a queued removal, the image and the offline device have the same bytes, the same clock and the same record, and the second must make it at once. For a young addition, asking would mean asking about every change that was made offline.

@@ -48,3 +48,6 @@ The plan was "of two rivals, the earlier receipt wins". Working through it showe
 | Posts that were saved under the replaced records would open for nobody who had yet to fetch them | The swarm refuses once there is one |
 
 **Left.** So the former admin still wins by posting first, which `losses::open_k35_…` shows. Losing a saved post is worse than making a new group. To close it, a record must carry two lines' keys, and a member who has both must hand them to an admin.
+
+Two cheaper ways were weighed. The swarm could refuse posts under a disputed record, but the admin of a group with a stolen phone in it could then never post again. Or it could take the rival regardless, and have
+authors resend, but the former admin is out by then, so their saved post would be lost. Nothing leaks meanwhile: each other member's posts wait until they choose.

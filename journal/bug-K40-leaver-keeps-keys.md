@@ -18,7 +18,7 @@ whole tree twice, and uses two of the 1,000 successions. Members on 0.3.0 read a
 in the tree, which was not built. The same is left once a record has no room for riders, after a loss, and until an admin of this release has changed the group.
 
 **Test.** `standing::a_copy_of_a_leavers_home_reads_nothing_after_the_leave` in the simulator's tests of groups, which was expected to fail before, and `rider::tests` in
-`swarmpost-group`. On real processes: `known/k35c_leaver_reads_on`. `rider::tests::open_k40_…` shows what is left.
+`swarmpost-group`. On real processes: `known/k35c_leaver_reads_on`.
 
 ## Two designs for large groups, by arithmetic only
 Riders are now called leave notes. Since mirrors, one swarm's loss no longer stops them.
@@ -29,3 +29,22 @@ Riders are now called leave notes. Since mirrors, one swarm's loss no longer sto
 | Each member gets the labels of every leaf but their own, from a tree of hashes. The new key mixes in the leaver's | 100 B, and even an altered program lacks the key | 32 B a member, so a full group passes 16 MiB. Every removal grows by a third. Two leavers together have both labels |
 
 Neither was built. The second is the better one, if records grow.
+
+## Bare notes
+No leaver of a large group can change the key with today's records. All that the others have and the leaver lacks are symmetric keys of the tree, so there is nothing to seal to. Either design above
+would mend that, but only once an admin has written the tree anew, and a full group has no room for them. So the leaver now says only that they have left, and posts wait for any admin.
+The same holds once a record has no room for keys: a note with keys must leave room for a bare one. **Cost:** in a large group one leave stops all members' posts while every admin is away, unless each runs `group join`.
+The second design would end that wait, and is still not built.
+
+| what one leaver of 5,000 costs a reader in another run, with the admin online | bytes down |
+|---|---|
+| A bare note at once | 2,148, which failed the test's limit of 2,000: every reader fetched two records |
+| After 10 s, if no admin has acted | No note is written, and the limit holds |
+
+A full record of junk notes holds no posts. That would let any member stop a group unnamed, and such a member can pass posts on anyway.
+While a group awaits its admins after a loss, no note is written. Posts wait for those admins already, and each has the leaver's notice. If mirrors end that wait, the note comes with the leaver's next `sync`.
+
+**Left.** An earlier release's record may take no note. A swarm could take one regardless, but every device of that release, its admin's too, would then find the record unsigned, and read nothing.
+So an admin's device replaces such a record when it first connects. An altered program can keep any key that it makes itself.
+
+**Tests.** `standing::posts_to_a_large_group_wait_…` and `leave_note::tests::a_leaver_who_cannot_change_the_key_…`.

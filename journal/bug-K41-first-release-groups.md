@@ -1,6 +1,6 @@
 # A group from 0.1.0 is stuck if its admin never returns
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Found by** an earlier issue and the documents' caveats. Its members' posts wait for good, and newcomers to a group that has moved cannot read the
 posts that 0.1.0 stored.

@@ -73,3 +73,7 @@ The property test found merges that did not commute. The lost line demoted an ad
 A device that knew the whole lost line gave them no say, and so undid the removal. One that knew only the demotion let it stand.
 
 A promotion that an admin in good standing has signed now gives a say, though the leave still ends the membership. With that, the failing case and 16,384 new ones pass.
+
+A second reading found the rule sound, and wider than it looks. Somebody whom the lost line *removed*, and whom an unaware admin then promoted, can add a person who stays. That was so already whenever the lost line kept the admin key,
+and the other choice does not commute. The addition is shown under their name. The protocol's text now has the exception.
+The property tests drew new cases in each run, so CI could fail by luck. They now have a fixed seed and as many cases; `PROPTEST_RNG_SEED` draws others.

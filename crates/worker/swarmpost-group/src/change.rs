@@ -160,9 +160,7 @@ impl Group {
         if let Some(work) = work.filter(|work| {
             !work.events.is_empty()
                 || !changed.carried.is_empty()
-                || self.state.needs_renewal
-                || self.lacks_roll()
-                || self.has_leavers()
+                || self.needs_record()
                 || plan.mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, plan, None, changed.carried.clone(), random)?);
@@ -456,7 +454,7 @@ impl Work {
         self.state.count = self.leaves.len() as u32;
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
-        if !self.state.listed.is_empty() && !self.state.closed {
+        if !self.state.closed {
             draft.flags.push(TAKES_LEAVE_NOTES);
         }
         let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);

@@ -2,13 +2,15 @@
 //!
 //! Any member can write anything there. So a leave note counts only as a leave that its leaver has signed, and its key only
 //! if every admin can get it too. The next admin's record makes each leave note an ordinary step.
+//!
+//! A leaver who cannot reach everybody, or has no room to, writes a **bare** note, with no key. Posts then wait for an admin.
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Signature, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::record::RecordId;
+use swarmpost_wire::record::{RecordId, TAKES_LEAVE_NOTES};
 
 use crate::{Event, EventKind, Group, Secret, Shut, Step};
 
@@ -18,7 +20,7 @@ const PURPOSE: &str = "swarmpost 4 group leave";
 #[derive(Serialize, Deserialize)]
 struct Leave {
     leaver: Address,
-    /// The new key, sealed to each member who stays, in the order of their list.
+    /// The new key, sealed to each member who stays, in the order of their list. A bare note has none.
     keys: Vec<Vec<u8>>,
     signature: Signature,
 }
@@ -33,15 +35,33 @@ pub(crate) struct Noted {
 }
 
 impl Group {
-    /// The record by which `me` leaves, unless they are an admin, or this one takes no leave note of that size.
+    /// The record by which `me` leaves, unless they are an admin, or this one takes no more leave notes.
     pub fn left_by(&self, me: &DeviceKeys, random: &mut impl CryptoRng) -> Option<Held> {
-        let (leaver, parent, key) = (me.address(), self.held.id(), Secret::generate(random));
-        let keys = self
-            .staying(&leaver)?
-            .iter()
-            .map(|one| self.seal_key(parent, &key, one))
-            .collect::<Option<_>>()?;
-        self.with_leave(me, keys)
+        let (parent, key) = (self.held.id(), Secret::generate(random));
+        let staying = self.staying(&me.address())?;
+        let bare = self.with_leave(me, Vec::new())?;
+        // Release 0.4.0 passes over a bare note, and would then give a later note's keys to the wrong people.
+        if self.is_exposed() {
+            return Some(bare);
+        }
+        let keys = staying.iter().map(|one| self.seal_key(parent, &key, one)).collect::<Option<_>>()?;
+        let (_, bare_note) = bare.leave_notes().pop()?;
+        // The next leaver must still be able to say so.
+        let leaves_room = |next: &Held| {
+            next.record().and_then(|record| record.with_leave_note(bare_note.clone())).is_some()
+        };
+        Some(self.with_leave(me, keys).filter(leaves_room).unwrap_or(bare))
+    }
+
+    /// Whether somebody who has left still has the key of posts.
+    pub fn is_exposed(&self) -> bool {
+        self.notes.iter().any(|note| !note.step.events.is_empty() && note.step.old_key.is_none())
+    }
+
+    /// Whether an admin should make a record though nobody has asked for a change.
+    pub(crate) fn needs_record(&self) -> bool {
+        let takes_notes = self.held.record().is_none_or(|record| record.has_extra(TAKES_LEAVE_NOTES));
+        self.state.needs_renewal || self.lacks_roll() || self.has_leavers() || !takes_notes
     }
 
     /// Whether somebody has left whose leaf an admin has yet to empty.
@@ -59,9 +79,13 @@ impl Group {
         let mut step =
             Step { number: parent.number + 1, by, events: Vec::new(), intents: Vec::new(), old_key: None };
         if let Some((Leave { leaver, keys, .. }, staying)) = self.open_leave(parent, note) {
-            let place = staying.iter().position(|one| *one == me.address()).ok_or(Shut::NotMember)?;
-            let opened = me.opening_key().open(&self.key_info(parent), &keys[place]);
-            let own = opened.ok().and_then(|key| key.try_into().ok()).map(Secret);
+            if leaver == me.address() {
+                return Err(Shut::NotMember);
+            }
+            let sealed =
+                staying.iter().position(|one| *one == me.address()).and_then(|place| keys.get(place));
+            let opened = sealed.and_then(|key| me.opening_key().open(&self.key_info(parent), key).ok());
+            let own = opened.and_then(|key| key.try_into().ok()).map(Secret);
             let is_given = |key: &Secret, place: usize| {
                 self.seal_key(parent, key, &staying[place]).as_ref() == Some(&keys[place])
             };
@@ -69,11 +93,12 @@ impl Group {
             match own.filter(|key| admins().all(|place| is_given(key, place))) {
                 Some(key) => step.old_key = Some(std::mem::replace(&mut self.key, (step.number, key))),
                 // Then nobody has taken a key from it.
-                None if self.admin_secret.is_some() => {}
+                None if keys.is_empty() || self.admin_secret.is_some() => {}
                 None => return Err(Shut::Unreadable),
             }
             step.events.push(Event { kind: EventKind::Left, people: vec![leaver], others: 0 });
-            (step.by, self.state.count, self.state.listed) = (leaver, staying.len() as u32, staying);
+            (step.by, self.state.count, self.state.listed) =
+                (leaver, self.state.count.saturating_sub(1), staying);
         }
         self.notes.push(Noted { parent, step, key: self.key.1.clone() });
         Ok(())
@@ -90,13 +115,22 @@ impl Group {
         let leave: Leave = self.key.1.open(&("rider", parent), note)?;
         let signed = codec::encode(&(self.mailbox, parent, &leave.keys));
         leave.leaver.0.verify(PURPOSE, &signed, &leave.signature).ok()?;
-        let staying = self.staying(&leave.leaver).filter(|staying| staying.len() == leave.keys.len())?;
-        Some((leave, staying))
+        let staying = self.staying(&leave.leaver)?;
+        [0, staying.len()].contains(&leave.keys.len()).then_some((leave, staying))
     }
 
+    /// Those of the listed members who stay, if `leaver` may leave by a note. A large group lists none.
     fn staying(&self, leaver: &Address) -> Option<Vec<Address>> {
         let listed = &self.state.listed;
-        (listed.contains(leaver) && !self.has_admin(leaver))
+        let is_member = match listed.is_empty() {
+            // A group for announcements has no roll. A false leave there holds nothing up, since only admins post.
+            true => {
+                self.leavers().all(|one| one != leaver)
+                    && (self.state.announce || self.authors().has_now(leaver))
+            }
+            false => listed.contains(leaver),
+        };
+        (is_member && !self.has_admin(leaver))
             .then(|| listed.iter().copied().filter(|one| one != leaver).collect())
     }
 
@@ -219,14 +253,26 @@ mod tests {
     }
 
     #[test]
-    fn three_of_200_can_leave_before_an_admin_connects() {
-        let left = (1..=3).try_fold(team(200), |group, leaf| leave(&group, leaf)).unwrap();
-        assert!(leave(&left, 4).is_none());
+    fn a_leaver_who_cannot_change_the_key_says_so_and_the_next_record_changes_it() {
+        for (members, with_keys) in [(201, 0), (200, 3), (20, 15)] {
+            let before = (1..=with_keys).try_fold(team(members), |group, leaf| leave(&group, leaf)).unwrap();
+            let (leaver, stayer) = (with_keys + 1, with_keys + 2);
+            let left = leave(&before, leaver).unwrap();
+            let member = seen_by(&left, stayer).unwrap();
+            assert!(!before.is_exposed() && member.is_exposed());
+            assert_eq!(member.state.count, u32::from(members - leaver));
+            assert!(member.authors().has_now(&person(stayer).address()));
+
+            let last = renewed(&left).unwrap();
+            assert!(!last.is_exposed() && last.seal_keys().last() != left.seal_keys().last());
+            assert_eq!(seen_by(&last, leaver).err(), Some(Shut::NotMember));
+        }
     }
 
     #[test]
-    #[should_panic(expected = "the leaver keeps the key")]
-    fn open_k40_one_of_201_leaves_with_no_admin() {
-        assert!(leave(&team(201), 1).is_some(), "the leaver keeps the key");
+    fn an_outsiders_leave_holds_up_no_large_group() {
+        let group = team(201);
+        let left = after(&group, group.with_leave(&person(250), Vec::new()).unwrap());
+        assert!(!seen_by(&left, 1).unwrap().is_exposed());
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
 use swarmpost_envelope::{Address, Identity};
@@ -121,8 +122,15 @@ fn lines(lost: &[Act], swarm: &[Act]) -> (Vec<Line>, Line) {
     (lost.iter().map(step).collect(), fork)
 }
 
+/// The same cases in every run. `PROPTEST_RNG_SEED` draws others.
+fn config() -> ProptestConfig {
+    let usual = ProptestConfig::default();
+    let rng_seed = if usual.rng_seed == RngSeed::Random { RngSeed::Fixed(1) } else { usual.rng_seed };
+    ProptestConfig { cases: 4 * usual.cases, rng_seed, ..usual }
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 4 * ProptestConfig::default().cases, ..ProptestConfig::default() })]
+    #![proptest_config(config())]
 
     #[test]
     fn merges_commute_and_repeats_change_nothing(lost in acts(), swarm in acts(), order: [prop::sample::Index; 4]) {

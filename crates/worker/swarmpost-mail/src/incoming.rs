@@ -347,6 +347,9 @@ impl Incoming<'_> {
         // Those numbers may be other items' now.
         self.0.db.mailboxes().set_gone_through(&mailbox.name, 0)?;
         self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
+        if sign == Sign::Cursor {
+            self.0.groups().hear_of_lost_cursor(&mailbox.keys)?;
+        }
         self.0.groups().hear_of_loss(&mailbox.name)
     }
 

@@ -37,8 +37,8 @@ function showLoss(open) {
   find("button", "vouch").hidden = !isAsked;
   find("button", "go-on").hidden = isAsked;
   find("span", "after-loss-text").textContent = isAsked
-    ? "The network has lost data, which may have let a removed person back in. Everybody's posts here wait for your word."
-    : "The network has lost data. Your posts here wait for this group's admins.";
+    ? "The network has lost data, which may have let a removed person back in. Posts here wait for your word."
+    : "Somebody who is out may still have the key. Your posts here wait for this group's admins.";
 }
 
 /** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */

@@ -9,6 +9,7 @@ mod names;
 mod owed;
 mod standing;
 mod trust;
+mod undeclared;
 mod vouching;
 
 use std::time::Duration;
@@ -285,6 +286,9 @@ fn hold_posts_through_a_fork(seed: u64) {
     assert!(reason.contains("lost the removal of"), "{reason}");
     world.sync(&[ann]);
     world.sync(&[bob]);
+    // The loss may have taken a later removal too.
+    assert!(losses::is_held(&world, bob, row));
+    [ann, unaware, bob].into_iter().for_each(|worker| losses::attend(&mut world, &[worker]));
     world.sync(&[unaware, carol]);
     assert_eq!([unaware, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
 }

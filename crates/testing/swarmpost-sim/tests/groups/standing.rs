@@ -494,6 +494,28 @@ fn a_copy_of_a_leavers_home_reads_nothing_after_the_leave() {
     [false, true].into_iter().for_each(leave_while_the_admin_is_away);
 }
 
+#[test]
+fn posts_to_a_large_group_wait_for_an_admin_to_change_a_leavers_key() {
+    let mut world = world(95);
+    let (group, [admin, bob, hasty, leaver]) = team(&mut world, 198);
+    go_offline(&mut world, &[admin]);
+    let backup = world.back_up_home(leaver);
+    make(&mut world, leaver, LEAVE, group, &[]);
+    let row = post(&mut world, bob, group, "after the leave");
+    world.sync(&[bob]);
+    assert!(losses::is_held(&world, bob, row) && world.stored_posts(bob).is_empty());
+
+    let chosen = post(&mut world, hasty, group, "regardless");
+    world.sync(&[hasty]);
+    world.command(hasty, |tx| tx.join_group(&group)).unwrap();
+    await_saved(&mut world, hasty, chosen);
+
+    [admin, bob, admin].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!(texts(&world, admin, group), ["regardless", "after the leave"]);
+    let (copy, stored) = (world.restore_home(&backup), world.stored_posts(bob));
+    assert!(!world.look(copy, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[1])));
+}
+
 fn leave_while_the_admin_is_away(is_admin_too: bool) {
     let mut world = world(93);
     let (group, [admin, bob, leaver]) = team(&mut world, 0);

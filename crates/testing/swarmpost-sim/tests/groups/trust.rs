@@ -137,6 +137,8 @@ fn members_refuse_a_former_admins_fork_until_an_admin_has_overruled_it() {
 
     world.sync(&[ann]);
     world.sync(&[bob, dan]);
+    // Nobody has declared the loss, so those who saw it ask for the admin's word.
+    [max, ann, bob].into_iter().for_each(|worker| losses::attend(&mut world, &[worker]));
     for member in [ann, max, bob, dan] {
         world.sync(&[member]);
         let now = summaries(&world, member).remove(0);

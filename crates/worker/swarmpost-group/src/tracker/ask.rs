@@ -30,7 +30,7 @@ impl Tracker {
 
     /// Whether this device has a record to make.
     pub fn is_changing(&self) -> bool {
-        let has_chore = self.view.as_ref().is_some_and(|view| view.chore.is_some());
+        let has_chore = self.view.as_ref().is_some_and(|view| view.is_admin && view.chore.is_some());
         self.queue.intents > 0 || self.founding.is_some() || has_chore
     }
 

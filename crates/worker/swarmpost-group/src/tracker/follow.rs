@@ -140,11 +140,14 @@ impl Tracker {
             self.fetch.whole = Some(group.shelves());
             return;
         }
+        // The read key lasts until an admin's next key.
+        let is_waived = self.view.as_ref().is_some_and(|view| {
+            view.chore == Some(Chore::RekeyWaived) && view.read.0 == *group.read_key().seed()
+        });
         let chore = match self.gather_lost(cx, &group) {
-            _ if !group.is_admin() => None,
-            true => Some(Chore::Merge),
-            false => (group.state.needs_renewal || group.lacks_roll() || group.has_leavers())
-                .then_some(Chore::Renew),
+            true if group.is_admin() => Some(Chore::Merge),
+            _ if group.is_exposed() => Some(if is_waived { Chore::RekeyWaived } else { Chore::Rekey }),
+            _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
         };
         let effects_before = cx.effects.len();
 

@@ -82,13 +82,17 @@ pub struct View {
     post: Option<Secret>,
 }
 
-/// A record that an admin's device makes unasked. New variants go at the end.
+/// A record that an admin's device makes unasked, and that other members may have to wait for. New variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Chore {
     /// The record needs a new admin secret, a roll, a mark, or a leaver's leaf emptied.
     Renew,
     /// It lacks steps that were lost. Nothing is posted meanwhile.
     Merge,
+    /// A leaver still has the key. Nothing is posted meanwhile.
+    Rekey,
+    /// The same, for a member who has chosen to post regardless.
+    RekeyWaived,
 }
 
 impl View {
@@ -442,7 +446,19 @@ impl Tracker {
     /// The view by which to post, unless the swarm would refuse, or somebody who should not could read.
     pub fn posting(&self) -> Option<&View> {
         let may_leak = self.queue.is_removing || !self.readmitted.is_empty() || self.awaits_admins();
-        self.reading().filter(|view| !self.is_in_doubt() && !may_leak && view.chore != Some(Chore::Merge))
+        self.reading().filter(|view| {
+            !self.is_in_doubt() && !may_leak && !matches!(view.chore, Some(Chore::Merge | Chore::Rekey))
+        })
+    }
+
+    /// Whether posts wait for an admin to change a key that a leaver has.
+    pub fn awaits_new_key(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| !view.is_admin && view.chore == Some(Chore::Rekey))
+    }
+
+    /// Whether posts wait for an admin, for any reason.
+    pub fn waits_for_admin(&self) -> bool {
+        self.awaits_admins() || self.awaits_new_key()
     }
 
     /// How many posts are known to have been stored before the worker joined.

@@ -1,12 +1,18 @@
 //! What a device still owes a group that its owner is out of. A swarm may lose their going, and what led up to it.
 
+use std::time::Duration;
+
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, Shelves};
 
-use super::{Context, Phase, Standing, Tracker, Upload, Uploaded, View};
+use super::{Context, Phase, Standing, Tracker, Upload, Uploaded};
 use crate::{EventKind, Group, Secret};
+
+/// A bare leave note holds up every poster and wakes every reader. An admin who is online makes it needless by then.
+const ADMINS_TIME: Duration = Duration::from_secs(10);
 
 /// The record by which the worker left, with the key that signs its upload, if the device still had that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,8 +53,22 @@ impl Tracker {
             && self.is_sound()
             && let Some(next) = group.left_by(cx.me, cx.random)
         {
+            if self.is_within_admins_time(cx.now) {
+                return self.doubt();
+            }
             self.attempt(cx.archive, group, next, &group.read_key(), Vec::new());
         }
+    }
+
+    /// Whether the leaver of a large group has only just told its admins, and watches for their record.
+    pub fn gives_admins_time(&self, now: WallTime) -> bool {
+        self.is_in_doubt() && self.is_within_admins_time(now)
+    }
+
+    fn is_within_admins_time(&self, now: WallTime) -> bool {
+        self.standing() == Standing::Left
+            && self.view.as_ref().is_some_and(|view| !view.is_admin && view.state.listed.is_empty())
+            && Duration::from_millis(self.renewed_at.0.abs_diff(now.0)) < ADMINS_TIME
     }
 
     /// Whether a leaver has told the admins, and has nothing more to do.
@@ -58,8 +78,7 @@ impl Tracker {
 
     /// Whether a leaver's leave note is on its way, or may be once the record has come.
     pub(super) fn may_write_note(&self) -> bool {
-        let is_listed = |view: &View| !view.is_admin && !view.state.listed.is_empty();
-        self.view.as_ref().is_some_and(is_listed) && (self.upload.is_some() || self.is_in_doubt())
+        self.view.as_ref().is_some_and(|view| !view.is_admin) && (self.upload.is_some() || self.is_in_doubt())
     }
 
     /// Whether the record that is held may go back over its ancestor `base`. Somebody who is out must not give themselves

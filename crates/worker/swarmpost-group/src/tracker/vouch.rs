@@ -144,6 +144,16 @@ impl Tracker {
         }
     }
 
+    /// Whether the record that was last fetched has every change which this device knows of, or has queued.
+    pub fn has_nothing_to_put_back(&self) -> bool {
+        !self.is_busy() && !self.queue.is_removing && self.readmitted.is_empty()
+    }
+
+    /// The era that the last record opened was marked in.
+    pub fn marked_era(&self) -> Option<Era> {
+        self.vouching.mark.map(|(Mark::Vouched(era) | Mark::Disputed(era))| era)
+    }
+
     /// Whether an admin was put out who had not vouched for the record, so that none ever will.
     pub fn is_disputed(&self) -> bool {
         self.vouching.mark == Some(Mark::Disputed(self.vouching.era))
@@ -153,6 +163,9 @@ impl Tracker {
     pub fn go_on(&mut self) {
         self.vouching.chosen_in = Some(self.vouching.era);
         self.readmitted.clear();
+        if self.awaits_new_key() {
+            self.view.iter_mut().for_each(|view| view.chore = Some(Chore::RekeyWaived));
+        }
     }
 
     /// Hears that the disputed record is gone. Whoever went on with it has not chosen its successor.
@@ -203,7 +216,7 @@ impl Tracker {
         }
         let is_due = self.next_mark(cx, group) != group.mark();
         if let Some(view) = self.view.as_mut().filter(|_| is_due) {
-            view.chore = Some(Chore::Renew);
+            view.chore.get_or_insert(Chore::Renew);
         }
     }
 

@@ -6,6 +6,7 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Address;
+use swarmpost_wire::mail::Refusal;
 
 use super::contacts::About;
 
@@ -69,7 +70,7 @@ pub struct GroupSummary {
     pub questions: Vec<String>,
     /// See [`Tx::leaving`].
     pub leaving: Leaving,
-    /// Whether everybody's posts wait for this admin's [`Tx::vouch_for_group`].
+    /// Whether posts wait for this admin's [`Tx::vouch_for_group`].
     pub asks_your_word: bool,
     /// Whether this worker's posts wait for the admins' word, or for [`Tx::join_group`].
     pub awaits_admins: bool,
@@ -273,6 +274,9 @@ impl Tx<'_> {
         let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
         let mut file =
             File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
+        let is_out = about
+            .group
+            .is_some_and(|group| matches!(group.membership, Membership::Left | Membership::Removed));
         let is_unjoined = about.group.is_some_and(|group| group.membership == Membership::Invited);
         if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
             file.reason = Some("it comes once you have joined that group".into());
@@ -301,8 +305,11 @@ impl Tx<'_> {
                     Some(AWAITS_ALLOWANCE.to_owned())
                 }
                 State::Unknown if sending_again => Some(LOST.to_owned()),
+                State::Failed if entry.loss == Some(Loss::GivenUp) && is_out => Some(LOST_AND_OUT.to_owned()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
+                // No swarm said that: it is how a held post is kept.
+                State::Refused(Refusal::NotOwner) if is_waiting => Some(WAS_HELD.to_owned()),
                 State::Refused(refusal) => Some(refusal.to_string()),
                 State::Abandoned => Some("it may have been delivered".to_owned()),
                 _ => None,
@@ -311,6 +318,8 @@ impl Tx<'_> {
     }
 }
 
+const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
+const LOST_AND_OUT: &str = "the network lost it, and you are no longer in the group";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";
 const LOST_AND_DELETED: &str = "the network lost it, and its file is no longer on this device";

@@ -121,6 +121,9 @@ pub(crate) fn admit(
     }
     let blocked = tx.is_blocked(&opened.from.0)?;
     let shown = matches!(opened.content, Content::Chat { .. }) && !blocked;
+    if shown {
+        tx.groups().note_author(&group, &opened.from)?;
+    }
     Ok(shown.then_some(group))
 }
 

@@ -232,9 +232,14 @@ impl Custody<'_> {
     fn check_new(self, shard: ShardId, stub: Stub) -> Result<()> {
         let mut repeats = Repeats::default();
         match self.tx.db.stubs().shard::<Known>(shard)? {
-            Some(known) if !known.epochs.has_lost(stub.saved) => return Ok(()),
+            Some(known) if !known.epochs.has_lost(stub.saved) => {
+                return self.tx.groups().hear_of_saved_mail(self.map, shard);
+            }
             known => self.check(shard, known.unwrap_or_else(|| self.published(shard)), &mut repeats)?,
         };
+        if repeats.is_empty() {
+            self.tx.groups().hear_of_saved_mail(self.map, shard)?;
+        }
         self.requeue(repeats)
     }
 

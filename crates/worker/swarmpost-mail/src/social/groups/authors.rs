@@ -1,6 +1,6 @@
 //! Who may have written a group's posts. It is worked out once for each record, and kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use swarmpost_base::PublicKey;
@@ -10,12 +10,15 @@ use swarmpost_group::tracker::Tracker;
 use swarmpost_store::Setting;
 use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
-use super::{Groups, setting};
+use super::{GroupEventKind, Groups, setting};
 use crate::Result;
 
 const AUTHORS: Setting<(RecordId, Authors)> = Setting::new("authors in");
 /// A part of those that is small enough to open for each post.
 const FORMER: Setting<Option<Authors>> = Setting::new("former authors in");
+/// Those whose posts were shown while the record could not say whether they were members.
+const UNCHECKED: Setting<BTreeSet<Address>> = Setting::new("unchecked authors in");
+const CANNOT_CHECK: &str = "this group's record is from release 0.2.0, and does not say who its members were. Later posts may be by somebody who is not one; you are told whose once an admin has connected";
 /// For each record, the first post that was stored under it.
 const TURNS: Setting<BTreeMap<u32, u64>> = Setting::new("turns in");
 /// Of those that the device has read past.
@@ -45,6 +48,51 @@ impl Groups<'_> {
         Ok(former.is_some_and(|former| former.has_ended(author, record)))
     }
 
+    /// Hears that a post is to be shown. The worker is told first if its author cannot be checked.
+    pub(crate) fn note_author(self, key: &PublicKey, author: &Address) -> Result<()> {
+        let Some(former) = self.0.setting(setting(FORMER, key))?.flatten().filter(|it| !it.can_judge(0))
+        else {
+            return Ok(());
+        };
+        if former.can_judge(u32::MAX - 1) {
+            // A roll has come since, which names today's members and not those who went unnamed.
+            let all = self.0.setting(setting(AUTHORS, key))?;
+            return all.map_or(Ok(()), |(_, all)| self.name_outsiders(key, &all, [*author].into()));
+        }
+        let mut unchecked = self.0.setting(setting(UNCHECKED, key))?.unwrap_or_default();
+        if unchecked.is_empty() {
+            self.log(key, GroupEventKind::Unchecked, Some(CANNOT_CHECK.to_owned()))?;
+        }
+        if unchecked.insert(*author) {
+            self.0.set_setting(setting(UNCHECKED, key), &unchecked)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks the authors that could not be checked, if the record has a roll by now. No post need come for that.
+    pub(super) fn recheck_authors(self, tracker: &Tracker) -> Result<()> {
+        let unchecked = self.0.setting(setting(UNCHECKED, &tracker.entry.charter.conversation()))?;
+        unchecked.map_or(Ok(()), |_| self.authors(tracker).map(drop))
+    }
+
+    fn name_outsiders(
+        self,
+        key: &PublicKey,
+        members: &Authors,
+        mut authors: BTreeSet<Address>,
+    ) -> Result<()> {
+        authors.retain(|author| !members.names(author));
+        for author in authors {
+            let name = self.0.name_or_address(&author)?;
+            let text = format!(
+                "{name} has posted here, and the group's record does not show that they were a member"
+            );
+            self.log(key, GroupEventKind::Unchecked, Some(text))?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn posts_before_joining(self, key: &PublicKey) -> Result<u64> {
         let Some(kept) = self.get(key)? else { return Ok(0) };
         Ok(kept.tracker.posts_before_joining(&self.archive(key)?))
@@ -70,6 +118,12 @@ impl Groups<'_> {
         let Some((group, authors)) = group.zip(authors) else { return Ok(None) };
         if tx.is_writing()? {
             tx.set_setting(setting(AUTHORS, &key), &(group.held.id(), authors.clone()))?;
+            if !group.lacks_roll()
+                && let Some(unchecked) = tx.setting(setting(UNCHECKED, &key))?
+            {
+                tx.db.remove_setting(setting(UNCHECKED, &key))?;
+                self.name_outsiders(&key, &authors, unchecked)?;
+            }
             if group.is_admin() && group.lacks_roll() {
                 // Release 0.2.0 opened this record. Opening it again has the roll written.
                 self.doubt(&key)?;

@@ -105,10 +105,11 @@ impl Tx<'_> {
     /// record that a former admin may have made, or that its admins have not vouched for since its swarm's loss.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
         let kept = self.groups().get(key)?;
-        let is_unproved = self.groups().unproved_route(key)?.is_some();
+        let is_unproved =
+            kept.as_ref().map_or(Ok(None), |kept| self.groups().unproved_route(kept))?.is_some();
         let is_leaving = kept
             .as_ref()
-            .is_some_and(|kept| kept.tracker.is_in() && (kept.tracker.awaits_admins() || is_unproved));
+            .is_some_and(|kept| kept.tracker.is_in() && (kept.tracker.waits_for_admin() || is_unproved));
         let membership = match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
             // Their leave waits behind their posts.
             Membership::Left if is_leaving => Membership::Active,
@@ -117,7 +118,7 @@ impl Tx<'_> {
         match membership {
             Membership::Active if crate::social::is_request(self, key)? => {}
             Membership::Active => {
-                self.groups().go_on_unproved(key)?;
+                kept.iter().try_for_each(|kept| self.groups().end_suspicion(kept))?;
                 self.groups().step_in(key, |tracker, cx| {
                     tracker.accept_fork(cx.archive);
                     tracker.go_on();
@@ -145,14 +146,14 @@ impl Tx<'_> {
             return Err(InputError::NoWordAsked.into());
         }
         self.groups().step(&mut kept, |tracker, cx| tracker.give_word(cx))?;
+        self.groups().grant_asks(key)?;
         self.retry_refused()?;
         self.groups().take_up(key)
     }
 
     /// How the worker's word for a group stands. See [`Tx::vouch_for_group`].
     pub fn own_word(&self, key: &PublicKey) -> Result<Word> {
-        let (kept, me) = (self.groups().get(key)?, self.identity().address());
-        Ok(kept.map_or(Word::NotNeeded, |kept| kept.tracker.own_word(&me)))
+        self.groups().get(key)?.map_or(Ok(Word::NotNeeded), |kept| self.groups().own_word(&kept))
     }
 
     /// What leaving would do, once the changes that wait on this device have been made.
@@ -256,9 +257,7 @@ impl Tx<'_> {
     /// The first `limit` members of a group. Only its admins know them if there are over 200.
     pub fn members(&self, key: &PublicKey, limit: usize) -> Result<Vec<Address>> {
         let mut members = match self.groups().get(key)?.map(|kept| kept.tracker) {
-            Some(Tracker { view: Some(view), .. }) if view.state.count as usize <= LISTED_MAX => {
-                view.state.listed
-            }
+            Some(Tracker { view: Some(view), .. }) if !view.state.listed.is_empty() => view.state.listed,
             // Opening a large tree takes too long for a list of conversations.
             Some(Tracker { view: Some(_), .. }) if limit <= LISTED_MAX => Vec::new(),
             Some(tracker @ Tracker { view: Some(_), .. }) => {
@@ -291,13 +290,13 @@ impl Tx<'_> {
         for kept in self.groups().all()? {
             let tracker = &kept.tracker;
             let may_post = tracker.view.as_ref().is_some_and(|view| view.post_key().is_some());
-            let has_loss = tracker.awaits_admins() || self.groups().unproved_route(&kept.key())?.is_some();
+            let has_loss = tracker.waits_for_admin() || self.groups().unproved_route(&kept)?.is_some();
             let is_held = !tracker.readmitted.is_empty() || has_loss && may_post;
             let is_stopped = tracker.is_in() && (tracker.trouble.is_some() || is_held);
             let mut reasons =
                 Vec::from_iter(if is_stopped { self.groups().hold(&kept.key())? } else { None });
             // Others wait for it, whatever this worker's own posts do.
-            if self.groups().awaits_own_word(&kept) {
+            if self.groups().awaits_own_word(&kept)? {
                 reasons.push(OWN_WORD.to_owned());
                 reasons.dedup();
             }
@@ -330,10 +329,11 @@ impl Tx<'_> {
             changes_waiting: kept.as_ref().map_or(0, |kept| kept.tracker.changes_waiting()),
             questions: self.questions(key)?,
             leaving: self.leaving(key)?,
-            asks_your_word: kept.as_ref().is_some_and(|kept| self.groups().awaits_own_word(kept)),
-            awaits_admins: kept
-                .as_ref()
-                .is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins()),
+            asks_your_word: kept.as_ref().map_or(Ok(false), |kept| self.groups().awaits_own_word(kept))?,
+            awaits_admins: match kept.as_ref().filter(|kept| kept.tracker.is_in()) {
+                Some(kept) => kept.tracker.waits_for_admin() || self.groups().unproved_route(kept)?.is_some(),
+                None => false,
+            },
             leave_waits: match kept.as_ref().map(|kept| &kept.tracker) {
                 Some(tracker) if !matches!(tracker.standing(), Standing::Leaving | Standing::Left) => false,
                 _ => group.membership == Membership::Left && self.unfinished_changes(key)? != [0; 3],

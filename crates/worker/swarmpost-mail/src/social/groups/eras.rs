@@ -59,9 +59,16 @@ impl Groups<'_> {
         self.hear_era(&mut kept, era).map(|()| true)
     }
 
-    /// Whether a group waits for the word of this admin.
-    pub(super) fn awaits_own_word(self, kept: &Kept) -> bool {
-        kept.tracker.own_word(&self.0.identity().address()) == Word::Asked
+    /// How this admin's word stands, for the group's era or for members who have asked.
+    pub(super) fn own_word(self, kept: &Kept) -> Result<Word> {
+        Ok(match (kept.tracker.own_word(&self.0.identity().address()), self.word_for_members(kept)?) {
+            (Word::NotNeeded, word) | (_, word @ Word::Asked) | (word, _) => word,
+        })
+    }
+
+    /// Whether anybody waits for the word of this admin.
+    pub(super) fn awaits_own_word(self, kept: &Kept) -> Result<bool> {
+        Ok(self.own_word(kept)? == Word::Asked)
     }
 
     pub(super) fn hear_word(self, from: Address, key: &PublicKey, era: Era) -> Result<()> {
@@ -105,7 +112,12 @@ impl Groups<'_> {
         if kept.tracker.era() == era {
             return Ok(());
         }
+        let was_suspected = self.is_suspected(kept)?;
+        self.watch_era(kept, era)?;
         kept.tracker.hear_era(era);
+        if was_suspected {
+            self.0.retry_refused()?;
+        }
         self.put(kept)
     }
 

@@ -46,6 +46,8 @@ pub enum GroupEventKind {
     Undone,
     /// A change of this worker's waits for [`Tx::confirm_changes`] or [`Tx::cancel_changes`].
     Held,
+    /// Nothing shows that the authors of some posts were members.
+    Unchecked,
 }
 
 /// The sealed column of `group_events`.
@@ -159,7 +161,7 @@ impl Tx<'_> {
             Invited => "you were added, and this device reads no more groups unasked; join it, or leave it"
                 .to_owned(),
             Rejected => format!("your change was not made: {}", reason.unwrap_or_default()),
-            Held => reason.unwrap_or_default(),
+            Held | Unchecked => reason.unwrap_or_default(),
             Undone => "its swarm lost recent changes; an admin who knew of them makes them again".to_owned(),
         };
         Ok(GroupEvent {

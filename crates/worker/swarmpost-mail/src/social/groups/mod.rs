@@ -21,6 +21,7 @@ mod room;
 mod route;
 mod stored;
 mod strangers;
+mod suspicion;
 mod tasks;
 mod unproved;
 
@@ -37,6 +38,7 @@ pub(crate) use mending::Whole;
 use notices::{Answer, Notice};
 pub use owed::{Owed, OwedKind};
 pub(crate) use route::Route;
+use suspicion::Evidence;
 pub use swarmpost_group::tracker::Word;
 pub use tasks::{Answered, Task, TaskName, Urgency};
 
@@ -87,7 +89,9 @@ impl Kept {
 
     /// Whether its posts wait for somebody else.
     fn is_blocked(&self) -> bool {
-        self.tracker.trouble.is_some() || !self.tracker.readmitted.is_empty() || self.tracker.awaits_admins()
+        self.tracker.trouble.is_some()
+            || !self.tracker.readmitted.is_empty()
+            || self.tracker.waits_for_admin()
     }
 
     /// `None` until a record has shown that.
@@ -128,6 +132,7 @@ impl Groups<'_> {
         self.notice_copy()?;
         let before = (self.archive(&key)?, self.decisions(&key)?);
         let (mut archive, mut decisions) = before.clone();
+        let was_disputed = kept.tracker.is_disputed();
         let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
             (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
@@ -192,7 +197,13 @@ impl Groups<'_> {
                 Effect::Show(step) => self.log_step(&key, step)?,
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
                 Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,
-                Effect::Forked => self.log(&key, GroupEventKind::Undone, None)?,
+                Effect::Forked => {
+                    // A disputed record may give way to the real admin's with no loss.
+                    if !was_disputed {
+                        self.suspect(kept, Evidence::Record)?;
+                    }
+                    self.log(&key, GroupEventKind::Undone, None)?
+                }
             }
         }
         Ok(value)
@@ -225,6 +236,10 @@ impl Groups<'_> {
             },
         )?;
         self.store(kept)?;
+        // It may be older than a loss that this device saw before it heard of the group.
+        if old.is_none() && !self.unproved_stubs()?.is_empty() {
+            self.suspect(kept, Evidence::Stub)?;
+        }
         if !kept.tracker.is_busy() {
             *tx.pieces(&key) = Pieces::default();
         }
@@ -284,6 +299,9 @@ impl Groups<'_> {
 
     /// Hears that a mailbox has been read to its end.
     pub(crate) fn reached_end(self, mailbox: &Mailbox) -> Result<()> {
+        if let Keys::Group(key) = &mailbox.keys {
+            self.hear_whole(key, Evidence::Cursor)?;
+        }
         match mailbox.keys {
             Keys::Group(key)
                 if self.0.group(&key)?.is_some_and(|group| group.membership == Membership::Closed) =>

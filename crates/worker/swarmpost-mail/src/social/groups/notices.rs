@@ -41,6 +41,17 @@ pub(super) enum Notice {
         group: PublicKey,
         era: Era,
     },
+    /// To an admin, from a member who has seen a loss that began no era after this one.
+    AskToVouch {
+        group: PublicKey,
+        era: Era,
+        token: MessageId,
+    },
+    /// The answer: the record lacks nothing that the sender knew when these requests had come.
+    Vouched {
+        group: PublicKey,
+        tokens: Vec<MessageId>,
+    },
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -233,6 +244,8 @@ impl Groups<'_> {
             Ok(Notice::Leave { group, membership }) => self.hear_leave(from, &group, membership),
             Ok(Notice::Removed { group }) => self.hear_out(from, &group, Membership::Removed),
             Ok(Notice::Vouch { group, era }) => self.hear_word(from, &group, era),
+            Ok(Notice::AskToVouch { group, era, token }) => self.hear_ask(from, group, era, token),
+            Ok(Notice::Vouched { group, tokens }) => self.hear_answer(from, &group, &tokens),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_group::tracker::{Decisions, Standing};
-use swarmpost_group::{Cause, Question, Wish};
+use swarmpost_group::{Cause, Question, Rejection, Wish};
 use swarmpost_store::Setting;
 
 use super::{Groups, Kept, Leaving};
@@ -76,6 +76,7 @@ impl Tx<'_> {
             (Cause::WouldClose, _) => {
                 "you are its only admin, so that would close it for everyone".to_owned()
             }
+            (Cause::Rejected(why @ Rejection::NotAdmin), _) => format!("{why}. Ask one to, or give it up with `group cancel`"),
             (Cause::Rejected(why), _) => why.to_string(),
             (Cause::Behind, _) => "only an admin can make your other held changes".to_owned(),
             (Cause::Unvouched, _) => {
@@ -141,7 +142,7 @@ impl Groups<'_> {
     }
 
     fn refused_posts(self, kept: &Kept) -> Result<Vec<Row>> {
-        if kept.refused_posts.is_empty() {
+        if kept.refused_posts.is_empty() || kept.may_post() != Some(true) {
             return Ok(Vec::new());
         }
         let waiting = self.0.db.outbox().never_saved_for(&MailboxId(kept.key()))?;

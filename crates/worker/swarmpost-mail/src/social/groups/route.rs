@@ -8,13 +8,14 @@ use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
 use super::Groups;
-use crate::Result;
 use crate::social::Membership;
+use crate::{Error, Event, Loss, Result, State};
 
 const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
-pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and everybody's posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
+pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
+const LEAVER_HAS_KEY: &str = "somebody has left who could still read new posts. Posts wait until any of its admins has connected, or you go on with `group join`";
 
 /// What is to be done with a group's queued posts.
 pub(crate) enum Route {
@@ -48,7 +49,7 @@ impl Groups<'_> {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
                 Some(signer) => {
-                    Ok(self.unproved_route(&queue.0)?.or(Some(Route::Open(keys, view.known.id, signer))))
+                    Ok(self.unproved_route(&kept)?.or(Some(Route::Open(keys, view.known.id, signer))))
                 }
                 None if view.state.closed => held("the group is closed"),
                 None => held("only the group's admins may post"),
@@ -65,8 +66,9 @@ impl Groups<'_> {
                     (_, Some(removal)) => {
                         held(&format!("posts wait for your answer, since {}", self.0.question_text(removal)?))
                     }
-                    _ if !tracker.awaits_admins() || tracker.is_busy() => Ok(Some(Route::Wait)),
-                    _ if self.awaits_own_word(&kept) => held(OWN_WORD),
+                    _ if !tracker.waits_for_admin() || tracker.is_busy() => Ok(Some(Route::Wait)),
+                    _ if !tracker.awaits_admins() => held(LEAVER_HAS_KEY),
+                    _ if self.awaits_own_word(&kept)? => held(OWN_WORD),
                     _ if tracker.is_disputed() => held(DISPUTED),
                     _ => held(UNVOUCHED),
                 }
@@ -78,6 +80,24 @@ impl Groups<'_> {
     /// Why a group's posts cannot go, if that will last.
     pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
         Ok(if let Some(Route::Held(reason)) = self.route(&MailboxId(*key))? { Some(reason) } else { None })
+    }
+
+    /// Ends the resends of posts that a swarm has lost, for a worker who is out. No swarm would take them.
+    pub(super) fn give_up_lost_posts(self, key: &PublicKey) -> Result<()> {
+        let (tx, mailbox) = (self.0, MailboxId(*key));
+        for row in tx.db.outbox().rows_for(&mailbox)? {
+            if tx.db.outbox().get(row)?.is_none_or(|queued| queued.place >= 0) {
+                continue;
+            }
+            tx.leave_outbox(row)?;
+            let id = match tx.listed(row) {
+                Err(Error::Damaged(_) | Error::NoMessage) => continue,
+                message => message?.record.id,
+            };
+            tx.db.messages().lose(row, Loss::GivenUp)?;
+            tx.emit(Event::Outcome { row, mailbox, id, state: State::Failed, attempts: 0 });
+        }
+        Ok(())
     }
 
     /// Has a group's record fetched again. Returns whether that can bring new keys.

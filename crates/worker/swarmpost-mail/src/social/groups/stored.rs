@@ -52,7 +52,12 @@ fn decode(bytes: &[u8]) -> Result<Kept, DecodeError> {
     let (tracker, rest) = codec::decode_prefix::<ReleasedTracker>(bytes)?;
     let ((inviter, answers, named_after, must_move, is_read_out), tail) = codec::decode_prefix(rest)?;
     let tail = if tail.is_empty() { ReleasedTail::default() } else { codec::decode(tail)? };
-    Ok(Kept { answers, named_after, must_move, is_read_out, ..Kept::new(tracker.upgrade(tail), inviter) })
+    let mut tracker = tracker.upgrade(tail);
+    if tracker.view.as_ref().is_some_and(|view| view.is_admin) {
+        // An earlier release's record may take no leave notes. Opening it again has that mended.
+        tracker.doubt();
+    }
+    Ok(Kept { answers, named_after, must_move, is_read_out, ..Kept::new(tracker, inviter) })
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use swarmpost_store::Keys;
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, RecordPage};
 
-use super::{Groups, Kept, Route};
+use super::{Evidence, Groups, Kept, Route};
 use crate::Result;
 
 /// A piece of work that has one request open at a time.
@@ -97,11 +97,15 @@ impl Groups<'_> {
         let mut all = self.all()?;
         self.follow_history(&mut all)?;
         self.give_out_room(&mut all)?;
+        self.tend_suspicions(&mut all)?;
         let (mut tasks, list) = (Vec::new(), self.list_task()?);
         for mut kept in all {
             if kept.tracker.standing() == Standing::Leaving && self.is_drained(&kept)? {
                 kept.tracker.leave();
                 self.put(&mut kept)?;
+            }
+            if kept.tracker.is_out() {
+                self.give_up_lost_posts(&kept.key())?;
             }
             if list.is_none() {
                 self.answer(&mut kept)?;
@@ -116,7 +120,7 @@ impl Groups<'_> {
                     _ => Urgency::Plain,
                 };
                 tasks.push((TaskName::Group(kept.key()), urgency));
-            } else if kept.tracker.awaits_admins()
+            } else if kept.tracker.waits_for_admin()
                 && kept.tracker.can_get_keys()
                 && self.0.outgoing().has_mail(&MailboxId(kept.key()))?
             {
@@ -140,7 +144,7 @@ impl Groups<'_> {
         self.check_list()?;
         let is_open = |kept: &Kept| {
             kept.tracker.standing() == Standing::Left
-                || kept.tracker.can_get_keys() && kept.tracker.awaits_admins()
+                || kept.tracker.can_get_keys() && kept.tracker.waits_for_admin()
         };
         self.all()?
             .into_iter()
@@ -164,8 +168,10 @@ impl Groups<'_> {
         match (task.name, self.join_pages(task, pages)?) {
             (TaskName::Group(key), Some((known, pages))) => {
                 self.take_pages(&key, known, Some(task.doubts), pages)?;
-                if self.get(&key)?.is_some_and(|kept| kept.tracker.awaits_mirror() && !kept.tracker.is_busy())
-                {
+                let is_polling = |Kept { tracker, .. }| {
+                    tracker.awaits_mirror() && !tracker.is_busy() || tracker.gives_admins_time(self.0.wall())
+                };
+                if self.get(&key)?.is_some_and(is_polling) {
                     return Ok(Answered::Again);
                 }
             }
@@ -270,7 +276,21 @@ impl Groups<'_> {
         pages: Vec<RecordPage>,
     ) -> Result<()> {
         self.note_turns(key, pages.iter().flat_map(RecordPage::turns).collect())?;
+        let in_force = pages.first().map(|page| page.record.as_ref().map(|one| one.id()).unwrap_or_default());
+        let whole_in = pages.last().and_then(RecordPage::keeping).and_then(|keeping| keeping.whole_in);
+        // A swarm gives its record only when it is sure of it, and this one was in force before it was asked.
+        let has_gone_back = in_force.is_some_and(|id| id.number <= known.id.number && id != known.id);
+        if let Some(kept) = self.get(key)?.filter(|kept| has_gone_back && !kept.tracker.is_disputed()) {
+            self.suspect(&kept, Evidence::Record)?;
+        }
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        if let Some(kept) = self.get(key)? {
+            self.recheck_authors(&kept.tracker)?;
+            if kept.tracker.view.as_ref().map(|view| view.known.id) == in_force {
+                self.hear_whole(key, Evidence::Record)?;
+            }
+            whole_in.or(kept.tracker.marked_era()).map_or(Ok(()), |era| self.hear_named_era(&kept, era))?;
+        }
         self.hear_early_words(key)?;
         self.share_words(key)?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
@@ -292,7 +312,7 @@ impl Groups<'_> {
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
             if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
-                || tracker.awaits_admins() && !tracker.is_due(cx.now)
+                || tracker.waits_for_admin() && !tracker.is_due(cx.now)
             {
                 tracker.doubt();
             }
@@ -336,12 +356,12 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
-            || self.unproved_route(&queue.0)?.is_some()
+            || self.unproved_route(kept)?.is_some()
             || kept.tracker.trouble.is_some()
-            || kept.tracker.awaits_admins();
+            || kept.tracker.waits_for_admin();
         let is_asked =
             !self.decisions(&queue.0)?.questions.is_empty() || self.question_of_posts(kept)?.is_some();
-        let owes_word = self.awaits_own_word(kept);
+        let owes_word = self.awaits_own_word(kept)?;
         Ok(!(has_posts && can_post || is_asked || owes_word || kept.must_move || kept.tracker.is_changing()))
     }
 }

@@ -10,11 +10,11 @@ use swarmpost_map::{EpochName, Epochs, Map};
 use swarmpost_store::Setting;
 use swarmpost_wire::custody::Stub;
 
-use super::{Groups, Kept, route::Route};
+use super::{Evidence, Groups, Kept, route::Route};
 use crate::Result;
 
 const UNPROVED: Setting<BTreeMap<ShardId, Unproved>> = Setting::new("unproved losses");
-const REASON: &str = "its swarm has had a loss, which may have let a removed person back in, and this device cannot prove it. Posts wait until the network's operator has run `network new-history` and each of the group's admins `group vouch`, or you go on with `group join`";
+const REASON: &str = "its swarm has had a loss, which may have let a removed person back in, and this device cannot prove it. Posts wait until each of the group's admins has run `group vouch`, which this device or the operator's `network new-history` asks them to, or you go on with `group join`";
 
 #[derive(Serialize, Deserialize)]
 struct Unproved {
@@ -35,16 +35,21 @@ impl Groups<'_> {
         stubs: &[Stub],
     ) -> Result<()> {
         // Mail also counts as lost if its epoch has only been crowded out of the list.
-        let knows_of_none = epochs.last_loss().is_none() && epochs.after(EpochName::default()).is_some();
+        let lists_all = epochs.after(EpochName::default()).is_some();
         let news = stubs.iter().rfind(|stub| epochs.is_news_of_loss(stub.saved));
-        let Some(&stub) = news.or(stubs.last().filter(|_| knows_of_none)) else { return Ok(()) };
-        let is_there = |kept: &&Kept| {
-            map.shard_of(&kept.tracker.entry.charter.mailbox) == shard && !kept.tracker.is_founding()
-        };
-        let groups = BTreeSet::from_iter(self.all()?.iter().filter(is_there).map(Kept::key));
-        if groups.is_empty() {
+        if news.is_none() && !stubs.iter().any(|stub| lists_all || epochs.after(stub.saved.epoch).is_some()) {
             return Ok(());
         }
+        let mut there = self.all()?;
+        there.retain(|kept| {
+            map.shard_of(&kept.tracker.entry.charter.mailbox) == shard && !kept.tracker.is_founding()
+        });
+        // A loss that the epochs tell of may be an earlier one. Only a group's era shows which.
+        there.iter().try_for_each(|kept| self.suspect(kept, Evidence::Stub))?;
+        let Some(&stub) = news.or(stubs.last().filter(|_| epochs.last_loss().is_none())) else {
+            return Ok(());
+        };
+        let groups = there.iter().map(Kept::key).collect();
         let mut all = self.unproved()?;
         all.insert(shard, Unproved { stub, noticed_in: epochs.current(), groups });
         self.0.set_setting(UNPROVED, &all)
@@ -80,11 +85,11 @@ impl Groups<'_> {
     }
 
     /// What such a loss makes of a group's posts, if there is one.
-    pub(super) fn unproved_route(self, key: &PublicKey) -> Result<Option<Route>> {
-        Ok(match self.unproved()?.into_iter().find(|(_, loss)| loss.groups.contains(key)) {
+    pub(super) fn unproved_route(self, kept: &Kept) -> Result<Option<Route>> {
+        Ok(match self.unproved()?.into_iter().find(|(_, loss)| loss.groups.contains(&kept.key())) {
             Some((shard, _)) if self.is_asking(shard)? => Some(Route::Wait),
             Some(_) => Some(Route::Held(REASON.to_owned())),
-            None => None,
+            None => self.is_suspected(kept)?.then(|| Route::Held(REASON.to_owned())),
         })
     }
 
@@ -94,7 +99,6 @@ impl Groups<'_> {
         if !all.values_mut().any(|loss| loss.groups.remove(key)) {
             return Ok(());
         }
-        all.retain(|_, loss| !loss.groups.is_empty());
         self.0.set_setting(UNPROVED, &all)
     }
 
