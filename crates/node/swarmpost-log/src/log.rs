@@ -63,7 +63,10 @@ struct Tail {
     /// Closed while the log is idle.
     file: RefCell<Option<Arc<dyn File>>>,
     spans: Vec<Span>,
+    /// Whether the hard state's `extra` has changed since the opening, so that each batch has it.
     carries_extra: bool,
+    /// The room that this has taken since the log was opened.
+    extra_bytes: usize,
 }
 
 impl Log {
@@ -179,6 +182,12 @@ impl Log {
         runs.take_while(|run| run.first_index <= last.min(self.last_index)).map(|run| run.term).collect()
     }
 
+    /// The index of the first entry of `term`, if that follows the snapshot.
+    pub fn start_of_term(&self, term: u64) -> Option<u64> {
+        let mut later = self.terms.runs_from(self.base.snapshot.index).iter().skip(1);
+        later.find(|run| run.term == term).map(|run| run.first_index)
+    }
+
     /// The size of the segments.
     pub fn size_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| u64::from(segment.size_bytes)).sum()
@@ -187,7 +196,12 @@ impl Log {
     fn assemble(folder: Folder, config: Config, found: Recovered) -> Self {
         let Replay { end, hard_state, last_index, terms, tail_carries_extra, sync_recorded, .. } =
             found.replay;
-        let tail = |spans| Tail { file: RefCell::default(), spans, carries_extra: tail_carries_extra };
+        let tail = |spans| Tail {
+            file: RefCell::default(),
+            spans,
+            carries_extra: tail_carries_extra,
+            extra_bytes: 0,
+        };
         let mut log = Self {
             folder,
             config,

@@ -38,6 +38,9 @@ pub struct Settings {
     pub ballast_bytes_max: u64,
     /// The size at which a log starts a new file.
     pub segment_bytes: u32,
+    /// How far the term jumps among members who may have been restored. The least is more than a lost future will have
+    /// used up without a jump of its own.
+    pub term_jumps: std::ops::Range<u64>,
 }
 
 impl Settings {
@@ -51,6 +54,7 @@ impl Settings {
             reserve_bytes: 64 << 20,
             ballast_bytes_max: 0,
             segment_bytes,
+            term_jumps: 1 << 13..1 << 16,
         }
     }
 }

@@ -1,9 +1,13 @@
 //! The terms that a log has skipped. They outlive its entries, so a compacted log can still be told from another.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-/// Only the latest are kept, since they are written with many a batch.
-const GAPS_MAX: usize = 32;
+/// Only the latest are kept, since a full disk must have room to write them all with each incarnation.
+const GAPS_MAX: usize = 256;
+/// What release 0.4.0 kept.
+const RELEASED_GAPS_MAX: usize = 32;
 /// Failed campaigns skip a few terms too, and would crowd out the jumps.
 const WIDTH_MIN: u64 = 16;
 /// Over fewer terms than this, a log that knows of no jump is taken to have made none.
@@ -37,11 +41,49 @@ impl Gaps {
     /// Whether `term` may fall in a gap that has been forgotten or was never recorded, in a log that goes on from `snapshot_term`.
     pub fn may_have_missed(&self, term: u64, snapshot_term: u64) -> bool {
         let known_from = self.0.first().map_or(snapshot_term, |(before, _)| snapshot_term.min(*before));
-        known_from.saturating_sub(term) >= if self.0.len() == GAPS_MAX { 1 } else { UNRECORDED_MIN }
+        known_from.saturating_sub(term) >= if self.0.len() >= RELEASED_GAPS_MAX { 1 } else { UNRECORDED_MIN }
+    }
+
+    /// The terms that the jumps ended in.
+    pub fn ends(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|&(_, after)| after)
+    }
+
+    /// Whether one of these holds a term in which the other log has an entry.
+    pub fn exclude(&self, other: &Self) -> bool {
+        other.0.iter().any(|&(before, after)| self.contains(before) || self.contains(after))
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+/// By the term that a jump ended in, a hash of that term's second entry. After a restore, that has a random nonce.
+///
+/// They tell two logs apart that have jumped to the same term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(BTreeMap<u64, [u8; 4]>);
+
+impl Marks {
+    pub fn of(term: u64, second_entry: &[u8]) -> Self {
+        let [a, b, c, d, ..] = *blake3::hash(second_entry).as_bytes();
+        Self([(term, [a, b, c, d])].into())
+    }
+
+    pub fn has(&self, term: u64) -> bool {
+        self.0.contains_key(&term)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+        while self.0.len() > GAPS_MAX {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn differ_from(&self, other: &Self) -> bool {
+        self.0.iter().any(|(term, mark)| other.0.get(term).is_some_and(|theirs| theirs != mark))
     }
 }
 
@@ -65,8 +107,8 @@ mod tests {
 
     #[test]
     fn the_latest_gaps_are_kept_once_each() {
-        let terms = Vec::from_iter((1..=100).map(|jump| jump * 100));
-        let mut gaps = Gaps::among(&terms[90..]);
+        let terms = Vec::from_iter((1..=300).map(|jump| jump * 100));
+        let mut gaps = Gaps::among(&terms[290..]);
         gaps.merge(Gaps::among(&terms));
         assert_eq!(gaps, Gaps::among(&terms[terms.len() - GAPS_MAX - 1..]));
     }

@@ -9,6 +9,7 @@ mod lag;
 mod lead;
 mod leave;
 mod library;
+mod lines;
 mod notices;
 mod peer_check;
 mod persist;
@@ -70,6 +71,7 @@ pub struct ShardCopy {
     peer_checks: peer_check::PeerChecks,
     following: notices::Following,
     departure: leave::Departure,
+    lines: lines::Lines,
     repair: repair::Repair,
     trial: Option<trial::Trial>,
     /// Set when the copy cannot go on as it is.
@@ -129,6 +131,7 @@ impl ShardCopy {
             peer_checks: peer_check::PeerChecks::new(first_id),
             following: notices::Following::default(),
             departure: leave::Departure::default(),
+            lines: lines::Lines::default(),
             repair: repair::Repair::default(),
             trial: None,
             end: None,
@@ -149,6 +152,7 @@ impl ShardCopy {
         if self.is_superseded() && !matches!(note.body, Body::AskWhere(_) | Body::Where(_)) {
             return;
         }
+        let Some(note) = self.compare_lines(node, from, note) else { return };
         if !note.body.is_for_readers() {
             self.observe_member(from, &note);
         }
@@ -184,7 +188,7 @@ impl ShardCopy {
             }
             // The host puts snapshots together.
             Body::SnapshotPart(_) | Body::FetchedSnapshot(_) => {}
-            Body::AskSample { .. } | Body::Sample(_) => {}
+            Body::AskSample { .. } | Body::Sample(_) | Body::Line { .. } => {}
         }
     }
 
@@ -249,6 +253,7 @@ impl ShardCopy {
         }
         self.candidate_lost(node, peer);
         self.member_lost(peer);
+        self.lines.show_again(peer);
         self.departure.forget_answer(peer);
         self.judge_campaign(node);
     }

@@ -7,7 +7,7 @@ use swarmpost_base::{Moment, NodeId, Now, codec};
 use swarmpost_service::Action;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 
-use crate::wire::{Header, Note};
+use crate::wire::{Body, Header, Note};
 
 /// The period of all routine work. A peer that is sent nothing else gets a pulse this often.
 pub const TICK: Duration = Duration::from_millis(250);
@@ -52,6 +52,8 @@ struct Peer {
     sent_at: Option<Moment>,
     /// Whether the next flush sends a frame, with whatever notes are waiting.
     pulse_due: bool,
+    /// They must arrive first, and in a frame of their own, which earlier releases drop.
+    line_notes: Vec<Note>,
     live_notes: Vec<Note>,
     recent_kind_notes: Vec<Note>,
     copy_notes: Vec<Note>,
@@ -59,7 +61,7 @@ struct Peer {
 
 impl Peer {
     fn has_notes(&self) -> bool {
-        !self.live_notes.is_empty() || !self.recent_kind_notes.is_empty()
+        !self.line_notes.is_empty() || !self.live_notes.is_empty() || !self.recent_kind_notes.is_empty()
     }
 }
 
@@ -215,8 +217,12 @@ impl Peers {
     /// Adds a note to the next frame, which is a pulse at the latest.
     pub fn queue_for_later(&mut self, to: NodeId, note: Note) {
         let peer = self.peers.entry(to).or_default();
-        if note.body.is_recent_kind() { &mut peer.recent_kind_notes } else { &mut peer.live_notes }
-            .push(note);
+        let notes = match &note.body {
+            Body::Line { .. } => &mut peer.line_notes,
+            body if body.is_recent_kind() => &mut peer.recent_kind_notes,
+            _ => &mut peer.live_notes,
+        };
+        notes.push(note);
     }
 
     /// Has the next flush send the notes that are waiting.
@@ -245,6 +251,9 @@ impl Peers {
             };
             if peer.pulse_due {
                 (peer.pulse_due, peer.sent_at) = (false, Some(now.moment));
+                if !peer.line_notes.is_empty() {
+                    send_frames(*to, Channel::Live, header, &mut peer.line_notes, out);
+                }
                 send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
                 if !peer.recent_kind_notes.is_empty() {
                     send_frames(*to, Channel::Live, header, &mut peer.recent_kind_notes, out);

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::NodeId;
 use swarmpost_base::codec::{self, DecodeError};
 
-use crate::gaps::Gaps;
+use crate::gaps::{Gaps, Marks};
 use crate::identity::Identity;
 use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+/// Release 0.4.0 recorded no marks.
+const MARKLESS_VERSION: u8 = 4;
 /// Builds between 0.3.0 and 0.4.0 recorded no gaps.
 const GAPLESS_VERSION: u8 = 3;
 /// Releases 0.2.0 and 0.3.0 recorded no former holders, and went on under their old number if the node was given another.
@@ -33,6 +35,7 @@ pub struct Recorded {
     /// In the copy that began this history: who held those before it. They may have what is damaged here.
     pub former_holders: BTreeSet<NodeId>,
     pub gaps: Gaps,
+    pub marks: Marks,
 }
 
 impl Recorded {
@@ -49,6 +52,7 @@ impl Recorded {
             refilling,
             former_holders: BTreeSet::new(),
             gaps: Gaps::default(),
+            marks: Marks::default(),
         }
     }
 
@@ -72,6 +76,11 @@ impl Recorded {
                 let (identity, membership, incarnations, refilling, former_holders) =
                     codec::decode_versioned(GAPLESS_VERSION, bytes)?;
                 Self { former_holders, ..Self::new(identity, membership, incarnations, refilling) }
+            }
+            Some(&MARKLESS_VERSION) => {
+                let (identity, membership, incarnations, refilling, former_holders, gaps) =
+                    codec::decode_versioned(MARKLESS_VERSION, bytes)?;
+                Self { former_holders, gaps, ..Self::new(identity, membership, incarnations, refilling) }
             }
             _ => codec::decode_versioned(VERSION, bytes)?,
         };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 
-use crate::gaps::Gaps;
+use crate::gaps::{Gaps, Marks};
 use crate::incarnations::{Incarnation, Incarnations, Process};
 use crate::membership::Membership;
 use crate::rule::Standing;
@@ -150,6 +150,11 @@ pub enum Body {
     Gaps {
         term: u64,
         gaps: Gaps,
+    },
+    /// The jumps that the sender has committed. It goes ahead of the answer to a process's first note.
+    Line {
+        gaps: Gaps,
+        marks: Marks,
     },
 }
 

@@ -12,6 +12,9 @@ use crate::{APPEND_BYTES_MAX, Entry, Error, HardState, Result, Snapshot, Ticket}
 /// Every batch repeats its segment's terms, so a segment with this many is closed.
 const SEGMENT_TERMS_MAX: usize = 16;
 
+/// A new segment has the hard state's `extra` in its opening alone.
+const REPEATED_EXTRA_BYTES_MAX: usize = 1 << 20;
+
 impl Log {
     /// Stores consecutive `entries`, which may be none, together with `hard_state`, in one write.
     ///
@@ -139,6 +142,7 @@ impl Log {
             tail.spans.resize(tail_length as usize, Span::default());
             tail.spans.extend(spans);
             tail.carries_extra = carries_extra;
+            tail.extra_bytes += if carries_extra { hard_state.extra.len() } else { 0 };
         }
         self.terms.overwrite(&state.terms);
         (self.last_index, self.hard_state) = (last_index, hard_state);
@@ -146,7 +150,8 @@ impl Log {
     }
 
     fn tail_is_full(&self) -> bool {
-        self.segments.last().filter(|_| self.tail.is_some()).is_none_or(|tail| {
+        let open = self.tail.as_ref().filter(|tail| tail.extra_bytes < REPEATED_EXTRA_BYTES_MAX);
+        self.segments.last().filter(|_| open.is_some()).is_none_or(|tail| {
             tail.size_bytes >= self.config.segment_bytes.min(APPEND_BYTES_MAX as u32)
                 || self.terms.runs_from(tail.first_index - 1).len() > SEGMENT_TERMS_MAX
         })
@@ -177,7 +182,12 @@ impl Log {
 
     fn begin_tail(&mut self, segment: Segment, file: std::sync::Arc<dyn swarmpost_disk::File>) {
         self.syncs.add_new_file(file.clone());
-        self.tail = Some(Tail { file: RefCell::new(Some(file)), spans: Vec::new(), carries_extra: false });
+        self.tail = Some(Tail {
+            file: RefCell::new(Some(file)),
+            spans: Vec::new(),
+            carries_extra: false,
+            extra_bytes: 0,
+        });
         self.last_index = segment.first_index - 1;
         self.push_segment(segment);
         self.restamp(self.segments.len() - 1);

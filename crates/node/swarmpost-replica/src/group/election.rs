@@ -15,7 +15,6 @@ use swarmpost_base::{Moment, NodeId};
 
 use super::ShardCopy;
 use super::library::message;
-use crate::TERM_JUMP_MIN;
 use crate::node::Node;
 use crate::rule::{self, Answer, Standing};
 use crate::wire::{Ballot, Body, Canvass, Position};
@@ -31,8 +30,6 @@ const QUICK_RETRIES: u32 = 4;
 const SLOW_RETRY: Duration = Duration::from_secs(1);
 /// A group that has had no leader for this long is not expected to have one soon.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
-/// A jump of the term is random, and below this.
-const TERM_JUMP_MAX: u64 = 1 << 16;
 
 /// Every peer has been asked for a damaged entry several times by now.
 const REPAIR_WAIT: Duration = Duration::from_secs(3);
@@ -414,7 +411,7 @@ impl ShardCopy {
             // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
             let may_be_restored = !self.is_current() || !self.has_watermarks(answer);
             if campaign.trial && may_be_restored && self.last_index() > 1 {
-                let term = self.raft.term + node.random.random_range(TERM_JUMP_MIN..TERM_JUMP_MAX);
+                let term = self.raft.term + node.random.random_range(node.settings.term_jumps.clone());
                 return self.call(node, |raft| {
                     raft.become_follower(term, raft::INVALID_ID);
                     raft.campaign(raft::CAMPAIGN_ELECTION);

@@ -8,7 +8,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
 
 use super::{End, ShardCopy};
-use crate::gaps::Gaps;
+use crate::gaps::{Gaps, Marks};
 use crate::incarnations::{Incarnation, Incarnations, Process};
 use crate::membership::Membership;
 use crate::node::Node;
@@ -321,6 +321,7 @@ impl ShardCopy {
         {
             // An incarnation follows every jump of the term, so the gap costs no write of its own.
             let gaps = Gaps::among(&self.log().terms_through(incarnations.through));
+            self.mark_jumps(&gaps, incarnations.through);
             self.disk.record().gaps.merge(gaps);
             self.disk.record().incarnations = incarnations;
         }
@@ -334,7 +335,8 @@ impl ShardCopy {
         part: &SnapshotPart,
     ) -> swarmpost_log::Result<()> {
         // Nothing shows that the log which goes was a part of the leader's.
-        let mut recorded = Recorded { gaps: Gaps::default(), ..self.disk.recorded.clone() };
+        let mut recorded =
+            Recorded { gaps: Gaps::default(), marks: Marks::default(), ..self.disk.recorded.clone() };
         recorded.catch_up(&part.membership, &part.incarnations);
         let mut restored = raft::eraftpb::Snapshot::default();
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
@@ -346,6 +348,7 @@ impl ShardCopy {
         self.raft.raft_log.restore(restored);
         self.raft.raft_log.stable_snap(index);
         *self.disk.record() = recorded;
+        self.lines = Default::default();
         self.disk.unscan(1);
         self.disk.scanned = index;
         self.await_sync(ticket);

@@ -89,6 +89,7 @@ impl ShardCopy {
 
     /// For a member whose log may begin with a snapshot, which hides them.
     pub(super) fn send_gaps(&self, node: &mut Node, to: NodeId) {
+        self.send_line(node, to);
         if !self.disk.recorded.gaps.is_empty() {
             self.send(node, to, Body::Gaps { term: self.raft.term, gaps: self.disk.recorded.gaps.clone() });
         }

@@ -79,6 +79,8 @@ pub struct Cluster {
     pub sent_notes: u64,
     /// Copies of [`GROUP`] in earlier histories than this are not checked against the ledger.
     history: u64,
+    /// Whether every jump of the term is by the same amount, in nodes that start from now on.
+    pub jumps_alike: bool,
     voters_min: usize,
     ballast_bytes_max: u64,
     filter: Option<Filter>,
@@ -137,6 +139,7 @@ impl Cluster {
             sent_bytes: BTreeMap::new(),
             sent_notes: 0,
             voters_min,
+            jumps_alike: false,
             ballast_bytes_max: 0,
             filter: None,
             history: 0,
@@ -226,13 +229,16 @@ impl Cluster {
 
     pub fn start(&mut self, nodes: impl IntoIterator<Item = u32>) {
         for id in nodes {
-            let settings = Settings {
+            let mut settings = Settings {
                 voters_min: self.voters_min,
                 reserve_bytes: 4096,
                 ballast_bytes_max: self.ballast_bytes_max,
                 segment_bytes: 64 * 1024,
                 ..Settings::new(NodeId(id % TWIN), self.network)
             };
+            if self.jumps_alike {
+                settings.term_jumps = 9000..9001;
+            }
             let random = Random::seed_from_u64(self.random.random());
             let machine = self.machine(id);
             assert!(machine.replicas.is_none());
@@ -296,6 +302,16 @@ impl Cluster {
     pub fn destroy(&mut self, id: u32) {
         self.power_off([id]);
         self.machine(id).data.wipe();
+    }
+
+    /// Restores every machine, and forgets the entries after `kept`, with the leaders that made them.
+    pub fn restore_all(&mut self, backups: &[MemoryDisk], kept: u64) {
+        self.power_off(self.running());
+        for (id, backup) in (1..).zip(backups) {
+            self.roll_back(id, backup);
+        }
+        self.give_up_after(0, kept);
+        self.leaders.clear();
     }
 
     /// Has the map give up earlier histories than this one, and with them the entries after `kept`.

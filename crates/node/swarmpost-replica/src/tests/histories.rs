@@ -311,3 +311,42 @@ fn a_sealed_log_is_reported_through_restarts_and_is_taken_back_only_to_begin_a_h
     cluster.run(ms(50));
     assert_eq!(cluster.node(2).history(GROUP).unwrap().number, 9);
 }
+
+#[test]
+fn a_later_disk_costs_no_entry_though_the_restored_members_jump_to_its_very_term() {
+    for (is_compacted, all_reboot) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(5, 5);
+        cluster.jumps_alike = true;
+        let kept = cluster.save();
+        cluster.run(secs(1));
+        cluster.power_off(1..=5);
+        let backups = Vec::from_iter((1..=5).map(|id| cluster.backup(id)));
+        cluster.start(1..=5);
+        cluster.run(secs(3));
+        let lost = cluster.save_many(GROUP, 30, 100);
+        cluster.run(secs(1));
+        let term = cluster.node(5).term(GROUP, lost);
+        if is_compacted {
+            cluster.act(5, |replicas, _| replicas.compact(GROUP, lost, Default::default()));
+            cluster.run(secs(1));
+        }
+        let future = cluster.backup(5);
+
+        cluster.restore_all(&backups, kept);
+        cluster.start(1..=5);
+        cluster.run(secs(3));
+        let saved = cluster.save_many(GROUP, 3, 100);
+        cluster.run(secs(1));
+        assert_eq!(cluster.node(1).term(GROUP, saved), term);
+        let rebooted = if all_reboot { 1..=5 } else { 5..=5 };
+        cluster.power_off(rebooted.clone());
+        cluster.roll_back(5, &future);
+        // It applies its own entries until it hears of the others.
+        cluster.applies = false;
+        cluster.start(rebooted);
+        cluster.run(secs(10));
+        assert_eq!((cluster.total("copies_set_aside"), cluster.metric(5, "copies_set_aside")), (1, 1));
+        cluster.applies = true;
+        cluster.assert_heals();
+    }
+}

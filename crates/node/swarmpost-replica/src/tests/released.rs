@@ -194,3 +194,18 @@ fn a_log_that_recorded_no_gaps_keeps_its_former_holders_and_its_mail() {
     assert_eq!(cluster.ledger[&(GROUP, 2)].data, OURS);
     assert_eq!(cluster.total("copies_set_aside"), 0);
 }
+
+#[test]
+fn a_record_without_marks_keeps_its_gaps() {
+    let identity = Identity {
+        network: Default::default(),
+        group: GROUP,
+        history: Default::default(),
+        holder: NodeId(1),
+    };
+    let gaps = crate::gaps::Gaps::among(&[1, 900]);
+    let fields =
+        (identity, Membership::founding(&ids(1..=5)), Incarnations::default(), true, ids([9]), &gaps);
+    let read = Recorded::decode(&codec::encode_versioned(4, &fields), identity).unwrap();
+    assert_eq!((read.gaps, read.refilling, Vec::from_iter(read.former_holders)), (gaps, true, ids([9])));
+}

@@ -365,10 +365,12 @@ fn restored_from_before_an_accepted_loss(is_alone: bool) -> (World, Mailbox, Nod
     (world, mailbox, founder, future)
 }
 
+/// After so many power cuts, a log has forgotten the gap that the restored members' term falls in.
+const FORGETFUL: u32 = 264;
+
 #[test]
 fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
-    // After 40, it has forgotten the gap that the restored members' term falls in.
-    for power_cuts in [8, 40] {
+    for power_cuts in [8, 40, FORGETFUL] {
         assert_compacted_future_wins_no_election(
             &[(true, false), (true, true), (false, false)],
             power_cuts,
@@ -389,7 +391,7 @@ fn a_later_disk_that_was_filled_from_a_snapshot_costs_no_mail_without_a_new_hist
 
 #[test]
 fn a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_new_history() {
-    let (mut world, mailbox, late, future) = restored_from_before_a_compaction(40, false);
+    let (mut world, mailbox, late, future) = restored_from_before_a_compaction(FORGETFUL, false);
     let (saved, members) = (world.save_many(&mailbox, 3), world.members(&mailbox));
     world.run(seconds(2));
     each(&mut world, &members, World::power_cut);
@@ -404,10 +406,8 @@ fn a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_ne
     assert_only_the_future_is_given_up(&mut world, &mailbox, &saved, &members, late);
 }
 
-/// The same, with no help from the operator.
 #[test]
-#[should_panic(expected = "lacks a current shard0")]
-fn open_k20_members_get_past_a_later_disk_that_has_been_through_many_power_cuts() {
+fn members_get_past_a_later_disk_that_has_been_through_forty_power_cuts_with_no_command() {
     assert_compacted_future_wins_no_election(&[(false, true)], 40, false);
 }
 
