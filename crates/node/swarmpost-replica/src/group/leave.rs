@@ -51,6 +51,9 @@ impl ShardCopy {
         if self.contradicts(theirs.last) || self.never_had_configuration(theirs.config_index) {
             self.send(node, from, Body::Diverged);
         }
+        if !self.membership.contains(from) && !self.log().damaged().is_empty() {
+            self.repair.former_holders.insert(from);
+        }
         self.tell_whereabouts(from);
         self.send_heartbeat(node, from);
     }
@@ -67,7 +70,9 @@ impl ShardCopy {
 
     pub(super) fn tell_whereabouts(&mut self, to: NodeId) {
         let (membership, commit) = (self.membership.clone(), self.commit_position());
-        let holds = self.committed() >= membership.index;
+        // One that has been left out may have the last sound copy of an entry, so it must not delete its log yet.
+        let is_needed = !membership.contains(to) && !self.log().damaged().is_empty();
+        let holds = self.committed() >= membership.index && !is_needed;
         self.send_once_synced(
             to,
             Body::Where(Whereabouts { membership, commit, holds, last: self.last_usable() }),

@@ -310,11 +310,33 @@ fn freshness(cluster: &mut Cluster, id: u32) -> crate::Freshness {
 }
 
 #[test]
-#[should_panic(expected = "a damaged copy is counted on")]
-fn open_k15_a_copy_whose_medium_has_changed_an_entry_silently_counts_only_once_it_is_mended() {
+fn silent_damage_in_every_copy_that_runs_costs_nothing_once_the_stopped_members_return() {
     let mut cluster = Cluster::new(5, 5);
-    let [_, middle, last] = [(); 3].map(|()| cluster.save());
+    let [_, middle, _] = [(); 3].map(|()| cluster.save());
     cluster.run(secs(12));
-    damage(&mut cluster, [2], middle);
-    assert_counts_only_once_mended(&mut cluster, 2, last);
+    damage(&mut cluster, 1..=3, middle);
+    cluster.stop(4..=5);
+    cluster.save();
+    cluster.run(secs(120));
+    assert!((1..=3).all(|id| cluster.node(id).log(GROUP).unwrap().is_damaged(middle)));
+    cluster.start(4..=5);
+    cluster.until("its repair", secs(10), |cluster| {
+        (1..=5).all(|id| cluster.node(id).log(GROUP).is_some_and(|log| log.entry(middle).is_ok()))
+    });
+}
+
+#[test]
+fn a_member_that_was_left_out_gives_the_last_sound_copy_of_an_entry_before_it_deletes_its_log() {
+    let mut cluster = Cluster::new(6, 7);
+    let [_, middle, _] = [(); 3].map(|()| cluster.save());
+    cluster.run(secs(2));
+    cluster.power_off([6]);
+    damage(&mut cluster, 1..=5, middle);
+    cluster.declare_lost([6]);
+    cluster.plan(GROUP, [1, 2, 3, 4, 5, 7], Some(1));
+    cluster.run(secs(30));
+    cluster.report_to_map(GROUP);
+    assert_eq!(cluster.node(1).voters(GROUP), ids(1..=5));
+    cluster.start([6]);
+    cluster.until("the refill", secs(30), |cluster| cluster.is_settled(GROUP, &ids([1, 2, 3, 4, 5, 7])));
 }
