@@ -41,6 +41,8 @@ pub struct Settings {
     /// How far the term jumps among members who may have been restored. The least is more than a lost future will have
     /// used up without a jump of its own.
     pub term_jumps: std::ops::Range<u64>,
+    /// How many of those a log remembers. A full disk must have room to write them all with each incarnation.
+    pub jumps_kept: usize,
 }
 
 impl Settings {
@@ -55,6 +57,7 @@ impl Settings {
             ballast_bytes_max: 0,
             segment_bytes,
             term_jumps: 1 << 13..1 << 16,
+            jumps_kept: 256,
         }
     }
 }

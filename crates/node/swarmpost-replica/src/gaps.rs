@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// Only the latest are kept, since a full disk must have room to write them all with each incarnation.
-const GAPS_MAX: usize = 256;
-/// What release 0.4.0 kept.
+/// What release 0.4.0 kept. A longer list may have lost some too.
 const RELEASED_GAPS_MAX: usize = 32;
 /// Failed campaigns skip a few terms too, and would crowd out the jumps.
 const WIDTH_MIN: u64 = 16;
@@ -27,11 +25,11 @@ impl Gaps {
         Self(pairs.filter(|(before, after)| after.saturating_sub(*before) >= WIDTH_MIN).collect())
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self, most: usize) {
         self.0.extend(other.0);
         self.0.sort_unstable();
         self.0.dedup();
-        self.0.drain(..self.0.len().saturating_sub(GAPS_MAX));
+        self.0.drain(..self.0.len().saturating_sub(most));
     }
 
     pub fn contains(&self, term: u64) -> bool {
@@ -75,9 +73,9 @@ impl Marks {
         self.0.contains_key(&term)
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self, most: usize) {
         self.0.extend(other.0);
-        while self.0.len() > GAPS_MAX {
+        while self.0.len() > most {
             self.0.pop_first();
         }
     }
@@ -109,7 +107,7 @@ mod tests {
     fn the_latest_gaps_are_kept_once_each() {
         let terms = Vec::from_iter((1..=300).map(|jump| jump * 100));
         let mut gaps = Gaps::among(&terms[290..]);
-        gaps.merge(Gaps::among(&terms));
-        assert_eq!(gaps, Gaps::among(&terms[terms.len() - GAPS_MAX - 1..]));
+        gaps.merge(Gaps::among(&terms), 256);
+        assert_eq!(gaps, Gaps::among(&terms[terms.len() - 257..]));
     }
 }

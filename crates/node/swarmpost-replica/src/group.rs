@@ -131,7 +131,7 @@ impl ShardCopy {
             peer_checks: peer_check::PeerChecks::new(first_id),
             following: notices::Following::default(),
             departure: leave::Departure::default(),
-            lines: lines::Lines::default(),
+            lines: lines::Lines::new(node),
             repair: repair::Repair::default(),
             trial: None,
             end: None,

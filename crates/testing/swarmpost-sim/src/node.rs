@@ -238,14 +238,16 @@ impl World {
                 Directory::open(node.key.clone(), genesis, disks, random, self.now(id))?.into(),
             ),
             NodeRole::Storage => {
-                let (segment_bytes, reserve_bytes) = (self.layout.segment_bytes, self.layout.reserve_bytes);
+                let crate::Layout { segment_bytes, reserve_bytes, jumps_kept, .. } = self.layout;
                 let (own_disks, index) = (disks.clone(), node.index.clone());
                 let build = move |cx: &mut Context<'_>| {
+                    let real = Settings::new(cx.me, cx.network.map.network_id());
                     let settings = Settings {
+                        jumps_kept: jumps_kept.unwrap_or(real.jumps_kept),
                         segment_bytes,
                         reserve_bytes,
                         ballast_bytes_max: reserve_bytes / 8,
-                        ..Settings::new(cx.me, cx.network.map.network_id())
+                        ..real
                     };
                     Member::with_settings(settings, cx.now, cx.random, &own_disks, index)
                 };

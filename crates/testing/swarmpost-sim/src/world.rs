@@ -38,6 +38,8 @@ pub struct Layout {
     pub policy: Policy,
     /// Small, so that a little mail fills several segments.
     pub segment_bytes: u32,
+    /// How many jumps of its term a member's log remembers, if not as many as a real one.
+    pub jumps_kept: Option<usize>,
     /// The free space below which a member calls its disk full.
     pub reserve_bytes: u64,
     /// One way between nodes.
@@ -59,6 +61,7 @@ impl Default for Layout {
             shards: 1,
             policy: Policy::default(),
             segment_bytes: 4096,
+            jumps_kept: None,
             reserve_bytes: 64 * 1024,
             node_delay: Duration::from_micros(100)..Duration::from_millis(2),
             link_delay: Duration::from_millis(5)..Duration::from_millis(20),

@@ -120,7 +120,7 @@ impl ShardCopy {
 
     /// A log that began with the leader's snapshot has seen none of the gaps before it.
     pub(super) fn on_gaps(&mut self, from: NodeId, term: u64, mut gaps: Gaps) {
-        gaps.merge(self.disk.recorded.gaps.clone());
+        gaps.merge(self.disk.recorded.gaps.clone(), self.lines.jumps_kept);
         let is_from_leader = term == self.raft.term && self.leader() == Some(from);
         // A record that cannot be written would hold up the compaction that frees the disk.
         if is_from_leader && gaps != self.disk.recorded.gaps && !self.disk.is_refusing {

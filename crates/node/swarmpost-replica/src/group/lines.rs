@@ -13,8 +13,8 @@ use crate::node::Node;
 use crate::wire::{Append, Ballot, Body, Canvass, Heartbeat, Note, Position};
 
 /// A copy that is opened again or refilled draws another nonce, so nothing here outlives the log that it is about.
-#[derive(Default)]
 pub struct Lines {
+    pub jumps_kept: usize,
     /// The peer's nonce and this copy's, when that peer was last shown the line.
     shown: BTreeMap<NodeId, (u64, u64)>,
     /// The nonce of each peer that has shown another line.
@@ -22,6 +22,10 @@ pub struct Lines {
 }
 
 impl Lines {
+    pub fn new(node: &Node) -> Self {
+        Self { jumps_kept: node.settings.jumps_kept, shown: BTreeMap::new(), others: BTreeMap::new() }
+    }
+
     /// What was sent to `peer` may not have arrived.
     pub fn show_again(&mut self, peer: NodeId) {
         self.shown.remove(&peer);
@@ -37,7 +41,7 @@ impl ShardCopy {
                 second.filter(|index| *index <= through && !self.disk.recorded.marks.has(term))
                 && let Ok([entry]) = self.entries(index, index, 0).as_deref()
             {
-                self.disk.record().marks.merge(Marks::of(term, &entry.data));
+                self.disk.record().marks.merge(Marks::of(term, &entry.data), self.lines.jumps_kept);
             }
         }
     }
@@ -74,7 +78,7 @@ impl ShardCopy {
         }
         self.lines.others.remove(&from);
         // A log that began with the leader's snapshot has seen none of the jumps before it.
-        marks.merge(own.marks.clone());
+        marks.merge(own.marks.clone(), self.lines.jumps_kept);
         if self.leader() == Some(from) && marks != own.marks && !self.disk.is_refusing {
             self.disk.record().marks = marks;
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
 
+use super::lines::Lines;
 use super::{End, ShardCopy};
 use crate::gaps::{Gaps, Marks};
 use crate::incarnations::{Incarnation, Incarnations, Process};
@@ -322,7 +323,7 @@ impl ShardCopy {
             // An incarnation follows every jump of the term, so the gap costs no write of its own.
             let gaps = Gaps::among(&self.log().terms_through(incarnations.through));
             self.mark_jumps(&gaps, incarnations.through);
-            self.disk.record().gaps.merge(gaps);
+            self.disk.record().gaps.merge(gaps, self.lines.jumps_kept);
             self.disk.record().incarnations = incarnations;
         }
     }
@@ -348,7 +349,7 @@ impl ShardCopy {
         self.raft.raft_log.restore(restored);
         self.raft.raft_log.stable_snap(index);
         *self.disk.record() = recorded;
-        self.lines = Default::default();
+        self.lines = Lines::new(node);
         self.disk.unscan(1);
         self.disk.scanned = index;
         self.await_sync(ticket);

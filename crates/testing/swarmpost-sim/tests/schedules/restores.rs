@@ -223,13 +223,6 @@ fn members_that_have_run_since_a_restore_get_past_a_lost_futures_tombstone_with_
 }
 
 #[test]
-#[should_panic(expected = "for a leader")]
-fn open_k20_members_get_past_a_lost_futures_tombstone_though_no_new_history_was_begun() {
-    let (mut world, _) = suspects_with_a_lost_tombstone(false);
-    world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
-}
-
-#[test]
 fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing() {
     let (mut world, leaver) = suspects_with_a_lost_tombstone(false);
     world.run(seconds(20));
@@ -365,12 +358,15 @@ fn restored_from_before_an_accepted_loss(is_alone: bool) -> (World, Mailbox, Nod
     (world, mailbox, founder, future)
 }
 
-/// After so many power cuts, a log has forgotten the gap that the restored members' term falls in.
-const FORGETFUL: u32 = 264;
+/// A count of power cuts, and how many jumps a log remembers.
+type Cuts = (u32, Option<usize>);
+const FEW: Cuts = (8, None);
+/// The log has then forgotten the gap that the restored members' term falls in.
+const FORGETFUL: Cuts = (40, Some(32));
 
 #[test]
 fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
-    for power_cuts in [8, 40, FORGETFUL] {
+    for power_cuts in [FEW, FORGETFUL] {
         assert_compacted_future_wins_no_election(
             &[(true, false), (true, true), (false, false)],
             power_cuts,
@@ -381,12 +377,12 @@ fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
 
 #[test]
 fn a_later_disk_costs_no_mail_at_a_power_cut_though_no_new_history_was_begun() {
-    assert_compacted_future_wins_no_election(&[(false, true)], 8, false);
+    assert_compacted_future_wins_no_election(&[(false, true)], FEW, false);
 }
 
 #[test]
 fn a_later_disk_that_was_filled_from_a_snapshot_costs_no_mail_without_a_new_history() {
-    assert_compacted_future_wins_no_election(&[(false, true)], 8, true);
+    assert_compacted_future_wins_no_election(&[(false, true)], FEW, true);
 }
 
 #[test]
@@ -408,10 +404,10 @@ fn a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_ne
 
 #[test]
 fn members_get_past_a_later_disk_that_has_been_through_forty_power_cuts_with_no_command() {
-    assert_compacted_future_wins_no_election(&[(false, true)], 40, false);
+    assert_compacted_future_wins_no_election(&[(false, true)], (40, None), false);
 }
 
-fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: u32, is_refilled: bool) {
+fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: Cuts, is_refilled: bool) {
     for &(is_announced, all_reboot) in cases {
         let (mut world, mailbox, late, future) = restored_from_before_a_compaction(power_cuts, is_refilled);
         if is_announced {
@@ -422,8 +418,12 @@ fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: 
 }
 
 /// Also returns a member, and its disk from the future that the restore gave up.
-fn restored_from_before_a_compaction(power_cuts: u32, is_refilled: bool) -> (World, Mailbox, NodeId, Backup) {
-    let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
+fn restored_from_before_a_compaction(
+    (power_cuts, jumps_kept): Cuts,
+    is_refilled: bool,
+) -> (World, Mailbox, NodeId, Backup) {
+    let (mut world, mailbox, members @ [late, ..]) =
+        swarm_in::<5>(Layout { jumps_kept, ..Layout::default() });
     let backup = world.backup_everything();
     // Each power cut takes the term further than the one after the restore will.
     for _ in 0..power_cuts {

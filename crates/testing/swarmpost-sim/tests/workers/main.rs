@@ -7,6 +7,7 @@ mod newest;
 mod outbox;
 mod reaching;
 mod rough_links;
+mod site_fire;
 mod spread;
 mod storms;
 
