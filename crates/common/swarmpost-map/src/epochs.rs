@@ -7,12 +7,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::ShardId;
 
-use crate::{Column, Map, Roster};
+use crate::{Column, Map, Network, Roster};
 
 /// In the map, by shard.
 const EPOCHS: Column<Epochs> = Column::new(16);
 /// In the roster.
 const TIME: Column<ServedTime> = Column::new(16);
+/// In the roster, by shard: a sender has claimed a loss there.
+const CLAIMED: Column<()> = Column::new(17);
 
 /// The most epochs that a shard lists.
 const EPOCHS_MAX: usize = 32;
@@ -183,6 +185,17 @@ impl Epochs {
         }
     }
 
+    /// Whether a true stub could now show a loss that nobody knows of, and fail to prove it.
+    ///
+    /// The shard's first key was then drawn at a cold start, which may have been from a backup by an earlier release.
+    pub fn may_hide_a_loss(&self, now: ServedTime) -> bool {
+        self.before == EpochName::default()
+            && self.last_loss().is_none()
+            && self.listed.first().is_some_and(|first| {
+                first.kept == Kept::default() && now.since(first.began).as_secs() < self.life_seconds.into()
+            })
+    }
+
     /// Notes that a sender has shown a loss.
     pub fn note_proof(&mut self) {
         self.listed.last_mut().into_iter().for_each(|epoch| epoch.loss = Some(LossKind::Proven));
@@ -224,7 +237,20 @@ impl Map {
     }
 }
 
+impl Network {
+    /// The shards in which a sender has claimed a loss that can be neither proved nor ruled out.
+    pub fn claimed_losses(&self) -> Vec<ShardId> {
+        let claimed = self.roster.annex.rows(CLAIMED).map(|(shard, ())| ShardId(shard as u32));
+        claimed.filter(|shard| self.map.epochs(*shard).may_hide_a_loss(self.roster.time())).collect()
+    }
+}
+
 impl Roster {
+    /// Notes that a sender has claimed a loss in `shard`.
+    pub fn note_claimed_loss(&mut self, shard: ShardId) {
+        self.annex.set(CLAIMED, shard.0.into(), &());
+    }
+
     /// The time, at most one [`time_step`] ago.
     pub fn time(&self) -> ServedTime {
         self.annex.get(TIME, 0).unwrap_or_default()
@@ -299,6 +325,21 @@ mod tests {
     fn an_epoch_that_was_crowded_out_causes_a_resend_but_no_alarm() {
         let epochs = epochs(&Vec::from_iter((1..50).map(|n| (n, 10, 0))));
         assert!(epochs.has_lost(saved(2, 5, 0)) && !epochs.is_news_of_loss(saved(2, 5, 0)));
+    }
+
+    #[test]
+    fn a_claim_counts_only_while_a_first_key_from_a_cold_start_may_hide_the_loss() {
+        assert!(
+            !Epochs::default().may_hide_a_loss(ServedTime(0))
+                && !epochs(&[(1, 0, 0)]).may_hide_a_loss(ServedTime(0))
+        );
+        let mut keyless = epochs(&[(1, 0, 0), (2, 50, 1)]);
+        keyless.listed[0].kept = Kept::default();
+        assert!(
+            keyless.may_hide_a_loss(ServedTime(14 * DAY)) && !keyless.may_hide_a_loss(ServedTime(16 * DAY))
+        );
+        keyless.note_proof();
+        assert!(!keyless.may_hide_a_loss(ServedTime(DAY)));
     }
 
     #[test]

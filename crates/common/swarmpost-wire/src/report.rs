@@ -95,6 +95,8 @@ pub enum Control {
     ReachedIn(BTreeMap<ShardId, (Reached, EpochName)>),
     /// From a guard, ahead of a report, while its map lacks this.
     WebKey(WebKey),
+    /// From a storage node, ahead of a report: the shards that it leads in which a sender claims a loss, with no proof.
+    ClaimedLosses(Vec<ShardId>),
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

@@ -527,6 +527,10 @@ impl<R: Role> Agent<R> {
                 send(out, to, &Control::Overloaded);
             }
             self.unpublished_web_key().into_iter().for_each(|key| send(out, to, &Control::WebKey(key)));
+            let claimed = self.role.as_ref().map(|role| role.claimed_losses(now)).unwrap_or_default();
+            if !claimed.is_empty() {
+                send(out, to, &Control::ClaimedLosses(claimed));
+            }
             send(out, to, &Control::Report(Box::new(report)));
             let round_trips = self.soundings.report(now.moment);
             if !round_trips.is_empty() {

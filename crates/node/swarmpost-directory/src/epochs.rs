@@ -1,6 +1,7 @@
 //! Publishing shards' epochs, and keeping the time by which senders judge them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_map::{Epochs, ServedTime, time_step};
@@ -14,6 +15,7 @@ const FEATURE_LEVEL_MIN: u32 = 2;
 #[derive(Default)]
 pub(crate) struct EpochNews {
     heard: BTreeMap<(ShardId, NodeId), Epochs>,
+    claimed: BTreeSet<(ShardId, NodeId)>,
     /// Since the roster's time last advanced.
     served: Duration,
     all_served_at: Option<Moment>,
@@ -25,6 +27,11 @@ impl EpochNews {
         self.heard.extend(known.map(|(shard, epochs)| ((shard, from), epochs)));
     }
 
+    pub fn hear_claims(&mut self, from: NodeId, shards: Vec<ShardId>, shard_count: u32) {
+        self.claimed
+            .extend(shards.into_iter().filter(|shard| shard.0 < shard_count).map(|shard| (shard, from)));
+    }
+
     pub fn publish(&mut self, now: Now, Draft { map, roster, .. }: &mut Draft, fleet: &Fleet) {
         let leader = |shard: ShardId| fleet.view(shard, roster.shards.get(shard.0 as usize)?).leader;
         for ((shard, from), epochs) in std::mem::take(&mut self.heard) {
@@ -32,12 +39,17 @@ impl EpochNews {
                 map.set_epochs(shard, &epochs);
             }
         }
+        let mut claimed = std::mem::take(&mut self.claimed);
+        claimed.retain(|&(shard, from)| {
+            leader(shard) == Some(from) && map.epochs(shard).may_hide_a_loss(roster.time())
+        });
         // Mail does not age in a shard that cannot be read.
         let is_served = roster.policy.feature_level >= FEATURE_LEVEL_MIN
             && (0..)
                 .map(ShardId)
                 .zip(&roster.shards)
                 .all(|(shard, plan)| plan.founder.is_none() && leader(shard).is_some());
+        claimed.into_iter().for_each(|(shard, _)| roster.note_claimed_loss(shard));
         let before = std::mem::replace(&mut self.all_served_at, is_served.then_some(now.running));
         self.served += before.filter(|_| is_served).map_or(Duration::ZERO, |before| now.running - before);
         if self.served >= time_step(roster.policy.retention) {

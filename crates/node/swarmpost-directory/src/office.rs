@@ -163,6 +163,10 @@ impl Office {
         self.has_news = true;
     }
 
+    pub fn hear_claims(&mut self, from: NodeId, shards: Vec<ShardId>, state: &State) {
+        self.epochs.hear_claims(from, shards, state.ledger.shard_count);
+    }
+
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
         self.overloaded.insert(node, now);
     }

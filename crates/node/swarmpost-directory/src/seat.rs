@@ -154,6 +154,7 @@ impl Seat {
                 office.hear(cx, from, *report, &self.state, &mut self.updates);
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
+            Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),

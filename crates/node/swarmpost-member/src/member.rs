@@ -453,6 +453,11 @@ impl Role for Member {
         lacking.map(|(shard, _)| *shard).collect()
     }
 
+    fn claimed_losses(&self, now: Now) -> Vec<ShardId> {
+        let leaders = self.shards.held.iter().filter_map(|(&id, shard)| Some((id, shard.leader.as_ref()?)));
+        leaders.filter(|(_, leader)| leader.has_claim_of_loss(now.moment)).map(|(id, _)| id).collect()
+    }
+
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {
         let led = self.shards.held.iter().filter_map(|(&id, shard)| {
             let Lead::Here { start, .. } = shard.lead? else { return None };

@@ -46,6 +46,10 @@ pub trait Role {
     fn unpublished_epochs(&self, _map: &Map) -> BTreeMap<ShardId, Epochs> {
         BTreeMap::new()
     }
+    /// The shards that it leads in which a sender has lately claimed a loss, with no proof.
+    fn claimed_losses(&self, _now: Now) -> Vec<ShardId> {
+        Vec::new()
+    }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.

@@ -70,10 +70,19 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
     is_seen_in(session, status, network).await
 }
 
-/// Adds that, and any loss that a sender has proved.
+/// Adds that, and any loss that a sender has proved or claims.
 pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut Findings) {
     let Some(network) = informed_network(session, status).await else { return };
     let shards = network.map.proven_losses(network.roster.time());
+    // A worker could invent this, so it does not change the verdict.
+    if let claimed @ [_, ..] = &network.claimed_losses()[..] {
+        let message = format!(
+            "a sender says that saved mail was lost in {}, and cannot prove it. \
+             If every node was restored from a backup by an earlier release, run `swarmpost network new-history`",
+            words::some(claimed)
+        );
+        findings.add(Verdict::Healthy, "claimed_loss", message);
+    }
     if is_seen_in(session, status, network).await {
         findings.add_restore();
     }

@@ -1,14 +1,16 @@
 //! The leader's part in custody: beginning epochs, giving stubs, and judging those that come back.
 
+use std::time::Duration;
+
 use rand::RngExt;
-use swarmpost_base::Extras;
+use swarmpost_base::{Extras, Moment};
 use swarmpost_map::{Epoch, EpochName, Kept, LossKind, SavedAt, ServedTime};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::custody::{CHECKED, EPOCHS, LOST, STUB, Stub};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
 
-use super::Desk;
+use super::{Desk, Leader};
 use crate::command::Command;
 use crate::custody::{Custody, FEATURE_LEVEL_MIN};
 use crate::ledger::Fault;
@@ -17,6 +19,8 @@ const SPENT_MAX: usize = 64;
 /// How many declared losses a restore may have undone, for a stub from after them to prove it.
 const UNDONE_LOSSES_MAX: usize = 8;
 const LASTING_BYTES: usize = 16;
+/// A restored directory may sign nothing for half of this.
+const CLAIM_TOLD_FOR: Duration = Duration::from_hours(1);
 
 /// The part of a shard's key that no loss changes.
 pub(super) fn lasting_key(custody: &Custody) -> &[u8] {
@@ -32,6 +36,13 @@ fn next_key(key: &[u8; 32]) -> [u8; 32] {
 fn is_since_last_declared_loss(stub: &Stub, custody: &Custody) -> bool {
     let keys = std::iter::successors(Some(custody.stub_key), |key| Some(next_key(key)));
     keys.take(1 + UNDONE_LOSSES_MAX).any(|key| stub.is_made_with(&key))
+}
+
+impl Leader {
+    /// Whether the directory should hear that a sender claims a loss.
+    pub fn has_claim_of_loss(&self, now: Moment) -> bool {
+        self.draft.loss_claimed_at.is_some_and(|at| now - at < CLAIM_TOLD_FOR)
+    }
 }
 
 impl Desk<'_> {
@@ -114,6 +125,10 @@ impl Desk<'_> {
                 && is_since_last_declared_loss(stub, custody)
         };
         let Some((custody, stub)) = self.custody().zip(extras.get(LOST)).filter(is_proof) else {
+            let both = self.custody().zip(extras.get(LOST));
+            if both.is_some_and(|(custody, stub)| custody.epochs.has_lost(stub.saved)) {
+                self.leader.draft.loss_claimed_at = Some(self.now.moment);
+            }
             return Ok(());
         };
         tracing::warn!(shard = %self.shard, "a sender has proved that saved mail was lost");

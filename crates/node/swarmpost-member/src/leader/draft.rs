@@ -18,6 +18,8 @@ pub struct Draft {
     pub rules: Option<Rules>,
     /// Likewise.
     pub custody: Option<Custody>,
+    /// When a sender last showed a stub of lost mail that is older than the shard's key.
+    pub loss_claimed_at: Option<swarmpost_base::Moment>,
     /// The log index of the newest mail proposed in this term.
     pub last_mail: u64,
     /// The furthest expiry proposed in this term.
