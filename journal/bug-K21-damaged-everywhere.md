@@ -14,7 +14,18 @@ Rebuilding the entry from those files was not tried, and would help only with he
 Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it.
 
 `accept-loss` now [gives such an entry up](bug-N654-backup-unpacked-over-the-folder.md), and the refill ends. At first nothing did so unasked, since a member that was declared lost may still come back with it.
-With [custody](custody.md) such a member hands the entry over, and its sender resends it. So the directory now takes those steps itself, after `replace_after`.
+With [custody](custody.md) such a member hands the entry over, and its sender resends it. So for a while the directory took those steps itself, after `replace_after`.
 That stops the shard for a whole copy, and tells all its readers of a loss. A numbered blank, committed through the log, would do neither. It was not built: only an index knows the entry's mailbox and number, and every index may need that very replay.
 
-**Tests.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_that_blocks_a_refill_is_given_up_unasked_…` needs no command. `open_k21_…` asks for a refill with no new history, and is expected to fail.
+**Giving up unasked was wrong,** and is undone. It broke 0.4.0's promise that only the owner or the operator ends mail early, and custody did not make up for that:
+
+- A refill is usually for a member that is declared lost, and that disk may have the entry. The directory passed over just those members.
+- A hand-over brings back only mail, in a new place, and a post only while its record is in force. A blanked drop or record is not handed over.
+- The epoch said that the operator had declared the loss, so the status said nothing.
+
+Going on only while every storage node runs was rejected on paper. Only the operator knows of a backup, and a shard whose refill waits still takes and serves mail.
+
+**The last sound copy was deleted.** That review found another way to lose the entry. A swarm of six drops a lost member, since five voters remain. When it returned, it heard that the others held the log, and deleted its own.
+A voter with damage now tells a former member that it does not hold the log, and asks it for the entry. Damage that nobody has met yet cannot hold it back.
+
+**Tests.** `a_member_that_was_left_out_gives_the_last_sound_copy_…` failed before that. `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_is_never_given_up_unasked_…` holds the promise, and `damage_that_the_operator_gives_up_…` shows custody after it. `open_k21_…` asks for a refill with no new history, and is expected to fail.

@@ -37,7 +37,7 @@ The new timing also exposed an old fault. A follower on TCP whose guard hung bet
 
 - Where sites are not named, a swarm may lie wholly in the cut-off site. Its workers leave too, and then wait like those outside.
 - A middle that is cut off from only some swarms still says that they are out. A follower of one can lose a round or two to it, after an outage of that swarm.
-- The lab's `site-fire` has not been run with this.
+- The lab's `site-fire` has not been run with this, only [the simulator's likeness of it](site-failures.md#the-slow-and-the-cut-off-site-again).
 
 ## One state and one prober for each obstacle
 

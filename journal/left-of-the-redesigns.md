@@ -10,7 +10,7 @@ The README lists the known bugs. This lists what was planned and is not built, o
 | Files | Lepton builds a whole scan in memory, inside its library. Positions in saved e-mail, xz, bzip2 and zstd | No geotagged sample came from Microsoft Office itself |
 | [Groups](group-merge.md) | K36 and K40, and the rest of K35. The code has 9,250 lines, against a target of 8,000 | 1,100 new seeds ran, of 25,000. One of four reduced runs of the teams' load left a post held |
 | [Account state](account-state.md) | `Tx::identity()` still hands out all keys | Mirrors cut the room for records to a third. What [waiting for the list](shared-blocks.md) costs a catch-up |
-| [Sites](site-failures.md) | The directory's spread is only reported. Repair does not yield to mail on the wire. Two failures wait for a person | The targets for slow and cut-off sites were missed before [workers left hampered guards](hampered-guards.md), and not run since. Resends in those runs were not counted |
+| [Sites](site-failures.md) | Repair does not yield to mail on the wire. Two failures wait for a person | The lab's `site-fire` since [workers left hampered guards](hampered-guards.md). In the simulator, a slow site still triples the p99 send wait |
 | Links | One state and one prober for each obstacle. K44 to K46 | A relay's pings after losing a peer, at 2,000 nodes. Two flood tests now spend 0.99 MB of their 1 MB |
 | [CI](ci.md) | Type checks of the single scripts. Other tests still [judge few seeds](limits-and-luck.md) | The new teeth ran as switches in one build, and not by `teeth/run`. Four mended ones have not run since. `cargo deny`, and the unit under a real systemd. Many new Rust tests were not seen to fail first |
 

@@ -72,3 +72,18 @@ The last row misses the target of 15 s over calm. The run with three sites had n
 
 Each node works out from the map how many leaders in its site are filling members in each other one, and takes that share of one budget. It needs no messages. Backing off on queueing delay would need no setting,
 but neither the lab nor the simulator limits the bandwidth between nodes, so it could not be measured, and was not built. Only the budget's arithmetic is tested.
+
+## The slow and the cut-off site again
+
+Since then [workers leave hampered guards](hampered-guards.md). `rehearse` plays no faults of sites, so the simulator's `tests/workers/site_fire.rs` does: 40 workers on `mobile` send 20 texts a second, and ten on `geo` return to 800 each, two seconds before the strike.
+Each figure is one seed, of 600 sends in the 30 s of the strike. The slow site has 900 ms more round trip but **no loss**, which the simulator's links between nodes lack, and CPU takes no time. So these do not replace the lab's figures.
+
+| in seconds: calm; slow; cut off | 3 sites | 5 | 8 |
+|---|---|---|---|
+| p99 send wait | 1.05; **3.05**; 5.0 | 1.05; **3.1**; 3.0 | 1.0; **3.15**; 2.85 |
+| longest send wait | 1.25; 4.4; 6.7 | 1.15; 3.55; 5.9 | 1.2; 4.35; 5.75 |
+| last catch-up | 8.35; 11.35; 13.1 | 8.0; 13.05; 14.85 | 8.1; 10.1; 11.9 |
+| saved messages sent again | 0 | 0 | 0 |
+
+Sends within 10 s and catch-ups within 15 s of calm are met. **A slow site's p99 within twice the usual is missed.** The median is unchanged, so we take the tail for the sends of the three seconds before the site is marked; that was not checked.
+No shard began an epoch, and without one no device sends saved mail again. Retries of unanswered sends were not counted.

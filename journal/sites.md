@@ -18,7 +18,7 @@ A host gives a swarm one node and a site two, so the number of swarms that some 
 | Mending | Plan the end at once, as for growth: every swarm copies at once | An eighth of the swarms at a time, by trades that lower the sum of squared excesses. 48 gathered swarms took 29 steps and 2,712 copies; the least possible is 2,304 |
 | A card names another site than its host's | Follow the card | Refuse it. A change of address would otherwise undo `set-site` from a stale `node.toml` |
 | Duties | The one that is rarest in the site: on paper, A, B, C, A, B, C can leave a duty with one host | Sort a batch by site, and deal in turn |
-| The directory | Let only a balanced subset vote | Not built. The operator places five nodes, and the status names a site that holds half |
+| The directory | Let only a balanced subset vote | [Built later](directory-over-sites.md). At first the status only named a site that held half |
 
 ## Without sites
 

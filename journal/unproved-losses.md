@@ -22,7 +22,7 @@ which show whether it was taken. If not, the posts wait for `network new-history
 
 ## What is left
 
-- The operator learns of the loss only from that worker.
+- The status shows the operator only [a claim](claimed-losses.md).
 - If the old backup already has a declared loss, the shard's first epoch tells of that one. The device takes it for the new loss, and does not hold its posts. Keeping the era with each stub would tell them apart.
 - A refused proof also ends the hold if the shard lists any earlier loss. A stub that a declared loss covers looks the same after a reboot, and would stop groups for nothing.
 - A group that the device first hears of after the loss is not held.
