@@ -69,6 +69,7 @@ One file for each decision: the problem, the options that were tried with their 
 
 - [Custody: the nodes' half](custody.md)
 - [A loss that a device sees and cannot prove](unproved-losses.md)
+- [Telling the operator of a loss that nobody can prove](claimed-losses.md)
 - [The phases of an accepted loss](sealed-logs.md)
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The store](store.md)
@@ -96,6 +97,7 @@ One file for each decision: the problem, the options that were tried with their 
 
 - [Planning the end state, and pacing only the way there](placement.md)
 - [Placement over sites](sites.md)
+- [Spreading the directory over sites](directory-over-sites.md)
 - [Going on by itself when a site fails](site-failures.md)
 - [How many shards a new network gets](shard-count.md)
 - [Signing the result, and cutting updates from stamps](map-updates.md)
@@ -143,11 +145,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Partly fixed
 
-- [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
-- [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
-- [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
 - [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
@@ -175,6 +174,9 @@ Each entry argues why the rest is a limit.
 
 ### Fixed
 
+- [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
+- [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
+- [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [K42: strangers' text had no disk budget, and files were delivered untried](bug-K42-strangers-text-has-no-budget.md)
 - [K47: expired notices were told as messages](bug-K47-notices-told-as-messages.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](bug-N1102-dead-nodes-delay-links.md)

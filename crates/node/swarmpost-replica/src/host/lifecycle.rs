@@ -37,7 +37,7 @@ pub enum Found {
     Foreign(String),
     Copy {
         log: Box<Log>,
-        recorded: Recorded,
+        recorded: Box<Recorded>,
         is_unnamed: bool,
     },
 }
@@ -365,7 +365,7 @@ impl Replicas {
                         (false, true) => ShardCopy::rewrite,
                         (false, false) => |_: &mut ShardCopy, _: &mut Node| (),
                     };
-                    self.run(*log, recorded, prepare);
+                    self.run(*log, *recorded, prepare);
                     // A full disk could never show it, and is reported as what it is.
                     if self.node.peers.disk_full {
                         self.failures.remove(&id);
@@ -422,9 +422,11 @@ pub fn look_in_folder(
     }
     let Some(log) = Log::open(disk, folder, log_config(settings))? else { return Ok(Found::Nothing) };
     Ok(match read(&log.hard_state().extra, true)? {
-        Ok(recorded) => {
-            Found::Copy { log: Box::new(log), recorded, is_unnamed: Recorded::is_unnamed(&label) }
-        }
+        Ok(recorded) => Found::Copy {
+            log: Box::new(log),
+            recorded: Box::new(recorded),
+            is_unnamed: Recorded::is_unnamed(&label),
+        },
         Err(reason) => Found::Foreign(reason),
     })
 }
