@@ -11,7 +11,7 @@ use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use swarmpost_base::SigningKey;
 use swarmpost_map::WebKey;
-use swarmpost_streams::certificate::{Point, certificate, day_at};
+use swarmpost_streams::certificate::{Point, TIMELESS_DAY, certificate, day_at};
 use zeroize::Zeroizing;
 
 use crate::tls::{HTTP_3, NoClock, PROVIDER};
@@ -50,6 +50,11 @@ impl WebIdentity {
     /// What the map carries.
     pub fn public(&self) -> WebKey {
         WebKey { tag: 2 | self.point[64] & 1, x: self.point[1..33].try_into().expect("32 bytes") }
+    }
+
+    /// What it shows by WebRTC.
+    pub fn timeless_certificate(&self) -> Vec<u8> {
+        certificate(&self.point, TIMELESS_DAY)
     }
 
     /// For WebTransport. A browser that lacks the hybrid key exchange would otherwise use WebRTC, which lacks it too.

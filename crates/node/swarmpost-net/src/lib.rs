@@ -12,6 +12,7 @@ mod listener;
 mod lobby;
 mod nap;
 mod peer;
+mod rtc;
 mod stalls;
 mod tcp;
 mod udp;

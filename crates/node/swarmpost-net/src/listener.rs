@@ -12,9 +12,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::lobby::Lobby;
+use crate::rtc::{self, RtcStream};
 use crate::tcp::Tcp;
 use crate::tls::{self, Identity, Purpose};
-use crate::{Calls, PeerLinks, WorkerLinks, peer, violation};
+use crate::{Calls, PeerLinks, WebIdentity, WorkerLinks, peer, violation};
 
 const BACKLOG: u32 = 4096;
 /// The wait after `accept` fails, as it does when file handles run out.
@@ -56,7 +57,8 @@ impl Listener {
             .chain(services.calls.is_some().then_some(Purpose::Call))
             .map(|purpose| (purpose, identity.server_config(purpose)))
             .collect();
-        let door = Arc::new(Door { offers, services });
+        let rtc = services.workers.is_some().then(|| Arc::new(rtc::Settings::new(&WebIdentity::new(&key))));
+        let door = Arc::new(Door { offers, rtc, services });
         let lobby = Lobby::new(greetings_max);
         loop {
             match self.0.accept().await {
@@ -76,12 +78,22 @@ impl Listener {
 
 struct Door {
     offers: Vec<(Purpose, Arc<ServerConfig>)>,
+    rtc: Option<Arc<rtc::Settings>>,
     services: Services,
 }
 
 impl Door {
     async fn greet(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        if let Some((workers, settings)) = self.services.workers.as_ref().zip(self.rtc.as_ref()) {
+            let mut first = [!rtc::FIRST_BYTE];
+            stream.peek(&mut first).await?;
+            if first == [rtc::FIRST_BYTE] {
+                swarmpost_link::tune_for_bad_links(&stream)?;
+                let from = stream.peer_addr()?;
+                return workers.greet_tcp(from.ip(), RtcStream::new(stream, from, settings.clone())).await;
+            }
+        }
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), Tcp::new(stream)).await?;
         let (purpose, config) = start
             .client_hello()

@@ -17,7 +17,7 @@ use super::handshake::Handshake;
 use super::port::{self, Source};
 use super::round_trip::DOUBTFUL;
 use super::streams::{Streams, Written};
-use super::{Flight, Timer, now, settings};
+use super::{Flight, Timer, now, settings, web_transport};
 use crate::gauge::Gauge;
 use crate::lock;
 use crate::transport::{End, Mux, MuxEvent, Outbox};
@@ -58,6 +58,8 @@ pub struct QuicMux {
     data_sent_at: Option<Instant>,
     /// `None` while no onion is open.
     pulse_at: Option<Instant>,
+    /// Whether a browser has sent data since anything last went that it can see.
+    is_upload_moving: bool,
     failure: Option<ConnectionError>,
 }
 
@@ -90,6 +92,7 @@ impl QuicMux {
             blocked: None,
             timer: Timer::new(),
             pulse_at: None,
+            is_upload_moving: false,
             failure: None,
         }
     }
@@ -177,7 +180,9 @@ impl QuicMux {
                     self.copier.settle_tail(now);
                 }
             }
-            self.pulse_at = None;
+            if !self.streams.is_browser() || has_data || after.datagram > before.datagram {
+                (self.pulse_at, self.is_upload_moving) = (None, false);
+            }
             // Any other failure is like a loss.
             if port::send(&*self.socket, &transmit, bytes).is_err_and(would_block) {
                 let poller = self.socket.clone().create_io_poller();
@@ -236,13 +241,21 @@ impl QuicMux {
     }
 
     /// A worker's pulses hold its NAT open for the guard's. A link with no onion open needs neither.
-    fn pulse(&mut self, now: Instant) -> Option<Instant> {
+    fn pulse(&mut self, cx: &mut Context<'_>, now: Instant) -> Option<Instant> {
         // A follower's timers rest on the round trip, and no pulse measures it. A ping does, and holds the NAT open too.
         let is_doubtful = self.end == End::Worker && self.rtt() > DOUBTFUL;
+        let is_heard =
+            self.pulse_at.is_some_and(|at| at <= now) && std::mem::take(&mut self.is_upload_moving);
         // Pulses must not reassure a worker whose acknowledgments no longer arrive.
-        if self.pulse_at.take_if(|at| *at <= now).is_some() && self.flight.state().is_all_acknowledged() {
+        if self.pulse_at.take_if(|at| *at <= now).is_some()
+            && (is_heard || self.flight.state().is_all_acknowledged())
+        {
             match is_doubtful {
                 true => self.flight.state().round_trip.is_disputed = true,
+                false if self.streams.is_browser() => {
+                    self.connection.datagrams().send(web_transport::PULSE, true).ok();
+                    cx.waker().wake_by_ref();
+                }
                 false => port::send_beside(&*self.socket, &self.connection, PULSE),
             }
         }
@@ -294,6 +307,11 @@ impl Mux for QuicMux {
                     Err(_) => events.push(MuxEvent::Probe),
                 }
             }
+            if self.streams.is_browser() && self.streams.has_unread() {
+                self.is_upload_moving = true;
+                let soon = now + web_transport::UPLOAD_PULSE_GAP;
+                self.pulse_at = Some(self.pulse_at.map_or(soon, |at| at.min(soon)));
+            }
             self.streams.read(&mut self.connection, events);
         }
         if let Some((gauge, seen)) = &mut self.gauge {
@@ -312,7 +330,7 @@ impl Mux for QuicMux {
         }
         self.ping_if_due(now);
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
-        let pulse_at = self.pulse(now);
+        let pulse_at = self.pulse(cx, now);
         let ping_at = self.ping_at(now);
         let ask_at = self.flight.state().ask_at(rtt);
         let copy_at = self.copier.next_at().filter(|at| *at > now);
@@ -332,7 +350,8 @@ impl Mux for QuicMux {
 
     fn probe(&mut self) {
         self.probed_at = Some(now());
-        self.connection.datagrams().send(PROBE, true).ok();
+        let probe = if self.streams.is_browser() { web_transport::PROBE } else { PROBE };
+        self.connection.datagrams().send(probe, true).ok();
     }
 
     fn rtt(&self) -> Duration {

@@ -14,10 +14,11 @@ use quinn::AsyncUdpSocket;
 use quinn_proto::{Connection, Event};
 use swarmpost_wire::link::Rates;
 
+use super::either::is_browser;
 use super::first_rates::FirstRates;
 use super::port::{self, Source};
 use super::settings::FIRST_PACKET_BYTES;
-use super::{Timer, now};
+use super::{Timer, now, web_transport};
 use crate::gauge::Gauge;
 use crate::lock;
 
@@ -96,8 +97,10 @@ impl Handshake<'_> {
     pub async fn run_as_guard(self) -> io::Result<()> {
         let Self { connection, socket, source, timer } = self;
         let (mut flight, mut sent, mut received, mut repeated_at) = (Vec::new(), 0, 0, None::<Instant>);
+        let mut has_greeted = false;
         poll_fn(|cx| {
             source.feed(cx, socket, connection)?;
+            has_greeted = has_greeted || is_browser(connection) && web_transport::greet(connection);
             if is_done(connection)? {
                 return Poll::Ready(Ok(()));
             }

@@ -7,6 +7,7 @@ mod ceiling;
 mod connection;
 mod controller;
 mod copier;
+mod either;
 mod first_rates;
 mod flight;
 mod guard;
@@ -17,6 +18,7 @@ mod settings;
 mod slack;
 mod stall;
 mod streams;
+mod web_transport;
 
 use std::future::poll_fn;
 use std::io;

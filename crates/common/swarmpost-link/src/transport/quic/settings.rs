@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use quinn::AsyncUdpSocket;
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::QuicClientConfig;
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, Connection, ConnectionIdGenerator, Dir, Endpoint, EndpointConfig,
     MtuDiscoveryConfig, RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
@@ -15,8 +15,10 @@ use rand::RngExt;
 use swarmpost_base::{PublicKey, Random, SigningKey};
 use swarmpost_map::Duty;
 
+use super::either::Either;
 use super::flight::Flight;
-use crate::tls::{self, Identity, Purpose};
+use super::web_transport::ONE_WAY_STREAMS;
+use crate::tls::{self, Purpose};
 use crate::transport::{End, SILENCE_MAX, STREAMS_MAX};
 
 /// What every path carries.
@@ -77,7 +79,7 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         // Time alone says what is lost, since any number of packets may pass one. See `Slack`.
         .packet_threshold(u32::MAX)
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
-        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .max_concurrent_uni_streams(VarInt::from_u32(if end == End::Guard { ONE_WAY_STREAMS } else { 0 }))
         .stream_receive_window(stream_window.into())
         .receive_window(receive_window.into())
         .send_window(SEND_BUFFER_BYTES)
@@ -115,8 +117,7 @@ pub fn guard_endpoint(
         .cid_generator(move || Box::new(ids.clone()))
         // A reset also answers a knock, and everyone on a guard that has died knocks at once.
         .min_reset_interval(Duration::ZERO);
-    let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));
-    let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+    let mut server = ServerConfig::with_crypto(Arc::new(Either::new(key)?));
     server
         .max_incoming(HANDSHAKES_QUEUED_MAX)
         .incoming_buffer_size(32 * 1024)

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Buf;
 use quinn_proto::{Connection, Dir, ReadError, StreamEvent, StreamId, VarInt};
 
-use crate::transport::{End, MuxEvent, Outbox, Turn};
+use super::{either, web_transport};
+use crate::transport::{CONTROL_STREAM, End, MuxEvent, Outbox, Turn};
 
 /// The most that is read in one pass, so that one link cannot hold up the thread.
 const READ_BYTES_MAX: usize = 256 * 1024;
@@ -19,6 +20,8 @@ pub struct Streams {
     open: BTreeMap<u64, Stream>,
     numbers: BTreeMap<StreamId, u64>,
     readable: BTreeSet<u64>,
+    /// A browser's first stream, which opens its session. The link's own are numbered after it.
+    request: Option<StreamId>,
 }
 
 struct Stream {
@@ -26,6 +29,8 @@ struct Stream {
     /// Until the other end has acknowledged everything.
     is_sending: bool,
     is_receiving: bool,
+    /// What has yet to come of a browser's header.
+    header: &'static [u8],
 }
 
 /// What one [`Streams::write`] did.
@@ -39,7 +44,17 @@ pub struct Written {
 
 impl Streams {
     pub fn new(end: End) -> Self {
-        Self { end, open: BTreeMap::new(), numbers: BTreeMap::new(), readable: BTreeSet::new() }
+        Self {
+            end,
+            open: BTreeMap::new(),
+            numbers: BTreeMap::new(),
+            readable: BTreeSet::new(),
+            request: None,
+        }
+    }
+
+    pub fn is_browser(&self) -> bool {
+        self.request.is_some()
     }
 
     /// Whether any is open but the control stream.
@@ -55,9 +70,20 @@ impl Streams {
         match event {
             StreamEvent::Opened { .. } => {
                 while let Some(id) = connection.streams().accept(Dir::Bi) {
-                    self.insert(id.index(), id);
-                    self.readable.insert(id.index());
+                    if id.index() == 0 && either::is_browser(connection) {
+                        self.request = Some(id);
+                        web_transport::accept(connection, id);
+                        continue;
+                    }
+                    let number = id.index() - u64::from(self.is_browser());
+                    self.insert(number, id);
+                    self.readable.insert(number);
                 }
+            }
+            StreamEvent::Readable { id } if Some(id) == self.request => {
+                events.extend(
+                    web_transport::has_ended(connection, id).then_some(MuxEvent::End(CONTROL_STREAM)),
+                );
             }
             StreamEvent::Readable { id } => self.readable.extend(self.numbers.get(&id)),
             StreamEvent::Finished { id } => {
@@ -82,12 +108,17 @@ impl Streams {
         while bytes < READ_BYTES_MAX
             && let Some(number) = self.readable.pop_first()
         {
-            let Some(stream) = self.open.get(&number) else { continue };
+            let Some(stream) = self.open.get_mut(&number) else { continue };
             let mut receiver = connection.recv_stream(stream.id);
             let Ok(mut chunks) = receiver.read(true) else { continue };
             let outcome = loop {
                 match chunks.next(usize::MAX) {
-                    Ok(Some(chunk)) => {
+                    Ok(Some(mut chunk)) => {
+                        let start = chunk.bytes.split_to(stream.header.len().min(chunk.bytes.len()));
+                        let Some(rest) = stream.header.strip_prefix(&start[..]) else {
+                            break Err(ReadError::Reset(CANCELLED));
+                        };
+                        stream.header = rest;
                         bytes += chunk.bytes.len();
                         events.push(MuxEvent::Data(number, chunk.bytes));
                         if bytes >= READ_BYTES_MAX {
@@ -168,7 +199,8 @@ impl Streams {
     }
 
     fn insert(&mut self, number: u64, id: StreamId) {
-        self.open.insert(number, Stream { id, is_sending: true, is_receiving: true });
+        let header = if self.is_browser() { web_transport::STREAM_HEADER } else { &[] };
+        self.open.insert(number, Stream { id, is_sending: true, is_receiving: true, header });
         self.numbers.insert(id, number);
     }
 

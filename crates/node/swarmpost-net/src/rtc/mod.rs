@@ -1,0 +1,133 @@
+//! A browser's WebRTC data channel over TCP, as a stream of bytes. It then carries slices, as TLS does.
+
+mod channel;
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::frame;
+use channel::Channel;
+pub use channel::Settings;
+
+/// The high byte of the length of a browser's first packet. TLS begins with 22.
+pub const FIRST_BYTE: u8 = 0;
+/// The socket is not read while this much waits for the link, or for the socket.
+const WAITING_BYTES_MAX: usize = 32 * 1024;
+const READ_BYTES: usize = 4096;
+/// The most reads in one pass, so that one link cannot hold up the thread.
+const READS_MAX: usize = 16;
+
+pub struct RtcStream<S> {
+    socket: S,
+    channel: Channel,
+    timer: Pin<Box<Sleep>>,
+    /// Held back until what came before it has been read.
+    failure: Option<io::ErrorKind>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> RtcStream<S> {
+    pub fn new(socket: S, from: SocketAddr, settings: Arc<Settings>) -> Self {
+        let timer = Box::pin(sleep(Duration::ZERO));
+        Self { socket, channel: Channel::new(settings, from), timer, failure: None }
+    }
+
+    /// Moves packets both ways, since either direction waits for acknowledgments from the other.
+    fn advance(&mut self, cx: &mut Context<'_>) {
+        if self.failure.is_none() {
+            self.failure = self.try_advance(cx).err().map(|error| error.kind());
+        }
+    }
+
+    fn try_advance(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        let (Self { socket, channel, timer, .. }, now) = (self, Instant::now().into_std());
+        if channel.due_at().is_some_and(|at| at <= now) {
+            channel.send(now)?;
+        }
+        for _ in 0..READS_MAX {
+            if frame::poll_write_all(cx, socket, &mut channel.outgoing)?.is_ready() {
+                channel.outgoing = BytesMut::new();
+            }
+            let mut bytes = [0; READ_BYTES];
+            let mut bytes = ReadBuf::new(&mut bytes);
+            let is_full = channel.outgoing.len().max(channel.incoming.len()) >= WAITING_BYTES_MAX;
+            if is_full || Pin::new(&mut *socket).poll_read(cx, &mut bytes)?.is_pending() {
+                let Some(at) = channel.due_at() else { return Ok(()) };
+                timer.as_mut().reset(at.into());
+                if timer.as_mut().poll(cx).is_pending() {
+                    return Ok(());
+                }
+                break;
+            }
+            if bytes.filled().is_empty() {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            channel.read(now, bytes.filled())?;
+        }
+        cx.waker().wake_by_ref();
+        Ok(())
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncBufRead for RtcStream<S> {
+    fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
+        let this = self.get_mut();
+        if this.channel.incoming.is_empty() {
+            this.channel.incoming = BytesMut::new();
+            this.advance(cx);
+        }
+        match (&this.channel.incoming[..], this.failure) {
+            ([], None) => Poll::Pending,
+            ([], Some(failure)) => Poll::Ready(Err(failure.into())),
+            (bytes, _) => Poll::Ready(Ok(bytes)),
+        }
+    }
+
+    fn consume(mut self: Pin<&mut Self>, count: usize) {
+        self.channel.incoming.advance(count);
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for RtcStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let bytes = ready!(self.as_mut().poll_fill_buf(cx))?;
+        let count = bytes.len().min(into.remaining());
+        into.put_slice(&bytes[..count]);
+        self.consume(count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for RtcStream<S> {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        ready!(self.as_mut().poll_flush(cx))?;
+        Poll::Ready(self.channel.write(Instant::now().into_std(), bytes).map(|()| bytes.len()))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let had = self.channel.incoming.len();
+        self.advance(cx);
+        if self.channel.incoming.len() > had {
+            cx.waker().wake_by_ref();
+        }
+        if let Some(failure) = self.failure {
+            return Poll::Ready(Err(failure.into()));
+        }
+        if self.channel.has_room() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,69 @@
+// The page under test: one engine on the carriers. It asks its server for a call, makes it, and posts the answer.
+
+const { default: init, Rig } = await import(String("/rig/rig.js"));
+const { serveRtc } = await import(String("/js/rtc.js"));
+await init();
+
+/** @type {any} */
+let rig;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let timer;
+let isDue = false;
+const flushes = new MessageChannel();
+flushes.port1.onmessage = () => {
+  isDue = false;
+  clearTimeout(timer);
+  const wait = rig.flush(performance.now());
+  if (wait !== undefined) timer = setTimeout(wake, Math.ceil(wait));
+};
+
+function wake() {
+  if (!isDue) flushes.port2.postMessage(0);
+  isDue = true;
+}
+
+/**
+ * The milliseconds until `isMet`, or null after `seconds`.
+ * @param {() => boolean} isMet
+ * @param {number} seconds
+ */
+async function until(isMet, seconds) {
+  const began = performance.now();
+  while (isDue || !isMet()) {
+    if (performance.now() - began > seconds * 1000) return null;
+    await new Promise((later) => setTimeout(later, 20));
+  }
+  return performance.now() - began;
+}
+
+/** @type {Record<string, (...args: any[]) => unknown>} */
+const calls = {
+  /** @param {{invite: string, without?: string[]}} settings */
+  join({ invite, without = [] }) {
+    without.forEach((name) => Reflect.deleteProperty(globalThis, name));
+    const { port1, port2 } = new MessageChannel();
+    serveRtc(port1);
+    rig = new Rig(invite, port2, wake);
+    return rig.address();
+  },
+  online: (/** @type {boolean} */ online) => rig.set_online(performance.now(), online),
+  /** @type {(to: string, text: string, bytes?: number) => void} */
+  send: (to, text, bytes = 0) => rig.send(to, text, Uint8Array.from({ length: bytes }, () => Math.random() * 256)),
+  synced: (/** @type {number} */ seconds) => until(() => rig.is_synced(), seconds),
+  /** @type {(count: number, seconds: number) => unknown} */
+  has: (count, seconds) => until(() => rig.delivered().length >= count, seconds),
+  delivered: () => rig.delivered(),
+  state: () => ({ isTcp: rig.used_tcp(), obstacle: rig.obstacle(), bytes: rig.received_bytes() }),
+};
+
+for (let answer = {}; ; ) {
+  const [name, ...args] = await (await fetch("/next", { method: "POST", body: JSON.stringify(answer) })).json();
+  try {
+    const value = calls[name](...args);
+    wake();
+    answer = { value: await value };
+  } catch (error) {
+    answer = { error: String(error) };
+  }
+}
+export {};

@@ -1,0 +1,222 @@
+//! One engine's links, without I/O or a clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::{Moment, PublicKey, WallTime};
+use swarmpost_engine::{Input, Output};
+use swarmpost_mail::Event;
+use swarmpost_map::WebKey;
+use swarmpost_streams::{Command, GuardEvent, Session};
+use swarmpost_wire::link::{LinkId, Obstacle, Rates, Target};
+
+use crate::dial::{Dial, Try};
+use crate::line::{LineId, News, Order, Orders, Way};
+use crate::wire::Wire;
+
+/// Two round trips, with their queues.
+const KNOCK_WAIT: Duration = Duration::from_secs(8);
+/// A line that fails sooner than this was refused, and did not time out.
+const REFUSED_WITHIN: Duration = Duration::from_secs(3);
+
+/// Turns an engine's outputs into [`Order`]s, and [`News`] into its inputs.
+#[derive(Default)]
+pub struct Links {
+    open: BTreeMap<LinkId, Link>,
+    /// Each with the name of its answer, and when it is given up.
+    knocks: BTreeMap<LineId, (LinkId, Moment)>,
+    last_way: Option<Way>,
+    orders: Orders,
+    inputs: Vec<(LinkId, Input)>,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+struct Link {
+    state: State,
+    heard_at: Moment,
+    received_bytes: u64,
+    /// What to say if it ends now.
+    obstacle: Obstacle,
+}
+
+enum State {
+    Dialling(Dial),
+    Up(Session<Wire>),
+}
+
+impl Link {
+    fn lines(&self) -> Vec<LineId> {
+        match &self.state {
+            State::Dialling(dial) => dial.tries.iter().map(|it| it.line).collect(),
+            State::Up(session) => vec![session.wire.line],
+        }
+    }
+}
+
+impl Links {
+    /// Takes one of the engine's outputs, or gives it back if it is an event. `web_key` looks a guard up by its identity.
+    pub fn act(
+        &mut self,
+        now: Moment,
+        output: Output,
+        web_key: impl FnOnce(PublicKey) -> Option<WebKey>,
+    ) -> Option<Event> {
+        match output {
+            Output::Dial {
+                link, target: Target::Relay { key, addresses }, hello, tcp, map_start, ..
+            } => {
+                let last = self.last_way.or(tcp.then_some(Way::WebRtc));
+                match web_key(key).and_then(|key| Dial::new(now, (key, &addresses), last, (hello, map_start)))
+                {
+                    Some(dial) => {
+                        let (state, obstacle) = (State::Dialling(dial), Obstacle::Silence);
+                        self.open.insert(link, Link { state, heard_at: now, received_bytes: 0, obstacle });
+                    }
+                    None => self.inputs.push((link, Input::Closed(Obstacle::HungUp))),
+                }
+            }
+            // A browser talks only to a key that it knows beforehand.
+            Output::Dial { link, .. } => self.inputs.push((link, Input::Closed(Obstacle::NoRoute))),
+            // A page has no small UDP packet, and Chromium delays WebTransport after each handshake that fails.
+            Output::Knock { link, target: Target::Relay { addresses, .. }, .. } => {
+                for address in addresses {
+                    self.knocks.insert(self.orders.begin(Order::Knock(address)), (link, now + KNOCK_WAIT));
+                }
+            }
+            Output::Knock { .. } => {}
+            Output::Open { link, stream, onion } => self.obey(link, Command::Open(stream, onion)),
+            Output::Cancel { link, stream } => self.obey(link, Command::Cancel(stream)),
+            Output::Probe { link } => self.obey(link, Command::Probe),
+            Output::Close { link } => drop(self.hang_up(link)),
+            Output::Event(event) => return Some(event),
+        }
+        None
+    }
+
+    /// Takes what the browser says of a line.
+    pub fn hear(&mut self, now: Moment, line: LineId, news: News) {
+        if let Some((id, _)) = self.knocks.remove(&line) {
+            self.inputs.extend((news == News::Heard).then_some((id, Input::Echo)));
+            return self.orders.give(line, Order::Close);
+        }
+        let Some((&id, link)) = self.open.iter_mut().find(|(_, link)| link.lines().contains(&line)) else {
+            return;
+        };
+        if !matches!(news, News::Room | News::Closed) {
+            let bytes = if let News::Data(_, bytes) = &news { bytes.len() as u64 } else { 1 };
+            (link.heard_at, link.received_bytes) = (now, link.received_bytes + bytes);
+            self.received_bytes += bytes;
+        }
+        match &mut link.state {
+            State::Dialling(dial) if matches!(news, News::Up | News::Closed) => {
+                let place = dial.tries.iter().position(|it| it.line == line).expect("the link has this line");
+                let Try { way, began, .. } = dial.tries.remove(place);
+                if news == News::Closed {
+                    if way == Way::WebRtc && now - began < REFUSED_WITHIN {
+                        link.obstacle = Obstacle::HungUp;
+                    }
+                    return self.orders.give(line, Order::Close);
+                }
+                dial.tries.iter().for_each(|loser| self.orders.give(loser.line, Order::Close));
+                let wire = Wire::new(now, line, way, now - began);
+                self.inputs.push((id, Input::Up { rtt: wire.rtt() }));
+                link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
+                (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
+            }
+            State::Dialling(_) => {}
+            State::Up(session) => {
+                let (mut events, mut told) = (Vec::new(), Vec::new());
+                let taken = session.wire.take(now, news, &mut events);
+                let handled = events.into_iter().try_for_each(|event| session.handle(event, &mut told));
+                self.inputs.extend(told.into_iter().map(|event| (id, input(event))));
+                if taken.and(handled).is_err() {
+                    self.fail(id);
+                }
+            }
+        }
+    }
+
+    /// Returns all that the browser should do now, and when to call this again.
+    pub fn orders(&mut self, now: Moment, wall: WallTime) -> (Vec<(LineId, Order)>, Option<Moment>) {
+        for (line, _) in self.knocks.extract_if(.., |_, (_, until)| now >= *until) {
+            self.orders.give(line, Order::Close);
+        }
+        let mut times = Vec::from_iter(self.knocks.values().map(|&(_, until)| until));
+        let mut failed = Vec::new();
+        for (&id, link) in &mut self.open {
+            let next = match &mut link.state {
+                State::Dialling(dial) => dial.advance(now, wall, link.heard_at, &mut self.orders).map(Some),
+                State::Up(session) => session.wire.send(now, &mut self.orders).ok(),
+            };
+            match next {
+                Some(next) => times.extend(next),
+                None => failed.push(id),
+            }
+        }
+        failed.into_iter().for_each(|id| self.fail(id));
+        let orders = std::mem::take(&mut self.orders.all);
+        for (_, order) in &orders {
+            self.sent_bytes += if let Order::Write { bytes, .. } = order { bytes.len() as u64 } else { 0 };
+        }
+        (orders, times.into_iter().min())
+    }
+
+    /// Whether anything has happened that the engine has not been told.
+    pub fn has_inputs(&self) -> bool {
+        !self.inputs.is_empty()
+    }
+
+    /// What has happened, and then how each link stands.
+    pub fn inputs(&mut self, now: Moment) -> Vec<(LinkId, Input)> {
+        let mut inputs = std::mem::take(&mut self.inputs);
+        for (&id, &Link { ref state, heard_at, received_bytes, .. }) in &self.open {
+            let wire = if let State::Up(session) = state { Some(&session.wire) } else { None };
+            let (rtt, tcp) = (wire.map(Wire::rtt), wire.is_some_and(Wire::is_tcp));
+            let (silent_for, rates) = (now - heard_at, Rates::default());
+            inputs.push((id, Input::Status { rtt, silent_for, received_bytes, tcp, rates }));
+        }
+        inputs
+    }
+
+    /// Hangs up on every link, and returns which there were.
+    pub fn close_all(&mut self) -> Vec<LinkId> {
+        let ids = Vec::from_iter(self.open.keys().copied());
+        ids.iter().for_each(|&id| drop(self.hang_up(id)));
+        ids
+    }
+
+    /// Bytes sent and received on streams. A page sees no headers, handshakes or retransmissions.
+    pub fn bytes(&self) -> (u64, u64) {
+        (self.sent_bytes, self.received_bytes)
+    }
+
+    fn obey(&mut self, id: LinkId, command: Command) {
+        if let Some(Link { state: State::Up(session), .. }) = self.open.get_mut(&id) {
+            session.obey(command);
+        }
+    }
+
+    fn hang_up(&mut self, id: LinkId) -> Option<Obstacle> {
+        let link = self.open.remove(&id)?;
+        link.lines().into_iter().for_each(|line| self.orders.give(line, Order::Close));
+        Some(link.obstacle)
+    }
+
+    fn fail(&mut self, id: LinkId) {
+        let obstacle = self.hang_up(id);
+        self.inputs.extend(obstacle.map(|obstacle| (id, Input::Closed(obstacle))));
+    }
+}
+
+fn input(event: GuardEvent) -> Input {
+    match event {
+        GuardEvent::Up { rtt } => Input::Up { rtt },
+        GuardEvent::Notice(notice) => Input::Notice(notice),
+        GuardEvent::Delivered(stream) => Input::Delivered(stream),
+        GuardEvent::Down(stream, down) => Input::Down(stream, down),
+        GuardEvent::MapStart(start) => Input::MapStart(start),
+        GuardEvent::Echo => Input::Echo,
+        GuardEvent::Closed(obstacle) => Input::Closed(obstacle),
+    }
+}
