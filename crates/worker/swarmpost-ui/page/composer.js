@@ -3,6 +3,7 @@
 import { call, changeGroup, post, unqueuedFile } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { isolated, nameOr, size } from "./format.js";
+import { noteOf, setNote, writeNotes } from "./notes.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
 
@@ -14,6 +15,7 @@ import { isolated, nameOr, size } from "./format.js";
  * @property {number} [replaces] The message that it was edited from, which the program keeps until this is sent.
  */
 
+const KEPT_CHARACTERS_MAX = 20_000;
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
 const PHOTO_TYPES = [
@@ -23,6 +25,7 @@ const PHOTO_TYPES = [
 
 const text = find("textarea", "text");
 const file = find("input", "file");
+const camera = find("input", "camera");
 const original = find("input", "original");
 const urgent = find("input", "urgent");
 const send = find("button", "send");
@@ -62,13 +65,19 @@ const originals = new WeakSet();
  */
 const leaving = new Map();
 let lastId = 0;
+/** Stands for the ID of one that the program has taken, and has not been heard from since. */
+const STORED = 0;
 /**
  * What the program holds.
  * @type {Unqueued[]}
  */
 let held = [];
+/** The same, as the last state had it. */
+let listed = held;
 /** Posts go one at a time, so that they are queued in the order written. */
 let posting = Promise.resolve();
+
+const isByFinger = () => matchMedia("(pointer: coarse)").matches;
 
 /** @returns {Draft} */
 function current() {
@@ -82,7 +91,16 @@ function isEmpty(draft) {
 
 /** @param {string} key */
 function draftOf(key) {
-  return key === open?.key ? current() : drafts.get(key);
+  return key === open?.key ? current() : (drafts.get(key) ?? { text: noteOf(key), urgent: false });
+}
+
+/**
+ * A draft's text outlives the page. One that is edited from a held message is kept as that message.
+ * @param {string} key
+ */
+function keepDraft(key) {
+  const draft = draftOf(key);
+  setNote(key, draft.replaces || draft.text.length > KEPT_CHARACTERS_MAX ? "" : draft.text);
 }
 
 /** @param {string} key */
@@ -98,7 +116,7 @@ function unqueuedOf(key) {
  * @returns {(Conversation & {unsent: string | false})[]}
  */
 export function withUnsent(conversations, unqueued) {
-  held = unqueued;
+  if (listed !== unqueued) held = listed = unqueued;
   const keys = new Set(conversations.map(({ key }) => key));
   for (const { key, address = null } of unqueued.filter(({ key }) => !keys.has(key) && !visited.has(key))) {
     const nothing = { name: null, inviter: null, last: null, group: null, unread: 0 };
@@ -124,14 +142,15 @@ export function withUnsent(conversations, unqueued) {
 export function showComposer(conversation, writable) {
   const switched = conversation?.key !== open?.key;
   if (switched && open) drafts.set(open.key, current());
+  const draft = draftOf(conversation?.key ?? "");
   [open, mayWrite] = [conversation, writable];
   if (open) visited.set(open.key, open);
-  if (switched) showDraft(drafts.get(open?.key ?? ""));
+  if (switched) showDraft(draft);
   // What was written before the right to post ended stays within reach, to be copied or cleared.
   composer.hidden = !mayWrite && isEmpty(current());
-  send.disabled = find("button", "attach").disabled = !mayWrite;
+  send.disabled = find("button", "attach").disabled = find("button", "shoot").disabled = !mayWrite;
   // On a phone, focus would cover the messages with the keyboard.
-  if (switched && matchMedia("(pointer: fine)").matches) text.focus();
+  if (switched && !isByFinger()) text.focus();
 }
 
 export function showUnqueued() {
@@ -157,7 +176,11 @@ export function showUnqueued() {
             make("button", { onclick: attempt(() => takeBack(message)) }, "Edit"),
             make("button", { onclick: attempt(() => discard(message)) }, "Discard"),
           )
-        : make("p", { className: "meta" }, message.id < 0 ? "Not stored yet: keep this page open" : "Preparing"),
+        : make(
+            "p",
+            { className: "meta" },
+            message.id < 0 ? "Not stored yet: keep this page open" : message.id === STORED ? "Stored" : "Preparing",
+          ),
     ),
   );
 }
@@ -245,16 +268,27 @@ export function whenSent(onSent) {
     showUnqueued();
     const posted = posting.then(() => handOver(key, draft));
     posting = posted.then(
-      () => void leaving.delete(message),
+      () => {
+        leaving.delete(message);
+        keepDraft(key);
+        writeNotes();
+      },
       async (error) => {
         message.problem = { text: error.message };
+        // Another tab has sent what it was edited from. The worker has now been told, and may send it all the same.
+        if (!held.some(({ id }) => id === draft.replaces)) draft.replaces = undefined;
         // It goes back into the box only if that displaces nothing.
         if (isEmpty(draftOf(key))) await takeBack(message);
         showUnqueued();
       },
     );
     await posted;
-    await onSent();
+    await onSent().catch((error) => {
+      // No state has come that lists it.
+      if (!held.some(({ text }) => text === message.text)) held = [...held, { ...message, id: STORED }];
+      showUnqueued();
+      throw error;
+    });
   });
 }
 
@@ -266,20 +300,22 @@ window.onbeforeunload = (event) => {
 // What is written in an emptied box is a new message, and the one that was being edited shows again.
 text.oninput = () => {
   if (isEmpty(current())) replaces = undefined;
+  if (open) keepDraft(open.key);
   showUnqueued();
 };
 
 find("button", "attach").onclick = () => file.click();
+find("button", "shoot").onclick = () => camera.click();
 find("button", "unchoose").onclick = () => {
   choose();
   text.dispatchEvent(new Event("input"));
 };
 original.onchange = () => void (chosen && (original.checked ? originals.add(chosen) : originals.delete(chosen)));
 
-file.onchange = attempt(() => {
-  const picked = file.files?.[0];
+file.onchange = camera.onchange = attempt(() => {
+  const picked = file.files?.[0] ?? camera.files?.[0];
   // So that picking the same file again is a change too.
-  file.value = "";
+  file.value = camera.value = "";
   if (!picked) return;
   const limit = PHOTO_TYPES.includes(picked.type) ? PHOTO_BYTES_MAX : FILE_BYTES_MAX;
   if (picked.size > limit) throw new Error(`That file has ${size(picked.size)}, and the limit is ${limit >> 20} MiB.`);
@@ -288,7 +324,8 @@ file.onchange = attempt(() => {
 });
 
 text.addEventListener("keydown", (event) => {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  // A phone's keyboard has no other way to begin a line.
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing || isByFinger()) return;
   event.preventDefault();
   composer.requestSubmit();
 });

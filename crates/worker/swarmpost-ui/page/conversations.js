@@ -48,6 +48,8 @@ function draw({ key, name, address, request, blocked, unread, urgent, last, grou
     group && "group",
     blocked ? "blocked" : request && "request",
     urgent && "urgent",
+    last?.state === "refused" && "refused",
+    last?.state === "failed" && unsent !== "not sent" && "not sent",
     group?.questions.length && "held",
     group?.asks_your_word && "waits for you",
   ];

@@ -1,11 +1,13 @@
 // Contacts, groups and one's own address.
 
 import { call, changeGroup, keyText } from "./api.js";
-import { ask, attempt, find, make, showAll } from "./dom.js";
-import { count, isolated, nameOr } from "./format.js";
+import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
+import { isolated, nameOr } from "./format.js";
+import { drawMembers } from "./members.js";
+import { go } from "./navigation.js";
 import { listOwed } from "./owed.js";
 
-/** @import { Conversation, Group, State } from "./api.js" */
+/** @import { Conversation, State } from "./api.js" */
 
 const lowData = find("input", "low-data");
 
@@ -68,51 +70,25 @@ export function showDialogs(state, open) {
   });
   const renameForm = find("form", "rename-form");
   renameForm.hidden = !isAdmin;
-  renameForm.onsubmit = attempt(async () => {
+  submitsOnce(renameForm, async () => {
     await changeGroup(key, { Rename: find("input", "new-name").value });
     renameForm.reset();
   });
-}
 
-/**
- * @param {State} state
- * @param {string} key
- * @param {Group} group
- * @param {boolean} isAdmin
- */
-function drawMembers(state, key, { admins, members, member_count, state: membership }, isAdmin) {
-  // The last list that came has the worker in it, and no later one will come.
-  if (membership === "removed") return make("p", {}, "You were removed, so this device cannot tell who is in it.");
-  if (membership === "left" || membership === "closed")
-    return make("p", {}, "This device no longer follows who is in it.");
-  const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, "You");
-  /**
-   * @param {string} verb
-   * @param {string} question
-   * @param {() => Promise<unknown>} change
-   */
-  const offer = (verb, question, change) =>
-    make("button", { onclick: attempt(async () => (await ask(question, verb)) && change()) }, verb);
-  const rows = members.map((member) => {
-    const [name, admin] = [nameOr(names.get(member), member), admins.includes(member)];
-    const setAdmin = () => changeGroup(key, { [admin ? "Demote" : "Promote"]: [member] });
-    const remove = () => changeGroup(key, { Remove: [member] });
-    const changes = [
-      admin
-        ? offer("End admin", `Stop ${isolated(name)} from changing this group?`, setAdmin)
-        : offer("Make admin", `Let ${isolated(name)} change this group, and remove you from it?`, setAdmin),
-      offer("Remove", `Remove ${isolated(name)} from this group?`, remove),
-    ];
-    return make(
-      "li",
-      { title: member },
-      make("bdi", {}, name),
-      admin && make("span", { className: "tag" }, "admin"),
-      ...(isAdmin && member !== state.address ? changes : []),
-    );
+  const namingForm = find("form", "naming-form");
+  namingForm.hidden = !!group;
+  find("button", "name-person").textContent = name ? "Rename contact" : "Add to contacts";
+  submitsOnce(namingForm, async () => {
+    await call("AddContact", { name: find("input", "person-name").value, person: address });
+    namingForm.reset();
   });
-  const unlisted = member_count - members.length;
-  return make("ul", {}, ...rows, unlisted > 0 && make("li", {}, `${count(unlisted, "member")} not listed`));
+  Object.assign(find("button", "forget"), {
+    hidden: !!group || !name,
+    onclick: attempt(async () => {
+      const question = `Remove ${isolated(name ?? "")} from your contacts? Your messages stay.`;
+      if (await ask(question, "Remove")) await call("RemoveContact", { person: address });
+    }),
+  });
 }
 
 /**
@@ -138,12 +114,12 @@ async function showCode() {
  */
 function opensConversation(id, create) {
   const form = find("form", id);
-  form.onsubmit = attempt(async () => {
+  submitsOnce(form, async () => {
     const key = await create();
     if (key === null) return;
-    location.hash = key;
     form.reset();
     form.closest("dialog")?.close();
+    go(key);
   });
 }
 

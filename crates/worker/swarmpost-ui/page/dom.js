@@ -126,3 +126,16 @@ export function ask(question, verb) {
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "agreed")));
 }
+
+/**
+ * A double click submits a form twice.
+ * @param {HTMLFormElement} form
+ * @param {() => Promise<void>} work
+ */
+export function submitsOnce(form, work) {
+  form.onsubmit = attempt(async () => {
+    if (form.ariaBusy) return;
+    form.ariaBusy = "true";
+    await work().finally(() => (form.ariaBusy = null));
+  });
+}

@@ -1,14 +1,16 @@
-// Follows the program's state, and redraws on each change. The open conversation is named in the URL's fragment.
+// Follows the program's state, and redraws on each change.
 
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
 import "./focus.js";
+import { go, openKey, whenMoved } from "./navigation.js";
+import { loadNotes } from "./notes.js";
 import { showOwed } from "./owed.js";
 import { shell } from "./shell.js";
 import { showLink, showStatus } from "./status.js";
-import { showThread } from "./thread.js";
+import { showElsewhere, showThread } from "./thread.js";
 
 /** A catch-up changes the state far more often than anyone can read it. */
 const REDRAW_MILLISECONDS = 150;
@@ -24,38 +26,32 @@ let trouble;
 
 const draw = attempt(async () => {
   if (!state) return;
-  const key = location.hash.slice(1);
+  const key = openKey();
   const conversations = withUnsent(state.conversations, state.unqueued);
   const open = conversations.find((conversation) => conversation.key === key);
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
   showConversations(conversations, key);
+  showElsewhere(conversations.filter((other) => other !== open));
   showStatus(state, trouble);
   showDialogs(state, open);
   await Promise.all([showThread(open, state.address), showOwed(state, open)]);
 });
 
-window.onhashchange = document.onvisibilitychange = find("input", "search").oninput = draw;
-
-// `hashchange` comes a moment after the click. What was typed or attached meanwhile would go to the conversation before.
-document.onclick = (event) => {
-  const link = event.target instanceof Element && event.target.closest('a[href^="#"]');
-  if (!(link instanceof HTMLAnchorElement) || event.ctrlKey || event.metaKey || event.shiftKey) return;
-  event.preventDefault();
-  location.hash = link.hash;
-  draw();
-};
+whenMoved(draw);
+document.onvisibilitychange = find("input", "search").oninput = draw;
 
 document.onkeydown = (event) => {
-  if (event.key !== "Escape" || document.querySelector("dialog[open], :popover-open")) return;
-  location.hash = "";
-  draw().then(() => find("input", "search").focus());
+  if (event.key !== "Escape" || event.isComposing || document.querySelector("dialog[open], :popover-open")) return;
+  go("");
+  find("input", "search").focus();
 };
 
 for (;;) {
   let pause = REDRAW_MILLISECONDS;
   try {
     const next = await shell.nextState(trouble ? undefined : state?.change);
+    await loadNotes();
     [state, trouble] = [next ?? state, undefined];
     if (next) await draw();
   } catch (error) {

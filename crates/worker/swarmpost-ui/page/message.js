@@ -57,9 +57,25 @@ export function drawMessage(entry, where) {
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
       unsent
         ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, "Cancel")
-        : make("button", { className: "quiet", onclick: remove }, "Delete"),
+        : make("button", { className: "quiet delete", tabIndex: -1, onclick: remove }, "Delete"),
     ),
   );
+}
+
+/**
+ * Only one message's Delete is a tab stop, and the arrow keys lead from it to the others.
+ * @param {HTMLElement} list
+ */
+export function offerOneDelete(list) {
+  const buttons = () => [...list.querySelectorAll("button")].filter((button) => button.matches(".delete"));
+  buttons().forEach((button, place, all) => (button.tabIndex = place === all.length - 1 ? 0 : -1));
+  list.onkeydown = (event) => {
+    const [all, step] = [buttons(), { ArrowDown: 1, ArrowUp: -1 }[event.key]];
+    const place = all.findIndex((button) => button === event.target);
+    if (!step || place < 0) return;
+    event.preventDefault();
+    all[place + step]?.focus();
+  };
 }
 
 /** @param {number} row */

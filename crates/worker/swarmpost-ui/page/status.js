@@ -2,6 +2,7 @@
 
 import { find } from "./dom.js";
 import { count, size, time } from "./format.js";
+import { noteOf, setNote, writeNotes } from "./notes.js";
 
 /** @import { State } from "./api.js" */
 
@@ -12,9 +13,9 @@ let backlogBytes = 0;
  * @param {State} state
  * @param {string} [trouble] Why it may be out of date.
  */
-export function showStatus({ online, obstacle, progress }, trouble) {
-  const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
-    progress;
+export function showStatus(state, trouble) {
+  const { online, obstacle, progress } = state;
+  const { queued, unknown, refused, messages_left, file_bytes_left, files_waiting, files_expire_at } = progress;
   const problem = trouble ?? obstacle;
   showLink(online && !problem, problem ?? (online ? "Connected" : "Offline: messages wait on this device"));
 
@@ -37,11 +38,24 @@ export function showStatus({ online, obstacle, progress }, trouble) {
     progress.held && `${progress.held} held for your answer`,
   ];
   find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
+  const [oldExpired = 0, oldDropped = 0, oldLosses = 0] = noteOf("dismissed").split(" ").map(Number);
+  const [expired, dropped, losses] = [
+    progress.expired - oldExpired,
+    progress.dropped - oldDropped,
+    progress.losses - oldLosses,
+  ].map((number) => Math.max(0, number));
+  const dismiss = find("button", "dismiss");
+  dismiss.hidden = expired + dropped + losses === 0;
+  dismiss.onclick = () => {
+    setNote("dismissed", `${progress.expired} ${progress.dropped} ${progress.losses}`);
+    writeNotes();
+    showStatus(state, trouble);
+  };
   const missed = [
     expired && `up to ${count(expired, "message")} expired before you fetched them`,
-    progress.dropped && `${count(progress.dropped, "message")} dropped by another of your devices`,
+    dropped && `${count(dropped, "message")} dropped by another of your devices`,
     progress.unopened && `${count(progress.unopened, "message")} will open when you upgrade Swarmpost`,
-    progress.losses && "The network gave up some mail after a failure",
+    losses && "The network gave up some mail after a failure",
   ];
   find("span", "missed").textContent = missed.filter(Boolean).join(" · ");
   find("span", "waiting").textContent = files_expire_at

@@ -3,8 +3,8 @@
 import { changeGroup, groupEvents, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
 import { attempt, find, make, showAll } from "./dom.js";
-import { count, nameOr } from "./format.js";
-import { drawMessage } from "./message.js";
+import { count, isolated, nameOr } from "./format.js";
+import { drawMessage, offerOneDelete } from "./message.js";
 import { LATEST, around, fetchStretch, holdStill, isAtEnd, kept } from "./stretch.js";
 import { showUnread } from "./unread.js";
 
@@ -77,7 +77,24 @@ export async function showThread(conversation, ownAddress) {
   else showNotice(ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : ""));
   find("button", "join").hidden = group?.state !== "invited";
   showComposer(open, !ending && !readOnly);
+  // At once if the conversation is another, since its messages may fail to load.
+  if (asked === LATEST) showUnqueued();
   await load();
+}
+
+/**
+ * On a phone the list is out of sight while a conversation is open.
+ * @param {Conversation[]} others
+ */
+export function showElsewhere(others) {
+  const [urgent, unread] = [others.filter(({ urgent }) => urgent), others.filter(({ unread }) => unread > 0)];
+  find("span", "back-count").textContent = unread.length ? String(unread.length) : "";
+  const link = find("a", "elsewhere");
+  link.hidden = urgent.length === 0;
+  if (link.hidden) return;
+  link.hash = urgent[0].key;
+  const more = urgent.length > 1 ? `, and ${urgent.length - 1} more` : "";
+  link.textContent = `Urgent in ${isolated(nameOr(urgent[0].name, urgent[0].address))}${more}`;
 }
 
 /** @param {Group} group */
@@ -138,6 +155,7 @@ async function load() {
     ({ item }) =>
       "row" in item ? drawMessage(item, where) : make("li", { className: "event", dir: "auto" }, item.text),
   );
+  offerOneDelete(messages);
   showUnqueued();
   find("button", "earlier").hidden = !found.hasEarlier;
   find("button", "later").hidden = find("button", "latest").hidden = !hasLater;

@@ -25,6 +25,7 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     news::COMMANDS,
     news::CONTROLS,
     page::QUERIES,
+    page::COMMANDS,
     page::CONTROLS,
     people::QUERIES,
     people::COMMANDS,

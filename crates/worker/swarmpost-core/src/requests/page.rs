@@ -1,16 +1,20 @@
 //! What the chat page needs beyond the other requests, in whichever shell it runs.
 
+use std::collections::BTreeMap;
+
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::Now;
 use swarmpost_envelope::Address;
 use swarmpost_mail::social::{Conversation, Progress, Unqueued};
-use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_mail::{Error, Result, Setting, Tx};
 
 use super::{ChangeGroup, MovePosts};
-use crate::request::{controls, queries};
+use crate::request::{commands, controls, queries};
 use crate::{Call, Core, decode};
 
+const NOTES: Setting<BTreeMap<String, String>> = Setting::new("page notes");
+const NOTES_BYTES_MAX: usize = 1 << 20;
 const CROWDED: &str =
     "Strangers’ messages wait in the network until you make room on the disk, or read their earlier ones";
 
@@ -75,6 +79,11 @@ queries!(
         Ok(code.render::<svg::Color>().build())
     }
 
+    /// See [`SetPageNote`].
+    fn GetPageNotes(tx: &Tx) -> Result<BTreeMap<String, String>> {
+        Ok(tx.setting(NOTES)?.unwrap_or_default())
+    }
+
     /// A message's preview, which is a small JPEG.
     fn GetPreview(tx: &Tx, row: swarmpost_mail::Row) -> Result<Vec<u8>> {
         Ok(tx.entry(row)?.preview.ok_or(Error::NoMessage)?.into())
@@ -86,5 +95,18 @@ queries!(
             ChangeGroup::NAME => decode::<ChangeGroup>(&call.with)?.change.ends_own_posting(tx),
             name => Ok(name == MovePosts::NAME),
         }
+    }
+);
+
+commands!(
+    /// Keeps a draft, or something else that the page is to remember. An empty `text` forgets it.
+    fn SetPageNote(tx: &Tx, name: String, text: String) -> Result<()> {
+        let mut notes = tx.setting(NOTES)?.unwrap_or_default();
+        notes.insert(name, text);
+        notes.retain(|_, text| !text.is_empty());
+        if notes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > NOTES_BYTES_MAX {
+            return Err(Error::BadCall("the page's notes are too long".into()));
+        }
+        tx.set_setting(NOTES, &notes)
     }
 );

@@ -2,12 +2,14 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Message, PHOTO_FILE_BYTES_MAX, Packed};
-use swarmpost_mail::social::{Preparation, Problem, Unqueued};
+use swarmpost_mail::social::{InputError, Preparation, Problem, Unqueued};
 use swarmpost_mail::{Error, Result, Row, Tx};
 
 use super::Who;
 use crate::request::{commands, queries};
 
+const GONE: &str =
+    "Not sent: it was sent or discarded in another tab. Send it again if you still want it to go.";
 const UNQUEUED_MESSAGES_MAX: usize = 100;
 const UNQUEUED_BYTES_MAX: u64 = 3 * PHOTO_FILE_BYTES_MAX as u64;
 
@@ -66,7 +68,9 @@ commands!(
     /// turn. It `replaces` the unqueued message that it was edited from.
     fn Accept(tx: &Tx, to: Who, message: Message, how: Preparation, replaces: Option<u64>) -> Result<()> {
         let to = to.recipient(tx)?;
-        replaces.map(|id| tx.remove_unqueued(id)).transpose()?;
+        if replaces.map(|id| tx.remove_unqueued(id)).transpose()? == Some(false) {
+            return Err(InputError::Unreadable(GONE.into()).into());
+        }
         let text = message.file_name.is_none().then(|| Packed::new(&message)).transpose()?;
         let waiting = tx.unqueued()?;
         let is_behind = waiting.iter().any(|one| one.conversation == to && one.problem.is_none());
