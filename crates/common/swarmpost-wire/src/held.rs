@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, codec};
 
 use crate::keeping::Keeping;
+use crate::lock::{LOCK_EXTRA, Lock};
 use crate::mail::Era;
 use crate::record::{
     HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
@@ -53,6 +54,9 @@ pub enum RecordError {
     /// The swarm is in this era, which the sender has not heard of.
     #[error("the swarm has had a loss")]
     Lost(Era),
+    /// The record is a [`Lock`] that lets no mail in.
+    #[error("the mailbox has been revoked")]
+    Revoked,
 }
 
 type Shelf = BTreeMap<u32, (u32, Bytes)>;
@@ -240,8 +244,45 @@ impl Held {
         self.record.as_ref().map_or(mailbox.0, |signed| signed.record.reader)
     }
 
-    /// The key that signs records, and that may drop mail.
+    /// Whether the record is a person's [`Lock`].
+    pub fn is_lock(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.has_extra(LOCK_EXTRA))
+    }
+
+    /// That lock.
+    pub fn lock(&self) -> Option<Lock> {
+        Lock::of(self.record.as_ref()?)
+    }
+
+    /// The put that merges `offer` into the mailbox's lock, unless that changes nothing.
+    pub fn put_for(&self, mailbox: &MailboxId, offer: &Lock) -> Result<Option<Put>, RecordError> {
+        let next = match self.lock() {
+            Some(lock) => Some(lock.merged(offer)).filter(|next| *next != lock),
+            // No lock replaces a group's record, whose founder may no longer be an admin.
+            None if self.record.is_some() => return Err(RecordError::Forged),
+            None => Some(offer.clone()),
+        };
+        let Some(next) = next else { return Ok(None) };
+        let number = self.id.number.checked_add(1).ok_or(RecordError::Full)?;
+        match offer.is_authentic(mailbox) {
+            true => Ok(Put::pieces(&next.record(mailbox, number), Vec::new(), Vec::new()).pop()),
+            false => Err(RecordError::Forged),
+        }
+    }
+
+    /// Whether it has all that `other` has, and so may take its place.
+    pub fn follows(&self, other: &Self) -> bool {
+        match self.lock().zip(other.lock()) {
+            Some((own, theirs)) => theirs.merged(&own) == own,
+            None => self.descends_from(other.id),
+        }
+    }
+
+    /// The key that signs records, and that may drop mail. Under a lock only the phrase may, so that a thief destroys nothing.
     pub fn admin(&self, mailbox: &MailboxId) -> PublicKey {
+        if let Some(lock) = self.lock() {
+            return lock.rescue();
+        }
         let last = self.slots.on(SUCCESSIONS).next_back();
         last.and_then(|slot| codec::decode::<Succession>(&slot.data).ok()).map_or(mailbox.0, |last| last.key)
     }
@@ -285,6 +326,7 @@ impl Held {
     pub fn check_post(&self, record: Option<RecordId>, signer: Option<PublicKey>) -> Result<(), RecordError> {
         let poster = self.record.as_ref().and_then(|signed| signed.record.poster);
         match record {
+            _ if poster.is_some() && self.is_lock() => Err(RecordError::Revoked),
             Some(record) if record.number > self.id.number => Err(RecordError::Behind),
             Some(record) if record != self.id => Err(RecordError::Stale),
             _ if poster.is_none() || (record.is_some() && signer == poster) => Ok(()),
@@ -308,6 +350,9 @@ impl Held {
         signer: Option<PublicKey>,
     ) -> Result<Self, RecordError> {
         let id = put.record.id();
+        if self.is_lock() || put.record.has_extra(LOCK_EXTRA) {
+            return Err(RecordError::Forged);
+        }
         if id.number <= self.id.number && id != self.id {
             return Err(RecordError::Stale);
         }

@@ -2,6 +2,7 @@
 //!
 //! - [`mail`]: worker and swarm member, inside the onion, and [`custody`]: its extras.
 //! - [`record`]: a mailbox's signed record, [`held`]: how it changes, and [`keeping`]: what its swarm says of it.
+//! - [`lock`]: the record of a person's own mailbox.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
@@ -11,6 +12,7 @@ mod health;
 pub mod held;
 pub mod keeping;
 pub mod link;
+pub mod lock;
 pub mod machine;
 pub mod mail;
 pub mod peer;

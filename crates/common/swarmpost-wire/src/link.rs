@@ -40,7 +40,8 @@ pub fn duty_of(op: &Op) -> Duty {
         | Op::PostIn { .. }
         | Op::PutRecord(_)
         | Op::PutIn(..)
-        | Op::PutRival(..) => Duty::Send,
+        | Op::PutRival(..)
+        | Op::Lock(_) => Duty::Send,
         Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
             Duty::Read
         }

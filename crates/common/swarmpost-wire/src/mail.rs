@@ -8,6 +8,7 @@ use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
 use crate::keeping::Receipt;
+use crate::lock::Lock;
 use crate::record::{Known, Put, RecordId, RecordPage};
 
 /// One onion's request. It names one mailbox.
@@ -36,6 +37,7 @@ impl Request {
             }
             Op::Fetch(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => true,
             Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => put.is_valid(),
+            Op::Lock(offer) => offer.fits(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
         if valid { Ok(()) } else { Err(Refusal::Malformed) }
@@ -86,6 +88,8 @@ pub enum Op {
     Find(Vec<Sought>),
     /// A piece of a whole record that was in force before a loss, in place of a disputed one. Otherwise as [`Op::PutRecord`].
     PutRival(Receipt, Box<Put>),
+    /// Merges this into the lock on a person's mailbox. Anyone may ask. Answered by [`Reply::RecordPut`], whatever came of it.
+    Lock(Box<Lock>),
 }
 
 impl Op {
@@ -486,6 +490,9 @@ pub enum Refusal {
     /// The shard is not in the epoch that the request requires. The reply has [`crate::custody::EPOCHS`].
     #[error("the swarm has started again, and may have lost earlier mail")]
     OtherEpoch,
+    /// The mailbox's [`Lock`] has a ruling against it.
+    #[error("the recipient's organisation has revoked that address")]
+    Revoked,
 }
 
 impl From<RecordError> for Refusal {
@@ -497,6 +504,7 @@ impl From<RecordError> for Refusal {
             RecordError::SlotsMissing => Self::SlotsMissing,
             RecordError::Full => Self::RecordFull,
             RecordError::Lost(era) => Self::Lost(era),
+            RecordError::Revoked => Self::Revoked,
         }
     }
 }

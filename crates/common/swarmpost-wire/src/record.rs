@@ -90,6 +90,10 @@ impl SignedRecord {
         Self { signature: admin.sign(RECORD_PURPOSE, &codec::encode(&(mailbox, &record))), record }
     }
 
+    pub(crate) fn unsigned(record: Record) -> Self {
+        Self { record, signature: Signature([[0; 32]; 2]) }
+    }
+
     /// Its name.
     pub fn id(&self) -> RecordId {
         let hash = blake3::derive_key(RECORD_PURPOSE, &codec::encode(&self.record));

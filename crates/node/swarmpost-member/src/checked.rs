@@ -25,6 +25,7 @@ impl<'a> CheckedRequest<'a> {
             | Op::Probe(_)
             | Op::Find(_)
             | Op::Retired
+            | Op::Lock(_)
             | Op::GetRecord(_)
             | Op::GetRecordFrom(..) => None,
             Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),

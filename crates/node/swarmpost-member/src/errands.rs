@@ -272,6 +272,7 @@ impl Errand {
         match &self.unchecked.request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => codec::encoded_len(put),
             Op::Send(items) | Op::PostIn { items, .. } => items.iter().map(|item| item.body.len()).sum(),
+            Op::Lock(offer) => codec::encoded_len(offer),
             Op::Find(heads) => size_of_val(&heads[..]),
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,

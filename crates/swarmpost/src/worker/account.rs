@@ -123,7 +123,7 @@ fn call<R: swarmpost_client::Request>(
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {
-    let phrase = session.unlock()?.identity().phrase();
+    let phrase = session.unlock()?.identity().phrase().context("this device has forgotten the phrase")?;
     session.output.note("Whoever has these words can read your mail and write as you. Keep them on paper.");
     session.output.result("phrase", &json!({ "phrase": *phrase }), &*phrase)
 }

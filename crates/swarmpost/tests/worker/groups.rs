@@ -28,7 +28,7 @@ fn copy_of(world: &World, worker: &Worker, name: &str) -> Worker {
 
 pub fn from_phrase(world: &World, worker: &Worker, name: &str) -> Worker {
     let restored = Worker { address: worker.address.clone(), ..world.newcomer(name) };
-    let phrase = swarmpost_client::Home::unlock(&worker.home, None).unwrap().identity().phrase();
+    let phrase = swarmpost_client::Home::unlock(&worker.home, None).unwrap().identity().phrase().unwrap();
     assert_eq!(restored.run_with_input(&["restore", "--invite", &world.invite_file()], &*phrase).code, 0);
     restored
 }

@@ -43,7 +43,7 @@ fn read(core: &mut Core, cursor: Value) -> Result<Value> {
 #[test]
 fn a_restored_device_has_the_same_address_and_bad_input_is_refused() {
     let mut first = found("Join", "").unwrap();
-    let mut second = found("Restore", &first.engine.store().identity().phrase()).unwrap();
+    let mut second = found("Restore", &first.engine.store().identity().phrase().unwrap()).unwrap();
     let [one, other] = [&mut first, &mut second].map(|core| call(core, "OwnAddress", json!({})).unwrap());
     assert_eq!(one, other);
     assert!(matches!(found("Restore", "too few words"), Err(Error::Input(_))));

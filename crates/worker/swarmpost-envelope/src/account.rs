@@ -1,11 +1,14 @@
 //! A person's one secret, and the recovery phrase that spells it.
 
 use bip39::{Language, Mnemonic};
+use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use crate::{DeviceKeys, StoreKey};
+use crate::DeviceKeys;
 
 const PHRASE_WORDS: usize = 24;
+/// The rest of an account that stands above its devices is a hash of these. Any other has that by a chance of 2⁻⁶⁴.
+const RANDOM_BYTES: usize = 24;
 
 /// What the recovery phrase stands for. It gives a device its keys, and is not needed to send or read.
 #[derive(Clone)]
@@ -17,15 +20,35 @@ impl Account {
         Self(Zeroizing::new(seed))
     }
 
-    /// The keys that every device of this account begins with.
-    pub fn device_keys(&self) -> DeviceKeys {
-        DeviceKeys::from_seed(*self.0)
+    /// A new account that [stands above its devices](Account::is_above_devices).
+    pub fn generate(random: &mut impl CryptoRng) -> Self {
+        let mut account = Self::from_seed(random.random());
+        let mark = account.mark();
+        account.0[RANDOM_BYTES..].copy_from_slice(&mark);
+        account
     }
 
-    /// The key to a device's store, which the phrase therefore opens when the key file is lost.
-    pub fn store_key(&self) -> StoreKey {
-        let key = Zeroizing::new(blake3::derive_key("swarmpost 1 local store", &*self.0));
-        StoreKey(Zeroizing::new(blake3::keyed_hash(&key, &[]).into()))
+    /// Whether its devices' keys do not give it away, so that they can forget it. Up to 0.4.0 it was their very seed.
+    pub fn is_above_devices(&self) -> bool {
+        self.0[RANDOM_BYTES..] == self.mark()
+    }
+
+    fn mark(&self) -> [u8; 32 - RANDOM_BYTES] {
+        let hash = blake3::derive_key("swarmpost 5 account mark", &self.0[..RANDOM_BYTES]);
+        *hash.first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// The keys that every device of this account begins with.
+    pub fn device_keys(&self) -> DeviceKeys {
+        DeviceKeys::from_seed(match self.is_above_devices() {
+            true => blake3::derive_key("swarmpost 5 address key", &*self.0),
+            false => *self.0,
+        })
+    }
+
+    /// The keys that overrule every device, once the mailbox's lock names them.
+    pub fn rescue_keys(&self) -> DeviceKeys {
+        DeviceKeys::from_seed(blake3::derive_key("swarmpost 5 rescue key", &*self.0))
     }
 
     /// The 24 words that restore this account.

@@ -11,6 +11,8 @@ use crate::Address;
 pub struct DeviceKeys {
     signing: SigningKey,
     opening: Arc<OpeningKey>,
+    /// Those that came with signing other devices out, oldest first.
+    later: Vec<Self>,
 }
 
 impl DeviceKeys {
@@ -18,7 +20,28 @@ impl DeviceKeys {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         // Ed25519's secret scalar is the first half of this hash (RFC 8032, 5.1.5); X25519 clamps it the same way.
         let scalar = *sha512(&seed).first_chunk().expect("SHA-512 has 64 bytes");
-        Self { signing: SigningKey::from_seed(seed), opening: Arc::new(OpeningKey::from_secret(scalar)) }
+        let opening = Arc::new(OpeningKey::from_secret(scalar));
+        Self { signing: SigningKey::from_seed(seed), opening, later: Vec::new() }
+    }
+
+    /// The same after moves to the keys of `seeds`, oldest first. The address stays, and so do the secrets derived from it.
+    pub fn moved_to(&self, seeds: &[[u8; 32]]) -> Self {
+        Self { later: seeds.iter().copied().map(Self::from_seed).collect(), ..self.clone() }
+    }
+
+    /// The keys of the last move, which devices that it signed out lack.
+    pub fn moved(&self) -> Option<&Self> {
+        self.later.last()
+    }
+
+    /// Those, or else these.
+    pub fn latest(&self) -> &Self {
+        self.moved().unwrap_or(self)
+    }
+
+    /// Opens what is sealed to the address, or to any key that it has moved to.
+    pub fn open_with_any(&self, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        self.later.iter().rev().chain([self]).find_map(|keys| keys.opening.open(info, sealed).ok())
     }
 
     /// What to give to others.

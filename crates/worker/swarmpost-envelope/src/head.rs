@@ -11,6 +11,7 @@ use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed,
 const FIRST_BYTE: u8 = 0x21;
 const FIRST_BYTE_OF_VERSION_1: u8 = 0x11;
 const SIGNATURE_PURPOSE: &str = "swarmpost 1 envelope";
+const ENDORSEMENT_PURPOSE: &str = "swarmpost 5 endorsement";
 const SIGNATURE_BYTES: usize = 64;
 
 /// Differs between two releases if one can open what the other calls [`OpenError::Unsupported`].
@@ -49,6 +50,8 @@ pub struct Opened {
     pub lag_seconds: u32,
     /// The message that it is a further delivery of, if its item has another ID.
     pub message: Option<MessageId>,
+    /// The key that its sender has moved to, if that has signed it too. Devices that were signed out lack it.
+    pub endorser: Option<PublicKey>,
     /// What it says.
     pub content: Content,
 }
@@ -108,8 +111,11 @@ pub fn seal_letter(
         Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
-    let mut letter = letter::encode(&sender.address(), stamp, postscript, content, overhead);
     let context = context(&clear, &to.mailbox(), id);
+    let endorsement = sender.moved().map(DeviceKeys::signing_key).map(|key| {
+        (key.public(), key.sign(ENDORSEMENT_PURPOSE, &endorsed(&context, &sender.address(), content)))
+    });
+    let mut letter = letter::encode(&sender.address(), stamp, postscript, endorsement, content, overhead);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));
     plaintext.append(&mut letter);
@@ -155,7 +161,12 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
         // The signature comes first and covers the padding, so it is checked whatever kind the letter is of.
         let (signature, letter) = decode_prefix(&plaintext)?;
         verify(&letter::sender(letter)?, letter, &signature)?;
-        letter::decode(letter, head.id)?
+        let (opened, endorsement) = letter::decode(letter, head.id)?;
+        let is_sound = |(key, signature): &(PublicKey, Signature)| {
+            key.verify(ENDORSEMENT_PURPOSE, &endorsed(&context, &opened.from, &opened.content), signature)
+                .is_ok()
+        };
+        Opened { endorser: endorsement.filter(is_sound).map(|(key, _)| key), ..opened }
     } else {
         let (opened, rest) = letter::decode_first_version(&plaintext, key_epoch)?;
         verify(&opened.from.0, &plaintext[..plaintext.len() - rest.len()], &decode_prefix(rest)?.0)?;
@@ -210,6 +221,15 @@ impl MailboxKeys {
 /// What both the encryption and the signature are bound to, so that mail cannot be passed on as new or to another.
 fn context(clear: &[u8], mailbox: &MailboxId, id: MessageId) -> Vec<u8> {
     [clear, mailbox.as_bytes(), &id.0].concat()
+}
+
+/// A device that is signed out can still sign as `from`, so this covers all that it could otherwise change to its gain.
+fn endorsed(context: &[u8], from: &Address, content: &Content) -> Vec<u8> {
+    let words = match content {
+        Content::Chat { message, .. } => Some((&message.text, &message.file_name, message.urgent)),
+        Content::Group(_) => None,
+    };
+    codec::encode(&(context, from, content.digest(), words))
 }
 
 fn group_nonce(id: MessageId) -> Nonce {

@@ -7,9 +7,12 @@ use swarmpost_base::{PublicKey, codec, crypto::Cipher};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::{Address, Identity};
+use crate::{Account, Address, Identity};
 
+/// Its seed is the phrase's and the key's alike.
 const VERSION: u8 = 1;
+/// Its seed is that of an account which stands above its devices; or, once that is forgotten, the key's.
+const SPLIT_VERSION: u8 = 2;
 /// RFC 9106's choice for machines with little memory. Another cost needs another file version.
 const MEMORY_KIB: u32 = 64 * 1024;
 const PASSES: u32 = 3;
@@ -32,7 +35,8 @@ enum Secret {
 impl Identity {
     /// The bytes of a key file.
     pub fn to_key_file(&self, passphrase: Option<&str>, random: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
-        let (public, seed) = (self.address().0, self.signing_key().seed());
+        let (public, (seed, _)) = (self.address().0, self.secret());
+        let version = if self.without_phrase().is_some() { SPLIT_VERSION } else { VERSION };
         let secret = match passphrase {
             None => Secret::Plain(*seed),
             Some(passphrase) => {
@@ -43,12 +47,13 @@ impl Identity {
                 }
             }
         };
-        Zeroizing::new(codec::encode_versioned(VERSION, &KeyFile { public, secret }))
+        Zeroizing::new(codec::encode_versioned(version, &KeyFile { public, secret }))
     }
 
     /// Reads what [`Identity::to_key_file`] wrote. A passphrase is ignored if the file needs none.
     pub fn from_key_file(bytes: &[u8], passphrase: Option<&str>) -> Result<Self, KeyFileError> {
-        let file = decode(bytes)?;
+        let is_split = bytes.first() == Some(&SPLIT_VERSION);
+        let file = decode(if is_split { SPLIT_VERSION } else { VERSION }, bytes)?;
         let seed = match file.secret {
             Secret::Plain(seed) => seed,
             Secret::Locked { salt, sealed } => {
@@ -59,13 +64,13 @@ impl Identity {
                 Zeroizing::new(seed).as_slice().try_into().map_err(|_| KeyFileError::Damaged)?
             }
         };
-        let identity = Self::from_seed(seed);
+        let identity = Self::from_secret(seed, !is_split || Account::from_seed(seed).is_above_devices());
         (identity.address() == Address(file.public)).then_some(identity).ok_or(KeyFileError::Damaged)
     }
 }
 
-fn decode(bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
-    codec::decode_versioned(VERSION, bytes).map_err(|error| match error {
+fn decode(version: u8, bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
+    codec::decode_versioned(version, bytes).map_err(|error| match error {
         codec::DecodeError::Malformed => KeyFileError::Damaged,
         codec::DecodeError::Version { found, .. } => KeyFileError::Version { found },
     })

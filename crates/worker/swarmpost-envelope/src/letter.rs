@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::padding::{padded_len, stored_len};
-use swarmpost_base::{Extra, Extras, MessageId, PublicKey, WallTime, codec, limits::HEAD_BYTES_MAX};
+use swarmpost_base::{
+    Extra, Extras, MessageId, PublicKey, Signature, WallTime, codec, limits::HEAD_BYTES_MAX,
+};
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
 use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Postscript, Stamp};
@@ -30,6 +32,10 @@ const IS_URGENT: u8 = 0x40;
 
 /// The end of the message's ID, where the item's differs. Every new field of a letter is such an extra.
 const MESSAGE: Extra<[u8; 16 - MessageId::CONTENT_BYTES]> = Extra::new(0);
+/// See [`Opened::endorser`].
+const ENDORSEMENT: Extra<Endorsement> = Extra::new(1);
+
+type Endorsement = (PublicKey, Signature);
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -90,6 +96,7 @@ pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
     Postscript { record, lag_seconds, message }: Postscript,
+    endorsement: Option<Endorsement>,
     content: &Content,
     overhead: usize,
 ) -> Vec<u8> {
@@ -123,6 +130,11 @@ pub(crate) fn encode(
     if let Some(id) = message {
         extras.set(MESSAGE, id.0.last_chunk().expect("an ID is longer than its end"));
     }
+    let around = overhead + heading.len() + said.len();
+    // The fullest text, beside a long label and a long file name, leaves no room for it.
+    let endorsed = endorsement.map(|endorsement| extras.clone().with(ENDORSEMENT, &endorsement));
+    let fits = |extras: &Extras| around + codec::encoded_len(&(record, 0, extras)) <= HEAD_BYTES_MAX;
+    let extras = endorsed.filter(fits).unwrap_or(extras);
     // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
     let end = |lag_seconds: u32| match (record, lag_seconds) {
         _ if !extras.is_empty() => codec::encode(&(record, lag_seconds, &extras)),
@@ -130,7 +142,6 @@ pub(crate) fn encode(
         (1.., _) => codec::encode(&record),
         _ => Vec::new(),
     };
-    let around = overhead + heading.len() + said.len();
     let end =
         Some(end(lag_seconds)).filter(|end| around + end.len() <= HEAD_BYTES_MAX).unwrap_or_else(|| end(0));
     // The finer steps would show more of a text that is not compressed.
@@ -148,7 +159,7 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
 }
 
 /// Reads the letter of an `item`. It ignores extras that it does not know, and what follows them.
-pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<Opened, OpenError> {
+pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<(Opened, Option<Endorsement>), OpenError> {
     let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
     let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
     let bytes = [&[kind], fields].concat();
@@ -163,12 +174,8 @@ pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<Opened, OpenEr
     if let Content::Chat { message, .. } = &mut content {
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
-    Ok(Opened {
-        record,
-        lag_seconds,
-        message,
-        ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content)
-    })
+    let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
+    Ok((Opened { record, lag_seconds, message, ..opened }, extras.get(ENDORSEMENT)))
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -269,6 +276,14 @@ impl Heading {
             written_at,
             has_checked_address,
         };
-        Opened { from: Address(self.from), stamp, record: 0, lag_seconds: 0, message: None, content }
+        Opened {
+            from: Address(self.from),
+            stamp,
+            record: 0,
+            lag_seconds: 0,
+            message: None,
+            endorser: None,
+            content,
+        }
     }
 }

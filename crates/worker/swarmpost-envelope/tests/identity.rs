@@ -43,8 +43,10 @@ fn an_address_that_nobody_could_own_is_refused() {
 
 #[test]
 fn a_phrase_survives_numbering_case_and_four_letter_words() {
-    let lines: Vec<_> =
-        (1..).zip(alice().phrase().split(' ')).map(|(place, word)| format!("{place}. {word:.4}")).collect();
+    let lines: Vec<_> = (1..)
+        .zip(alice().phrase().unwrap().split(' '))
+        .map(|(place, word)| format!("{place}. {word:.4}"))
+        .collect();
     assert_eq!(
         Identity::from_phrase(&lines.join("\r\n").to_uppercase()).unwrap().address(),
         alice().address()
@@ -53,7 +55,7 @@ fn a_phrase_survives_numbering_case_and_four_letter_words() {
 
 #[test]
 fn a_mistake_in_a_phrase_is_named() {
-    let phrase = alice().phrase();
+    let phrase = alice().phrase().unwrap();
     let mut words: Vec<_> = phrase.split(' ').collect();
     let error = |words: &[&str]| Identity::from_phrase(&words.join(" ")).unwrap_err();
     assert_eq!(error(&words[1..]), PhraseError::Count { found: 23 });
@@ -127,7 +129,7 @@ proptest! {
     fn any_identity_comes_back_from_its_address_and_phrase(seed: [u8; 32]) {
         let identity = Identity::from_seed(seed);
         prop_assert_eq!(identity.address().to_string().parse(), Ok(identity.address().written(None)));
-        prop_assert_eq!(Identity::from_phrase(&identity.phrase()).unwrap().address(), identity.address());
+        prop_assert_eq!(Identity::from_phrase(&identity.phrase().unwrap()).unwrap().address(), identity.address());
     }
 
     #[test]

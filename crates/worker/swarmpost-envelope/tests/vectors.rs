@@ -19,7 +19,7 @@ fn bytes(name: &str) -> Vec<u8> {
 fn the_published_vectors_hold() {
     let (sender, recipient) = (Identity::from_seed([1; 32]), Identity::from_seed([2; 32]));
     assert_eq!(sender.address().to_string(), words("address").concat());
-    assert_eq!(*sender.phrase(), words("phrase").join(" "));
+    assert_eq!(*sender.phrase().unwrap(), words("phrase").join(" "));
     let id = sender.message_id(&recipient.address().0, "report");
     assert_eq!(id.0[..], bytes("id"));
 
@@ -39,6 +39,7 @@ fn the_published_vectors_hold() {
                 record: 0,
                 lag_seconds: 0,
                 message: None,
+                endorser: None,
                 content: content.clone()
             }),
             "{name}"

@@ -10,21 +10,24 @@ use swarmpost_wire::record::{
 /// A record lists at least this many ancestors, so it can be put back over any of them.
 const ANCESTORS_MIN: u32 = 64;
 
-pub(crate) struct Draft<'a> {
+/// Written slot by slot, and then signed.
+pub struct Draft<'a> {
     parent: &'a Held,
-    pub number: u32,
-    pub slots: Slots,
+    pub(crate) number: u32,
+    pub(crate) slots: Slots,
     /// The types of its extras, which are empty.
-    pub flags: Vec<u8>,
+    pub(crate) flags: Vec<u8>,
     written: Shelves,
 }
 
 impl<'a> Draft<'a> {
+    /// Begins the record that follows `parent`.
     pub fn after(parent: &'a Held) -> Self {
         let number = parent.id().number.saturating_add(1);
         Self { parent, number, slots: parent.slots().clone(), flags: Vec::new(), written: Shelves::default() }
     }
 
+    /// Writes a slot.
     pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
         self.written = self.written.with(shelf);
         self.slots.put(Slot { shelf, index, written: self.number, data: data.into() });
@@ -41,10 +44,11 @@ impl<'a> Draft<'a> {
         self.slots.trim(HISTORY, oldest.min(self.number.saturating_sub(ANCESTORS_MIN)));
     }
 
-    pub fn put_ancestor(&mut self, id: RecordId, note: &[u8]) {
+    pub(crate) fn put_ancestor(&mut self, id: RecordId, note: &[u8]) {
         self.put(HISTORY, id.number, [&id.tag, note].concat());
     }
 
+    /// Ends it.
     pub fn sign(
         mut self,
         mailbox: &MailboxId,

@@ -25,6 +25,7 @@ mod tree;
 
 pub use change::Changed;
 pub use charter::{Charter, MembershipId};
+pub use draft::Draft;
 pub use entry::Entry;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};

@@ -26,11 +26,12 @@ impl Secret {
     }
 
     /// Encrypts `value` for one `place`.
-    pub(crate) fn seal(&self, place: &impl Serialize, value: &impl Serialize) -> Vec<u8> {
+    pub fn seal(&self, place: &impl Serialize, value: &impl Serialize) -> Vec<u8> {
         self.cipher(place).seal([0; 12], &[], codec::encode(value))
     }
 
-    pub(crate) fn open<T: DeserializeOwned>(&self, place: &impl Serialize, sealed: &[u8]) -> Option<T> {
+    /// The reverse.
+    pub fn open<T: DeserializeOwned>(&self, place: &impl Serialize, sealed: &[u8]) -> Option<T> {
         codec::decode(&self.cipher(place).open([0; 12], &[], sealed)?).ok()
     }
 

@@ -210,7 +210,9 @@ impl Desk<'_> {
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let tag = Tag(self.leader.random.random());
-        let record = self.held(mailbox).id().number;
+        // Mail to a person is sealed for no record.
+        let record =
+            Some(self.held(mailbox)).filter(|held| !held.is_lock()).map_or(0, |held| held.id().number);
         let mail = Mail {
             mailbox: *mailbox,
             number,

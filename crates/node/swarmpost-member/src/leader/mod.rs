@@ -6,6 +6,7 @@ mod chores;
 mod custody;
 mod draft;
 mod judge;
+mod locks;
 mod mirrors;
 mod parcels;
 mod parts;
@@ -216,7 +217,7 @@ impl Desk<'_> {
     fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
         let mailbox = &request.mailbox;
         match &request.op {
-            op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..) | Op::PutRival(..))
+            op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..) | Op::PutRival(..) | Op::Lock(_))
                 if self.is_recovering(mailbox) =>
             {
                 Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
@@ -235,6 +236,7 @@ impl Desk<'_> {
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::PutRival(receipt, put) => self.judge_rival(mailbox, receipt, put, request.signer()),
+            Op::Lock(offer) => Ok(self.judge_lock(mailbox, offer)),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),

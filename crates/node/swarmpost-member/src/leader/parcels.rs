@@ -54,7 +54,10 @@ impl Desk<'_> {
         }
         let held = self.held(mailbox);
         let is_open = (*number == 0 || held.record().is_some()) && held.check_post(None, None).is_ok();
-        if is_open || held.id() == (RecordId { number: *number, tag: tag.unwrap_or(held.id().tag) }) {
+        if is_open
+            || held.is_lock()
+            || held.id() == (RecordId { number: *number, tag: tag.unwrap_or(held.id().tag) })
+        {
             let parts = self.parts_of(mailbox, item)?;
             self.append(mailbox, item, parts)?;
         }

@@ -43,10 +43,15 @@ impl Desk<'_> {
     pub(super) fn judge_put(&mut self, mailbox: &MailboxId, put: &Put, signer: Option<PublicKey>) -> Verdict {
         match self.held(mailbox).check(mailbox, put, signer) {
             Err(error) => Verdict::OnCommit(Reply::Declined(error.into())),
-            Ok(next) => match self.propose_put(mailbox, put, next) {
-                Ok(()) => Verdict::OnCommit(Reply::RecordPut),
-                Err(refusal) => Verdict::Now(Reply::Declined(refusal)),
-            },
+            Ok(next) => self.take_put(mailbox, put, next),
+        }
+    }
+
+    /// `held` is what `put` makes of the record.
+    pub(super) fn take_put(&mut self, mailbox: &MailboxId, put: &Put, held: Held) -> Verdict {
+        match self.propose_put(mailbox, put, held) {
+            Ok(()) => Verdict::OnCommit(Reply::RecordPut),
+            Err(refusal) => Verdict::Now(Reply::Declined(refusal)),
         }
     }
 
@@ -113,7 +118,12 @@ impl Desk<'_> {
         for (mailbox, lease) in ledger.leases() {
             // The pieces of a first record wait for the last as long as a file's parts do.
             let life = if lease.held.record().is_some() { LEASE } else { self.rules().retention };
-            if now - lease.renewed > life + RENEWAL_AGE_MIN && self.leader.draft.tail(&mailbox).is_none() {
+            // Without its lock, a mailbox would be open again to whoever was shut out.
+            let is_lasting = lease.held.is_lock();
+            if now - lease.renewed > life + RENEWAL_AGE_MIN
+                && !is_lasting
+                && self.leader.draft.tail(&mailbox).is_none()
+            {
                 let index = self.propose(&Command::Lapse(mailbox))?;
                 self.leader.draft.note_lease(index, mailbox, Lease::default());
             }

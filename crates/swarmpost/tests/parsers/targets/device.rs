@@ -22,7 +22,11 @@ pub struct Identities;
 impl Target for Identities {
     fn samples() -> Vec<Vec<u8>> {
         let key_file = SENDER.to_key_file(None, &mut Random::seed_from_u64(1));
-        vec![SENDER.address().to_string().into(), SENDER.phrase().as_bytes().into(), key_file.to_vec()]
+        vec![
+            SENDER.address().to_string().into(),
+            SENDER.phrase().unwrap().as_bytes().into(),
+            key_file.to_vec(),
+        ]
     }
 
     fn run(input: &[u8]) -> bool {
@@ -134,6 +138,7 @@ impl Target for GroupNotices {
                 let mailbox = epoch.map_or(READER.mailbox(), |epoch| group_keys(epoch.into()).mailbox());
                 let opened = Opened {
                     message: None,
+                    endorser: None,
                     from: SENDER.address(),
                     stamp: Stamp::default(),
                     record: 0,

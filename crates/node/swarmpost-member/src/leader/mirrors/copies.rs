@@ -61,7 +61,7 @@ impl Desk<'_> {
         let Piece { transfer, put, summary } = piece;
         let (mailbox, is_whole) = (transfer.mailbox, transfer.since == 0);
         let mut next = self.held(&mailbox).clone();
-        let (before, note) = (next.id(), put.last.then(|| summary.note.encode()));
+        let note = put.last.then(|| summary.note.encode());
         if !put.is_valid() || next.apply_copy(put, is_whole).is_err() {
             return Answer::Mismatch;
         }
@@ -69,7 +69,7 @@ impl Desk<'_> {
             if next.lacking().0 & !summary.lacking.0 != 0 {
                 return Answer::Mismatch;
             }
-            if must_descend && !next.descends_from(before) {
+            if must_descend && !next.follows(self.held(&mailbox)) {
                 return Answer::Refused;
             }
             next.set_note(note.clone());
