@@ -21,6 +21,6 @@ Measuring reads every unseen row, so it is done only when enough messages have c
 **Fix for large files.** The client unpacks each on a thread, and it stays `Downloading` until then. That doubles the time spent unpacking it, about 0.2 s for each megabyte of a JPEG.
 
 **Fix for a trial that is cut short.** Such a file was delivered untried, since trying again at each start would let a stranger's file that exhausts memory end every later run too.
-Each trial is now counted on the disk before it begins. After three, the file is lost with a reason that says just that. Its parts stay, and `save` tries again. Holding it instead would have dropped the parts at expiry.
+Each trial is now counted on the disk before it begins. After three, the file is lost with a reason that says just that. Its parts stay, and `save` tries again. An orderly exit does not count, or three short commands would have lost a sound file. Holding it instead would have dropped the parts at expiry.
 
 **Tests.** `a_large_file_is_delivered_only_after_a_trial_that_ends`, `a_file_that_its_sender_packed_wrongly_is_lost`, `a_sound_file_that_once_failed_to_unpack_is_not_thrown_away`, `a_file_that_cannot_be_unpacked_costs_only_itself`, `on_a_nearly_full_disk_strangers_text_waits_…` and `strangers_unseen_text_keeps_to_its_budget_…`.

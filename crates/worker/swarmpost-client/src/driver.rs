@@ -55,6 +55,13 @@ pub(crate) struct Driver {
     usage: UsageMeter,
 }
 
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let now = self.now();
+        self.trial.call_off(&mut self.core, now);
+    }
+}
+
 impl Driver {
     pub(crate) fn new(
         mut core: Core,

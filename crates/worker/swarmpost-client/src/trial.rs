@@ -23,15 +23,21 @@ impl Trial {
             core.engine.write(now.wall, |tx| tx.end_trial(row, unpacks)).ok();
         } else if self.0.is_none() {
             let row = core.engine.store().trials.first()?;
-            let packed = core
-                .engine
-                .write(now.wall, |tx| tx.begin_trial(row).and_then(|()| tx.packed_content(row)))
-                .ok();
+            let begun = core.engine.write(now.wall, |tx| tx.begin_trial(row));
+            let packed =
+                begun.and_then(|()| core.engine.store().read(now.wall, |tx| tx.packed_content(row))).ok();
             match packed.and_then(|packed| Builder::new().spawn(|| packed.unpack().is_ok()).ok()) {
                 Some(thread) => self.0 = Some((row, thread)),
                 None => core.engine.store().trials.remove(row),
             }
         }
         Some(if self.0.is_some() { now.moment + POLL_INTERVAL } else { now.moment })
+    }
+
+    /// For a program that ends in good order, as a short command does before any large file is unpacked.
+    pub(crate) fn call_off(&mut self, core: &mut Core, now: Now) {
+        if let Some((row, _)) = self.0.take() {
+            core.engine.write(now.wall, |tx| tx.call_off_trial(row)).ok();
+        }
     }
 }

@@ -66,6 +66,11 @@ impl Tx<'_> {
         self.set_setting(TRIES.of(row), &(self.tries(row)? + 1))
     }
 
+    /// Takes that back, since the program is ending for a reason of its own.
+    pub fn call_off_trial(&self, row: Row) -> Result<()> {
+        self.set_setting(TRIES.of(row), &self.tries(row)?.saturating_sub(1))
+    }
+
     /// Gives up a file whose trials keep being cut short, and returns whether it has. Its parts stay.
     pub(crate) fn give_up_trials(&self, row: Row) -> Result<bool> {
         if self.tries(row)? < TRIES_MAX {

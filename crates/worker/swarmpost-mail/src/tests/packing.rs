@@ -80,6 +80,10 @@ fn a_large_file_is_delivered_only_after_a_trial_that_ends() {
             device.with(|tx| tx.begin_trial(Row(1)));
             trials.remove(Row(1));
         };
+        for _ in 0..4 {
+            begin();
+            device.with(|tx| tx.call_off_trial(Row(1)));
+        }
         (0..cuts).for_each(|_| begin());
         if cuts < 3 {
             begin();
