@@ -244,6 +244,13 @@ pub struct Onion {
     pub payload: Bytes,
 }
 
+impl Onion {
+    /// One with no route. A read guard keeps its stream open until something beyond it comes back, or a middle is lost.
+    pub fn watch() -> Self {
+        Self { priority: Priority::Newest, twice: false, routes: Vec::new(), payload: Bytes::new() }
+    }
+}
+
 /// Which streams have a link first: texts, the newest, groups, the backlog, parts. Within each, the oldest stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {

@@ -11,18 +11,20 @@ mod peers;
 mod reach;
 mod spare_timer;
 mod token_bucket;
+mod watches;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmpost_base::{Moment, NodeId, Now, Random, codec};
+use swarmpost_base::{Moment, NodeId, Now, Random, SwarmId, codec};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
-use swarmpost_wire::link::LinkId;
+use swarmpost_wire::link::{LinkId, Onion};
 use swarmpost_wire::peer::{Isolated, PeerFrame, Reach};
 use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
-use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers};
+use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers, watches::Watches};
 
 /// How long a stopping relay waits for requests that it has passed on.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -36,6 +38,10 @@ pub struct Relay {
     peers: Peers,
     /// What it has told the guards, as a middle.
     reach: Reach,
+    /// The swarms that it calls out, as a middle, and the middles that it hears, as a guard.
+    swarms_out: BTreeSet<SwarmId>,
+    middles_heard: Vec<NodeId>,
+    watches: Watches,
     exit_by: Option<Moment>,
 }
 
@@ -54,6 +60,9 @@ impl Relay {
             middle,
             peers: Peers::default(),
             reach: Reach::Most,
+            swarms_out: BTreeSet::new(),
+            middles_heard: Vec::new(),
+            watches: Watches::default(),
             exit_by: None,
         }
     }
@@ -79,7 +88,10 @@ impl Relay {
             (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
                 self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))
             }
-            (Some(NodeRole::Relay), PeerFrame::Reach(reach)) => self.peers.set_reach(from, reach),
+            (Some(NodeRole::Relay), PeerFrame::Reach(reach)) => {
+                self.peers.set_reach(from, reach);
+                self.watches.note_change();
+            }
             (Some(NodeRole::Relay), PeerFrame::Back(circuit, frame)) => {
                 self.guard.on_back(cx, &mut self.peers, (from, circuit), frame);
             }
@@ -93,15 +105,20 @@ impl Relay {
                 self.links.open(cx, link, hello).into_iter().for_each(|closed| self.drop_link(cx, closed))
             }
             LinkEvent::Onion(stream, onion) => {
-                if let Some(allowance) = self.links.allowance(cx, link) {
-                    self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
+                let Some(allowance) = self.links.allowance(cx, link) else { return };
+                if onion == Onion::watch() && cx.network.roster.duty(cx.me) == Some(Duty::Read) {
+                    return self.watches.open(cx, link, stream);
                 }
+                self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
             }
             LinkEvent::Drained(stream, bytes) => {
                 self.guard.drained(cx, (link, stream), bytes);
                 self.links.release_map(cx, link);
             }
-            LinkEvent::Cancelled(stream) => self.guard.forget(cx, (link, stream)),
+            LinkEvent::Cancelled(stream) => {
+                self.guard.forget(cx, (link, stream));
+                self.watches.cancel(link, stream);
+            }
             LinkEvent::Closed => self.drop_link(cx, link),
         }
     }
@@ -109,17 +126,28 @@ impl Relay {
     fn review_reach(&mut self, cx: &mut Context<'_>) {
         if cx.network.roster.duty(cx.me) != Some(Duty::Middle) {
             self.guard.reach = reach::of_guard(cx, &self.peers);
+            let heard =
+                reach::next_hops(cx).into_iter().filter(|&middle| self.peers.usable(middle)).collect();
+            if std::mem::replace(&mut self.middles_heard, heard) != self.middles_heard {
+                self.watches.note_change();
+            }
             return self.links.set_hampered(cx, reach::is_hampered(cx, &self.peers));
         }
         let reach = reach::of_middle(cx, &self.peers);
-        if std::mem::replace(&mut self.reach, reach) != reach {
+        let were_out = std::mem::replace(&mut self.swarms_out, reach::swarms_out(cx, &self.peers));
+        let has_changed = std::mem::replace(&mut self.reach, reach) != reach;
+        if has_changed {
             tracing::info!(?reach, "how much of the storage this middle reaches has changed");
+        }
+        // The same word again says that some swarm is back.
+        if has_changed || !were_out.is_subset(&self.swarms_out) && reach::is_spoken(cx) {
             cx.network.map.relays.keys().for_each(|&node| reach::tell(cx, node, reach));
         }
     }
 
     fn drop_link(&mut self, cx: &mut Context<'_>, link: LinkId) {
         self.links.forget(link);
+        self.watches.forget(link);
         self.guard.forget_link(cx, link);
     }
 
@@ -154,7 +182,11 @@ impl Role for Relay {
     }
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
-        for node in self.peers.check(cx, |node| self.guard.uses(node) || self.middle.uses(node)) {
+        // A middle that has promised word of a swarm's return must not die unnoticed.
+        let is_trusted = |node| !self.watches.is_empty() && self.middles_heard.binary_search(&node).is_ok();
+        for node in
+            self.peers.check(cx, |node| self.guard.uses(node) || self.middle.uses(node) || is_trusted(node))
+        {
             tracing::info!(%node, "a node has fallen silent; dropping its circuits");
             self.drop_circuits_with(cx, node, true);
         }
@@ -171,7 +203,7 @@ impl Role for Relay {
             cx.out.push(Action::Exit(Exit::Stopped));
         }
         let wake = self.guard.run_timers(cx, &mut self.peers).min(self.links.send_maps(cx));
-        wake.min(self.peers.next_check()).min(self.exit_by.unwrap_or(NEVER))
+        wake.min(self.watches.tell(cx)).min(self.peers.next_check()).min(self.exit_by.unwrap_or(NEVER))
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {

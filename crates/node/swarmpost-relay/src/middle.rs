@@ -11,7 +11,7 @@ use swarmpost_service::Context;
 use swarmpost_wire::peer::{Back, CircuitId, Forward};
 
 use crate::circuits::{Leg, back, forward, legs_with};
-use crate::{peers::Peers, role_of};
+use crate::{peers::Peers, reach, role_of};
 
 /// Past this, the guard with the most loses its oldest. That is a subscription, whose reader comes back.
 const CIRCUITS_MAX: usize = 200_000;
@@ -206,7 +206,8 @@ impl Middle {
 
     fn report_swarm(&mut self, cx: &mut Context<'_>, guard: Leg, layer: MiddleCircuit) {
         self.failed_total += 1;
-        back(cx, guard, Back::Reply { sealed: layer.fail_for_swarm(cx.network.map.version), last: true });
+        let sealed = layer.fail_for_swarm(cx.network.map.version, reach::is_spoken(cx));
+        back(cx, guard, Back::Reply { sealed, last: true });
     }
 
     /// Whether `frame` turns a read down as every other member would. A member with no quorum still serves the mail that it
@@ -231,7 +232,7 @@ impl Middle {
 /// A follower that is told so need not try the other members one by one.
 fn is_swarm_out(cx: &Context<'_>, peers: &Peers, member: NodeId) -> bool {
     let swarm = cx.network.map.swarms.values().find(|members| members.contains(&member));
-    swarm.is_some_and(|members| members.iter().all(|&it| !peers.usable(it) || peers.is_isolated(it)))
+    swarm.is_some_and(|members| reach::is_out(peers, members))
 }
 
 fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {

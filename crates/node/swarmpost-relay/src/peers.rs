@@ -70,6 +70,7 @@ impl Peers {
     pub fn set_isolated(&mut self, member: NodeId, is_isolated: bool) {
         self.all.entry(member).or_default().is_isolated = is_isolated;
         self.has_lost_one |= is_isolated;
+        self.has_changed = true;
     }
 
     pub fn reach(&self, middle: NodeId) -> Reach {

@@ -2,7 +2,9 @@
 //!
 //! It comes from the state of links alone and is the same for all who hear it, so it names no destination.
 
-use swarmpost_base::NodeId;
+use std::collections::BTreeSet;
+
+use swarmpost_base::{NodeId, SwarmId};
 use swarmpost_map::Duty;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
@@ -20,11 +22,26 @@ pub fn next_hops(cx: &Context<'_>) -> Vec<NodeId> {
     }
 }
 
+/// Whether every guard can read a middle's word of it.
+pub fn is_spoken(cx: &Context<'_>) -> bool {
+    cx.network.roster.policy.feature_level >= FEATURE_LEVEL_MIN
+}
+
+/// Whether a middle hears no member of a swarm that has a quorum.
+pub fn is_out(peers: &Peers, members: &[NodeId]) -> bool {
+    members.iter().all(|&member| !peers.usable(member) || peers.is_isolated(member))
+}
+
+pub fn swarms_out(cx: &Context<'_>, peers: &Peers) -> BTreeSet<SwarmId> {
+    let swarms = cx.network.map.swarms.iter();
+    swarms.filter(|(_, members)| is_out(peers, members)).map(|(&swarm, _)| swarm).collect()
+}
+
 pub fn of_middle(cx: &Context<'_>, peers: &Peers) -> Reach {
     let swarms = &cx.network.map.swarms;
     let heard = |members: &[NodeId]| members.iter().filter(|&&member| peers.usable(member)).count();
     let out = swarms.values().filter(|members| 2 * heard(members) <= members.len()).count();
-    if 2 * out <= swarms.len() || cx.network.roster.policy.feature_level < FEATURE_LEVEL_MIN {
+    if 2 * out <= swarms.len() || !is_spoken(cx) {
         Reach::Most
     } else if swarms.values().any(|members| heard(members) > 0) {
         Reach::Little

@@ -1,15 +1,13 @@
 //! The one budget for failure. Every dial, probe and repeated request is paid for from it, in bytes on the link.
 //!
-//! Only time, and mail that has really moved, refill it. It slows tries down, and never stops them: when it is empty, each
-//! kind of try still gets a loan often enough to keep the promised times. Loans take up what time brings in, so a lasting
-//! fault costs under 300 kB in the first minute and 1 MB an hour after that.
+//! Only time, and mail that has really moved, refill it. It slows tries down, and never stops them: when it is empty, an
+//! obstacle is still probed at its longest gap, and one other repeat a minute may overdraw it.
 
 use std::time::Duration;
 
 use swarmpost_base::Moment;
-use swarmpost_map::Duty;
 
-use crate::timing::{PATIENCE, SCOUT_GAP_MAX, TRY_GAP_MAX};
+use crate::timing::TRY_GAP_MAX;
 
 /// A handshake with its first words, or a first flight and its repeats that meet silence.
 pub(crate) const DIAL_BYTES: usize = 11_000;
@@ -28,10 +26,8 @@ const RESERVE_MAX: f64 = 200_000.0;
 const RESERVE_RATE: f64 = 30.0;
 /// The last of the reserve is for dials alone.
 const RESERVE_FOR_DIALS: f64 = 3.0 * DIAL_BYTES as f64;
-/// After so many large loans in a row are lost, they come no faster than the income pays for them.
-const LARGE_LOANS_LOST_MAX: u32 = 3;
-/// So many dials fit beside a follower's rounds, in 1 MB an hour.
-const OTHER_GUARD_GAP: Duration = Duration::from_mins(3);
+/// After so many large overdrafts in a row are lost, they come no faster than the income pays for them.
+const LARGE_LOSSES_MAX: u32 = 3;
 
 /// How likely a try is to work.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,59 +40,21 @@ pub(crate) enum Claim {
     Refused,
 }
 
-/// The kinds of try that go at a slow beat even when nothing is left to pay with.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Loan {
-    /// A dial for a duty that has no link to speak of. The duties take turns.
-    Dial(Duty),
-    /// The same, where no relay's own process has shown that it runs.
-    BlindDial,
-    /// A follower's, soon after a link that worked.
-    FollowerDial,
-    /// A follower's, to another guard than the one that reaches no middle.
-    OtherGuard,
-    /// A dial after the other duty's has worked.
-    SecondDial,
-    /// A small try that watches for the end of an outage.
-    Scout,
-    /// Any other small try.
-    Small,
-    /// A try for which the swarm had no room.
-    Refused,
-    /// A large try, after a probe has shown the way to be open.
-    Large,
-}
-
-impl Loan {
-    fn place(self) -> usize {
-        match self {
-            Self::Dial(_) | Self::BlindDial => 0,
-            Self::SecondDial => 1,
-            Self::Scout => 2,
-            Self::Small => 3,
-            Self::Refused => 4,
-            Self::Large => 5,
-            Self::FollowerDial => 6,
-            Self::OtherGuard => 7,
-        }
-    }
-}
-
 /// What a try has cost, so that a refund goes back to where it came from.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Paid {
     income: f64,
     reserve: f64,
-    loan: Option<Loan>,
+    is_large_overdraft: bool,
 }
 
 pub(crate) struct Budget {
     income: f64,
     reserve: f64,
     filled_at: Moment,
-    /// When each kind of loan was last made, by [`Loan::place`].
-    lent: [Option<(Moment, Loan)>; 8],
-    large_loans_lost: u32,
+    /// When a small try, and a large one, last overdrew it, unless such a try has worked since.
+    overdrawn_at: [Option<Moment>; 2],
+    large_losses: u32,
 }
 
 impl Default for Budget {
@@ -105,8 +63,8 @@ impl Default for Budget {
             income: INCOME_MAX,
             reserve: RESERVE_MAX,
             filled_at: Moment::default(),
-            lent: [None; 8],
-            large_loans_lost: 0,
+            overdrawn_at: [None; 2],
+            large_losses: 0,
         }
     }
 }
@@ -118,15 +76,35 @@ impl Budget {
         now: Moment,
         bytes: usize,
         claim: Claim,
-        loan: Option<Loan>,
+        may_overdraw: bool,
     ) -> Result<Paid, Moment> {
-        self.pay(now, bytes, claim, RESERVE_FOR_DIALS, loan)
+        let paid_at = match self.pay(now, bytes, claim, RESERVE_FOR_DIALS) {
+            Err(at) if may_overdraw => at,
+            settled => return settled,
+        };
+        let is_large = bytes > SMALL_BYTES && claim != Claim::Refused;
+        let gap = match is_large && self.large_losses >= LARGE_LOSSES_MAX {
+            true => Duration::from_secs_f64(bytes as f64 / INCOME_RATE),
+            false => TRY_GAP_MAX,
+        };
+        let last = &mut self.overdrawn_at[usize::from(is_large)];
+        if let Some(at) = last.map(|at| at + gap).filter(|&at| at > now) {
+            return Err(paid_at.min(at));
+        }
+        *last = Some(now);
+        Ok(Paid { is_large_overdraft: is_large, ..self.draw(bytes as f64, 0.0) })
     }
 
-    /// The same for a dial.
-    pub(crate) fn pay_dial(&mut self, now: Moment, claim: Claim, loans: &[Loan]) -> Result<(), Moment> {
-        let loan = loans.iter().copied().min_by_key(|&loan| self.loan_at(loan, DIAL_BYTES));
-        self.pay(now, DIAL_BYTES, claim, 0.0, loan).map(drop)
+    /// The same for a dial, which goes at `promised_at` whatever is left.
+    pub(crate) fn pay_dial(&mut self, now: Moment, claim: Claim, promised_at: Moment) -> Result<(), Moment> {
+        match self.pay(now, DIAL_BYTES, claim, 0.0) {
+            Err(at) if now < promised_at => return Err(at.min(promised_at)),
+            Err(_) => {
+                _ = self.draw(DIAL_BYTES as f64, if claim == Claim::Fresh { self.reserve } else { 0.0 })
+            }
+            Ok(_) => {}
+        }
+        Ok(())
     }
 
     /// Pays for what is too small or too promising to be refused.
@@ -147,8 +125,9 @@ impl Budget {
     /// A try has worked.
     pub(crate) fn refund(&mut self, paid: Paid) {
         self.add(paid.income, paid.reserve);
-        if paid.loan == Some(Loan::Large) {
-            (self.lent[Loan::Large.place()], self.large_loans_lost) = (None, 0);
+        self.overdrawn_at[0] = None;
+        if paid.is_large_overdraft {
+            (self.overdrawn_at[1], self.large_losses) = (None, 0);
         }
     }
 
@@ -159,13 +138,7 @@ impl Budget {
 
     /// A try has failed beyond the worker's own link.
     pub(crate) fn write_off(&mut self, paid: Paid) {
-        self.large_loans_lost += u32::from(paid.loan == Some(Loan::Large));
-    }
-
-    /// A dial has cost nothing, or was worth what it cost.
-    pub(crate) fn refund_dial(&mut self) {
-        self.earn(DIAL_BYTES);
-        self.lent[Loan::Dial(Duty::Read).place()] = None;
+        self.large_losses += u32::from(paid.is_large_overdraft);
     }
 
     /// Takes in mail that has moved.
@@ -179,14 +152,7 @@ impl Budget {
     }
 
     /// It leaves `kept` in the reserve.
-    fn pay(
-        &mut self,
-        now: Moment,
-        bytes: usize,
-        claim: Claim,
-        kept: f64,
-        loan: Option<Loan>,
-    ) -> Result<Paid, Moment> {
+    fn pay(&mut self, now: Moment, bytes: usize, claim: Claim, kept: f64) -> Result<Paid, Moment> {
         self.fill(now);
         let price = bytes as f64;
         let reserve = if claim == Claim::Fresh { (self.reserve - kept).max(0.0) } else { 0.0 };
@@ -195,29 +161,7 @@ impl Budget {
         if price <= reserve || lacking <= 0.0 {
             return Ok(self.draw(price, reserve));
         }
-        let paid_at = now + Duration::from_secs_f64((lacking + 1.0) / INCOME_RATE);
-        let Some(loan) = loan else { return Err(paid_at) };
-        let lent_at = self.loan_at(loan, bytes);
-        if lent_at > now {
-            return Err(paid_at.min(lent_at));
-        }
-        self.lent[loan.place()] = Some((now, loan));
-        Ok(Paid { loan: Some(loan), ..self.draw(price, reserve) })
-    }
-
-    /// When the next loan of that kind is due.
-    fn loan_at(&self, loan: Loan, bytes: usize) -> Moment {
-        let Some((at, last)) = self.lent[loan.place()] else { return Moment::default() };
-        at + match loan {
-            Loan::Dial(_) if loan == last => TRY_GAP_MAX + PATIENCE,
-            Loan::BlindDial => 3 * TRY_GAP_MAX,
-            Loan::OtherGuard => OTHER_GUARD_GAP,
-            Loan::Scout | Loan::FollowerDial => SCOUT_GAP_MAX,
-            Loan::Large if self.large_loans_lost >= LARGE_LOANS_LOST_MAX => {
-                Duration::from_secs_f64(bytes as f64 / INCOME_RATE)
-            }
-            _ => TRY_GAP_MAX,
-        }
+        Err(now + Duration::from_secs_f64((lacking + 1.0) / INCOME_RATE))
     }
 
     /// Takes `bytes`, of which up to `reserve` from the reserve.
@@ -225,7 +169,7 @@ impl Budget {
         let reserve = reserve.min(bytes);
         let income = (bytes - reserve).min(self.income - INCOME_MIN);
         (self.reserve, self.income) = (self.reserve - reserve, self.income - income);
-        Paid { income, reserve, loan: None }
+        Paid { income, reserve, is_large_overdraft: false }
     }
 
     fn fill(&mut self, now: Moment) {
@@ -251,11 +195,11 @@ mod tests {
             let mut now = start;
             while now - start < Duration::from_mins(61) {
                 let paid = match bytes {
-                    DIAL_BYTES => budget.pay_dial(now, Claim::Fresh, &[Loan::Dial(Duty::Read)]),
-                    700 => budget.pay_request(now, bytes, Claim::Fresh, Some(Loan::Scout)).map(drop),
-                    _ => budget
-                        .pay_request(now, bytes, Claim::Fresh, Some(Loan::Large))
-                        .map(|it| budget.write_off(it)),
+                    DIAL_BYTES => {
+                        budget.pay_dial(now, Claim::Fresh, start + TRY_GAP_MAX * spent.len() as u32)
+                    }
+                    700 => budget.pay_request(now, bytes, Claim::Fresh, true).map(drop),
+                    _ => budget.pay_request(now, bytes, Claim::Fresh, true).map(|it| budget.write_off(it)),
                 };
                 match paid {
                     Ok(()) => spent.push(now - start),
@@ -270,8 +214,8 @@ mod tests {
     #[test]
     fn a_lasting_fault_leaves_enough_for_a_new_one() {
         let (mut budget, now) = (Budget::default(), Moment(1));
-        while budget.pay_request(now, 700, Claim::Stale, None).is_ok() {}
-        assert!((0..10).all(|_| budget.pay_dial(now, Claim::Fresh, &[]).is_ok()));
+        while budget.pay_request(now, 700, Claim::Stale, false).is_ok() {}
+        assert!((0..10).all(|_| budget.pay_dial(now, Claim::Fresh, Moment(u64::MAX)).is_ok()));
     }
 
     #[test]
@@ -279,13 +223,11 @@ mod tests {
         let (mut budget, now) = (Budget::default(), Moment(1));
         budget.lose(now, 10_000_000);
         (0..10_000).for_each(|_| _ = budget.pay_anyway(now, 180));
-        let dial = |budget: &mut Budget| budget.pay_dial(now, Claim::Stale, &[Loan::Dial(Duty::Send)]);
-        let part =
-            |budget: &mut Budget| budget.pay_request(now, 33_000, Claim::Stale, Some(Loan::Large)).map(drop);
-        assert_eq!([dial(&mut budget), part(&mut budget)], [Ok(()); 2]);
-        assert_eq!(
-            [dial(&mut budget), part(&mut budget)],
-            [68, 60].map(|it| Err(now + Duration::from_secs(it)))
-        );
+        assert_eq!(budget.pay_dial(now, Claim::Stale, now + TRY_GAP_MAX), Err(now + TRY_GAP_MAX));
+        assert_eq!(budget.pay_dial(now, Claim::Stale, now), Ok(()));
+        for bytes in [700, 33_000] {
+            let mut ask = || budget.pay_request(now, bytes, Claim::Stale, true).map(drop);
+            assert_eq!([ask(), ask()], [Ok(()), Err(now + TRY_GAP_MAX)]);
+        }
     }
 }

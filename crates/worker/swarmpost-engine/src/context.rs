@@ -9,7 +9,7 @@ use swarmpost_map::{Duty, Relay};
 use swarmpost_wire::link::{LinkId, Target};
 
 use crate::Output;
-use crate::budget::Budget;
+use crate::budget::{Budget, DIAL_BYTES};
 use crate::guards::Guards;
 use crate::link::Link;
 use crate::map_cache::MapCache;
@@ -44,6 +44,8 @@ pub(crate) struct Memory {
     /// Those that are hampered, and have an idle link on which to say when that ends.
     pub parked: BTreeSet<RelayKey>,
     links_made: u64,
+    /// The last dial for a duty that lacked a link, other than a follower's. With an empty budget the duties take turns.
+    pub last_dial: Option<(Moment, Duty)>,
     /// That of the last handshake, perhaps in an earlier process.
     pub rtt: Duration,
     /// Whether the last link that worked was TCP, likewise.
@@ -138,6 +140,12 @@ impl Context<'_> {
         }
     }
 
+    /// A dial has cost nothing, or was worth what it cost.
+    pub(crate) fn refund_dial(&mut self) {
+        self.budget.earn(DIAL_BYTES);
+        self.memory.last_dial = None;
+    }
+
     pub(crate) fn new_link_id(&mut self) -> LinkId {
         self.memory.links_made += 1;
         LinkId(self.memory.links_made)
@@ -161,6 +169,7 @@ impl Memory {
             passed_over: BTreeMap::new(),
             parked: BTreeSet::new(),
             links_made: 0,
+            last_dial: None,
             rtt: tx.setting(ROUND_TRIP).unwrap_or_default().unwrap_or(ROUND_TRIP_GUESS),
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
             outage_ended_at: None,

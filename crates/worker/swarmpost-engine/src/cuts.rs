@@ -6,7 +6,7 @@
 use swarmpost_base::Moment;
 use swarmpost_wire::link::LinkId;
 
-use crate::timing::{HOLD, PAUSE, SCOUT_GAP_MAX};
+use crate::timing::{FOLLOWER_GAP_MAX, HOLD, PAUSE};
 
 /// Fewer in a row may be chance.
 const SHORT_LINKS: u32 = 2;
@@ -24,7 +24,7 @@ pub(crate) struct Cuts {
 impl Cuts {
     pub(crate) fn note_link(&mut self, now: Moment, link: Option<LinkId>) {
         if let Some((_, since)) = self.link.take_if(|(id, _)| Some(*id) != link) {
-            self.short_links = if now < since + SCOUT_GAP_MAX { self.short_links + 1 } else { 0 };
+            self.short_links = if now < since + FOLLOWER_GAP_MAX { self.short_links + 1 } else { 0 };
             self.brief_links = if now < since + HOLD { self.brief_links + 1 } else { 0 };
             self.last_at = now;
         }
@@ -38,7 +38,7 @@ impl Cuts {
     /// No group's subscription is opened before this.
     pub(crate) fn groups_at(&self) -> Moment {
         if self.short_links >= SHORT_LINKS {
-            self.last_at + (SCOUT_GAP_MAX - PAUSE)
+            self.last_at + (FOLLOWER_GAP_MAX - PAUSE)
         } else {
             Moment::default()
         }

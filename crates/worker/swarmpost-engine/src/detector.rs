@@ -13,7 +13,7 @@ use swarmpost_wire::link::{LinkId, PULSE_GAP, Target};
 use crate::Output;
 use crate::context::{Context, RelayKey, key_of};
 use crate::link::Link;
-use crate::timing::{self, HOLD, PATIENCE, PAUSE, PROBE_GAP, SCOUT_GAP_MAX, SMALL_TRY_GAP_MAX};
+use crate::timing::{self, FOLLOWER_GAP_MAX, HOLD, PATIENCE, PAUSE, PROBE_GAP, SMALL_TRY_GAP_MAX};
 
 /// One witness's answers that convict a guard. On the worst link, chance loses three probes in a row less than once in 100.
 const ANSWERS_TO_CONVICT: u32 = 3;
@@ -251,11 +251,11 @@ impl Inquiry {
             None => (age / 8).max(PULSE_GAP / 4),
         };
         let usual = (if is_urgent { age } else { 2 * age }).min(longest).min(SMALL_TRY_GAP_MAX);
-        let is_shortened = is_followers && usual > SCOUT_GAP_MAX;
+        let is_shortened = is_followers && usual > FOLLOWER_GAP_MAX;
         if is_shortened && !is_light {
             self.full_round_at = now + (usual - PAUSE);
         }
-        let gap = if is_shortened { SCOUT_GAP_MAX } else { usual }.max(rtt + PROBE_GAP);
+        let gap = if is_shortened { FOLLOWER_GAP_MAX } else { usual }.max(rtt + PROBE_GAP);
         self.round_at = now + if self.quick_rounds > 0 { PROBE_GAP } else { gap };
         (self.last_round_at, self.rounds, self.quick_rounds) =
             (now, self.rounds + 1, self.quick_rounds.saturating_sub(1));

@@ -15,11 +15,11 @@ use swarmpost_map::Duty;
 use swarmpost_wire::link::{Hello, LinkId, Target};
 
 use crate::Output;
-use crate::budget::{Claim, Loan};
+use crate::budget::Claim;
 use crate::context::{Context, RelayKey, key_of, relay_of};
 use crate::detector::Inquiry;
 use crate::link::Link;
-use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SCOUT_GAP_MAX, TRY_GAP_MAX};
+use crate::timing::{self, FOLLOWER_GAP_MAX, HOLD, PATIENCE, PROBE_GAP, TRY_GAP_MAX};
 
 const DIALS_AT_ONCE: usize = 3;
 const STRANGERS_PER_ROUND: usize = 2;
@@ -32,8 +32,9 @@ const GAP_GROWTH: f64 = 1.5;
 const FRESH_DIALS: u32 = 6;
 /// After more handshakes than this in a row have not finished, a host that answers by TCP is likely to be frozen.
 const UNFINISHED_BY_CHANCE: u32 = 6;
-/// While no guard reaches a middle, another is tried at least this often.
-const OTHER_GUARD_GAP_MAX: Duration = Duration::from_mins(15);
+/// With an empty budget, a dial that little speaks for goes this often: to a relay that may be frozen, or in search of a
+/// guard that reaches a middle.
+const DOUBTFUL_GAP: Duration = Duration::from_mins(3);
 /// A follower's dials keep to its five seconds through any fault, but only through so many refusals of its pass.
 const FOLLOWER_REFUSALS: u32 = 4;
 
@@ -236,22 +237,23 @@ impl Dialler {
             .map(|at| at + PATIENCE);
         let is_sure = sure_at.is_some_and(|at| at <= cx.now);
         let (lacks_link, is_promising) = (need.lacks_link(), self.is_promising(inquiry, key));
-        let loan = if is_promising { Loan::Dial(hello.duty) } else { Loan::BlindDial };
         let is_likely = self.is_there(inquiry, key) || self.search.blind_dials == 0 && !need.is_link_down;
         let is_followers = self.keeps_pace(cx, need, key) && is_likely;
-        let loans = [
-            is_sure.then_some(Loan::SecondDial),
-            lacks_link.then_some(loan),
-            is_followers.then_some(Loan::FollowerDial),
-            // Over TCP a follower's rounds leave no room for it.
-            (self.is_followers() && !lacks_link && !cx.memory.used_tcp).then_some(Loan::OtherGuard),
-        ];
-        // A follower's rounds can use up all income, and must not keep it with such a guard for good.
-        let is_overdue = !lacks_link && cx.now >= self.last_at + OTHER_GUARD_GAP_MAX;
-        let claim = if is_sure || self.is_hurried || is_overdue { Claim::Fresh } else { claim };
-        if let Err(at) = cx.budget.pay_dial(cx.now, claim, &Vec::from_iter(loans.into_iter().flatten())) {
+        let promised_at = match cx.memory.last_dial {
+            _ if is_followers => self.last_at + FOLLOWER_GAP_MAX,
+            _ if is_sure => self.last_at + TRY_GAP_MAX,
+            _ if !lacks_link => self.last_at + DOUBTFUL_GAP * if self.is_followers() { 1 } else { 5 },
+            None => Moment::default(),
+            Some((at, _)) if !is_promising => at + DOUBTFUL_GAP,
+            Some((at, duty)) => at + TRY_GAP_MAX + if duty == hello.duty { PATIENCE } else { Duration::ZERO },
+        };
+        let claim = if is_sure || self.is_hurried { Claim::Fresh } else { claim };
+        if let Err(at) = cx.budget.pay_dial(cx.now, claim, promised_at) {
             self.affordable_at = at;
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
+        }
+        if lacks_link && !is_followers && !is_sure {
+            cx.memory.last_dial = Some((cx.now, hello.duty));
         }
         if lacks_link && is_promising && is_likely {
             // Each quiet minute makes up for one.
@@ -382,7 +384,7 @@ impl Dialler {
         self.vain_dials += u32::from(gap < TRY_GAP_MAX);
         let spread = cx.random.random_range(0.85..1.0);
         [self.next_at, self.follower_at] =
-            [TRY_GAP_MAX, SCOUT_GAP_MAX].map(|longest| cx.now + gap.min(longest).mul_f64(spread));
+            [TRY_GAP_MAX, FOLLOWER_GAP_MAX].map(|longest| cx.now + gap.min(longest).mul_f64(spread));
         self.tried.insert(key, cx.now);
     }
 

@@ -12,7 +12,7 @@ use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::requests::{Owner, Report};
-use crate::retry::{Failure, is_final};
+use crate::retry::{Failure, Retry, is_final};
 
 /// How often a device that stays connected asks after held files whose time is up.
 const LOOK_INTERVAL: Duration = Duration::from_hours(1);
@@ -45,6 +45,10 @@ impl Default for Stage {
 }
 
 impl Dropper {
+    pub(crate) fn retry(&mut self) -> &mut Retry {
+        &mut self.exchange.retry
+    }
+
     pub(crate) fn request(&mut self) {
         *self = Self { stage: Stage::Dropping { gone: None, point: None }, ..Self::default() };
     }

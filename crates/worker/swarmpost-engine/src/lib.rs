@@ -32,6 +32,7 @@ mod slot;
 mod slots;
 mod stride;
 mod timing;
+mod watch;
 
 use std::time::Duration;
 
@@ -50,7 +51,6 @@ pub use map_cache::MapMemo;
 use network::Network;
 use reader::Reader;
 use requests::Owner;
-use retry::Relief;
 use sender::Sender;
 use timing::{REST, TRY_GAP_MAX};
 
@@ -505,12 +505,8 @@ impl Work {
             }
         }
         gate.advance(tx, network, reader, now)?;
-        let relief = network.take_relief();
-        if relief != Relief::default() {
-            let retries =
-                reader.retries().chain(sender.retries()).chain(downloads.retries()).chain(keeper.retries());
-            retries.chain(custodian.retries()).for_each(|retry| retry.on_relief(now, &relief));
-        }
+        let retries = reader.retries().chain(sender.retries()).chain(downloads.retries());
+        network.review(retries.chain(keeper.retries()).chain(custodian.retries()).chain([dropper.retry()]));
         // In this order, so that the small requests that start a download are ahead of any upload.
         let may_fetch = room_needed.is_none();
         if may_fetch {

@@ -18,9 +18,10 @@ use crate::link::Owed;
 use crate::map_cache::MapCache;
 use crate::paths::{Aim, Paths, Trip};
 use crate::requests::{Answered, Owner, Report, Request, Requests};
-use crate::retry::{Failure, Relief, Retries, Retry};
+use crate::retry::{Errand, Failure, Means, Obstacles, Retry, Way};
 use crate::slots::{GuardSlots, place};
 use crate::timing::{REST, SLACK};
+use crate::watch::Watch;
 use crate::{Input, LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
 
@@ -42,6 +43,18 @@ pub(crate) struct Ask<'a> {
     pub aim: Aim,
     /// Whether to give the guard a second route.
     pub spare: bool,
+}
+
+impl Ask<'_> {
+    fn errand(&self) -> Errand {
+        let is_parts = match &self.request.op {
+            mail::Op::Fetch(fetch) if fetch.follow => return Errand::Subscription,
+            _ if !matches!(self.owner, Owner::Sender(_)) => return Errand::Other,
+            mail::Op::Probe(items) => items.iter().any(|item| item.part.is_some()),
+            _ => self.priority == Priority::Part,
+        };
+        if is_parts { Errand::Parts } else { Errand::Heads }
+    }
 }
 
 /// A request that is ready to leave.
@@ -90,7 +103,8 @@ pub(crate) struct Network {
     has_outbox: Option<bool>,
     streams_made: u64,
     budget: Budget,
-    retries: Retries,
+    obstacles: Obstacles,
+    watch: Watch,
     /// Mail that has moved in the open transaction. It refills the budget once that commits.
     moved_bytes: usize,
     /// Whether a commit has failed since mail last moved.
@@ -126,7 +140,8 @@ impl Network {
             has_outbox: None,
             streams_made: 0,
             budget: Budget::default(),
-            retries: Retries::default(),
+            obstacles: Obstacles::default(),
+            watch: Watch::default(),
             moved_bytes: 0,
             is_store_failing: false,
             random,
@@ -149,8 +164,9 @@ impl Network {
                 (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
                 requests.on_link_lost();
-                self.retries.note_new_link(now);
+                self.obstacles.note_new_link(now, duty);
                 if duty == Duty::Read {
+                    self.watch = Watch::default();
                     self.discretion.expect_read();
                 }
                 self.revision += 1;
@@ -171,7 +187,7 @@ impl Network {
 
     /// Says whether it has new mail pushed, and so is owed that within five seconds of any fault's end.
     pub(crate) fn set_following(&mut self, is_following: bool) {
-        self.slots.is_following = is_following;
+        (self.slots.is_following, self.obstacles.is_following) = (is_following, is_following);
     }
 
     /// A person is waiting for a read.
@@ -192,15 +208,17 @@ impl Network {
             (Input::MapStart(start), _) => {
                 let gained = self.map_cache.keep_start(start);
                 if gained > 0 {
-                    self.retries.earn(gained, &mut self.budget);
+                    self.earn(gained);
                     self.with_slots(now, |slots, cx| slots.on_map_progress(cx, id));
                 }
             }
             (Input::Notice(notice), _) => {
                 self.revision += 1;
                 self.with_slots(now, |slots, cx| slots.on_notice(cx, id, &notice));
-                if let Notice::Map(update) = notice {
-                    self.update_map(now, id, &update);
+                match (notice, duty) {
+                    (Notice::Map(update), _) => self.update_map(now, id, &update),
+                    (Notice::Hampered(false), Some(duty)) => self.obstacles.renew(now, duty),
+                    _ => {}
                 }
             }
             (Input::Status { rtt, silent_for, received_bytes, tcp, rates }, _) => {
@@ -234,6 +252,13 @@ impl Network {
     fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
         let Some(link) = self.slots.link_mut(duty) else { return };
         link.note_word(now);
+        if self.watch.has(stream) {
+            return self
+                .watch
+                .hear(stream, &down)
+                .then(|| self.obstacles.renew(now, duty))
+                .unwrap_or_default();
+        }
         let (requests, key) = (&mut self.requests[place(duty)], link.key);
         let answered = requests.on_down(now, link, stream, down, &mut self.out);
         let version = std::mem::take(&mut requests.map_version_heard);
@@ -262,7 +287,8 @@ impl Network {
         let asked_from = self.map_cache.version_to_ask_from();
         match self.map_cache.apply(update) {
             Ok(true) => {
-                self.retries.earn(update.len(), &mut self.budget);
+                self.earn(update.len());
+                Duty::GUARDS.into_iter().for_each(|duty| self.obstacles.renew(now, duty));
                 self.with_slots(now, GuardSlots::on_new_map);
             }
             Ok(false) => {}
@@ -284,6 +310,10 @@ impl Network {
             let owed = self.owed();
             self.with_slots(now, |slots, cx| slots.advance(cx, owed, has_outbox));
         }
+        if let Some(link) = self.link() {
+            let is_wanted = self.obstacles.is_follower_waiting(now);
+            self.out.extend(self.watch.want(is_wanted, link, &mut self.streams_made));
+        }
         self.discretion.note_read_link(self.slots.is_read_link_near(now));
         for duty in Duty::GUARDS {
             if let Some(link) = self.slots.link_mut(duty) {
@@ -294,12 +324,24 @@ impl Network {
 
     /// Whether there is something to tell the work, or to store.
     pub(crate) fn has_news(&self) -> bool {
-        self.requests.iter().any(|requests| !requests.reports.is_empty())
-            || self.retries.relief != Relief::default()
+        self.requests.iter().any(|requests| !requests.reports.is_empty()) || self.obstacles.has_news()
     }
 
-    pub(crate) fn take_relief(&mut self) -> Relief {
-        std::mem::take(&mut self.retries.relief)
+    /// See [`Obstacles::review`].
+    pub(crate) fn review<'a>(&mut self, work: impl Iterator<Item = &'a mut Retry>) {
+        let (obstacles, mut means) = self.obstacles(self.now);
+        obstacles.review(&mut means, work);
+    }
+
+    fn obstacles(&mut self, now: Moment) -> (&mut Obstacles, Means<'_>) {
+        (&mut self.obstacles, Means { now, budget: &mut self.budget, random: &mut self.random })
+    }
+
+    fn earn(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.budget.earn(bytes);
+            self.obstacles.note_income();
+        }
     }
 
     /// Reads what the links depend on. The send link is sought only if this engine `is_sending`.
@@ -328,7 +370,11 @@ impl Network {
     }
 
     fn owed(&self) -> [Owed; 2] {
-        self.requests.each_ref().map(Requests::owed)
+        let [mut read, send] = self.requests.each_ref().map(Requests::owed);
+        // A guard sends its pulses for a watch too, and word can come only from one that lives.
+        (read.following, read.anything) =
+            (read.following || self.watch.is_kept(), read.anything || self.watch.is_kept());
+        [read, send]
     }
 
     pub(crate) fn next_timer(&self, now: Moment) -> Option<Moment> {
@@ -415,25 +461,26 @@ impl Network {
         }
         let swarm = map.placement(map.shard_of(mailbox)).swarm;
         let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
-        retry.is_subscription = matches!(&ask.request.op, mail::Op::Fetch(fetch) if fetch.follow);
-        retry.is_write = duty == Duty::Send;
-        retry.members = map.members(map.shard_of(mailbox)).len();
-        if !self.retries.admits(now, (swarm, bytes), retry, &mut self.budget, &mut self.random) {
+        let way = Way { duty, swarm, mailbox: *mailbox, errand: ask.errand() };
+        let means = &mut Means { now, budget: &mut self.budget, random: &mut self.random };
+        if !self.obstacles.admit(means, way, bytes, retry) {
             return None;
         }
         let trip = Trip {
             map,
             avoided_member: self.discretion.avoided_member(mailbox),
             lost_middles: &link.lost_middles,
+            doubters: self.obstacles.doubters(way),
             mailbox,
             aim: ask.aim,
-            routes: if (ask.spare || retry.failures() > 0) && !retry.is_watching() { 2 } else { 1 },
+            routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
         let Ok((mut onion, reader)) =
             swarmpost_onion::seal_with(&ask.request, extras, ask.key, &paths, false, &mut self.random)
         else {
-            self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.budget, &mut self.random);
+            let (obstacles, mut means) = self.obstacles(now);
+            obstacles.fail(&mut means, retry, &Failure::Busy(REST / 2), None);
             return None;
         };
         if duty == Duty::Read {
@@ -505,8 +552,19 @@ impl Network {
 
     /// A reply was of use, and has saved or brought so many bytes of mail.
     pub(crate) fn succeed(&mut self, retry: &mut Retry, mail_bytes: usize) {
-        self.retries.succeed(self.now, retry, &mut self.budget);
+        let (obstacles, mut means) = self.obstacles(self.now);
+        obstacles.succeed(&mut means, retry);
         self.moved_bytes += mail_bytes;
+    }
+
+    /// See [`Obstacles::prove`].
+    pub(crate) fn prove(&mut self, retry: &mut Retry) {
+        self.obstacles.prove(self.now, retry);
+    }
+
+    /// See [`Obstacles::is_swarm_missed`].
+    pub(crate) fn is_swarm_missed(&self, retry: &Retry) -> bool {
+        self.obstacles.is_swarm_missed(retry)
     }
 
     /// Blames the hop that failed, and sets when the work is next due.
@@ -518,21 +576,35 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         tracing::debug!(%failure, %middle, %member, "a request failed");
-        self.retries.fail(now, retry, failure, &mut self.budget, &mut self.random);
+        let is_promised = match failure {
+            Failure::Swarm { will_tell } => *will_tell,
+            Failure::Middle => self.slots.link(Duty::Read).is_some_and(|link| link.is_hampered),
+            _ => false,
+        };
+        let promise =
+            (is_promised && retry.duty() == Some(Duty::Read) && self.watch.is_kept()).then_some(middle);
+        let was_probe = retry.is_swarms_probe();
+        let (obstacles, mut means) = self.obstacles(now);
+        obstacles.fail(&mut means, retry, failure, promise);
+        // Whoever waits for a verdict may have one, if other work has been waiting on this probe.
+        self.revision += u64::from(was_probe);
         // What a member says is sealed, and must not show in the choice of middles.
-        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm | Failure::Silence) {
+        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm { .. } | Failure::Silence) {
             retry.note_middle(middle);
         }
         match failure {
             Failure::Middle => self.paths.shun(now, middle),
             // One silence is most likely chance.
-            Failure::Silence if retry.silences() < 2 => {}
-            Failure::Silence | Failure::Member | Failure::Swarm | Failure::Declined(Refusal::NoQuorum) => {
+            Failure::Silence if retry.silences() < 2 && !was_probe => {}
+            Failure::Silence
+            | Failure::Member
+            | Failure::Swarm { .. }
+            | Failure::Declined(Refusal::NoQuorum) => {
                 self.paths.shun(now, member);
                 retry.pass_over(member);
             }
             Failure::Declined(_) | Failure::Unsettled => retry.pass_over(member),
-            Failure::LinkLost | Failure::Busy(_) => {}
+            Failure::LinkLost | Failure::GuardBusy(_) | Failure::Busy(_) => {}
         }
     }
 
@@ -552,7 +624,8 @@ impl Network {
 
     pub(crate) fn note_commit(&mut self) {
         self.is_store_failing &= self.moved_bytes == 0;
-        self.retries.earn(std::mem::take(&mut self.moved_bytes), &mut self.budget);
+        let moved_bytes = std::mem::take(&mut self.moved_bytes);
+        self.earn(moved_bytes);
         if !self.is_store_failing {
             self.settle_reads();
         }

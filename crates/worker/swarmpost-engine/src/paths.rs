@@ -8,7 +8,7 @@ use swarmpost_map::{Duty, Map, Relay};
 use swarmpost_onion::{Hop, Path};
 
 use crate::retry::Retry;
-use crate::timing::HOLD;
+use crate::timing::{HOLD, MEMORY};
 
 /// Which member a request goes to first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub(crate) struct Trip<'a> {
     /// A member that is to get this request only if no other can.
     pub avoided_member: Option<NodeId>,
     pub lost_middles: &'a BTreeSet<NodeId>,
+    /// Middles that have said that the swarm is out. Another may know better.
+    pub doubters: &'a [NodeId],
     pub mailbox: &'a MailboxId,
     pub aim: Aim,
     pub routes: usize,
@@ -39,7 +41,7 @@ pub(crate) struct Trip<'a> {
 
 impl Paths {
     pub(crate) fn shun(&mut self, now: Moment, node: NodeId) {
-        self.shunned.retain(|_, until| *until > now);
+        self.shunned.retain(|_, until| now < *until + MEMORY);
         self.shunned.insert(node, now + HOLD);
     }
 
@@ -57,13 +59,18 @@ impl Paths {
     ) -> Vec<Path> {
         let (mut middles, members) =
             (self.middles(now, trip, random), self.members(now, trip, retry, random));
-        middles
-            .sort_by_key(|hop| (self.is_failing(now, trip, hop.node), Some(hop.node) == retry.last_middle()));
+        middles.sort_by_key(|Hop { node, .. }| {
+            (
+                self.is_failing(now, trip, *node),
+                trip.doubters.contains(node),
+                Some(*node) == retry.last_middle(),
+            )
+        });
         if middles.is_empty() || members.is_empty() {
             return Vec::new();
         }
         // A first try's loss is most likely chance, and any other member would only forward a send to the leader.
-        let spread = retry.failures() > 0 || trip.aim == Aim::Any;
+        let spread = retry.failures() > 0 || retry.is_swarms_probe() || trip.aim == Aim::Any;
         let member = |route: usize| members[if spread { route % members.len() } else { 0 }];
         (0..trip.routes)
             .map(|route| Path { middle: middles[route % middles.len()], member: member(route) })
@@ -74,7 +81,12 @@ impl Paths {
     fn middles(&self, now: Moment, trip: &Trip, random: &mut Random) -> Vec<Hop> {
         let all = trip.map.relays_with(Duty::Middle).filter_map(|(node, _)| Hop::from_map(trip.map, node));
         let (sound, shunned): (Vec<_>, Vec<_>) = all.partition(|hop| !self.is_failing(now, trip, hop.node));
+        let (doubters, sound): (Vec<_>, Vec<_>) =
+            sound.iter().partition(|hop| trip.doubters.contains(&hop.node));
         let mut middles: Vec<Hop> = sound.sample(random, trip.routes).copied().collect();
+        if !doubters.is_empty() {
+            middles.extend(doubters.sample(random, trip.routes - middles.len()));
+        }
         middles.extend(shunned.sample(random, trip.routes - middles.len()));
         middles
     }
@@ -94,8 +106,10 @@ impl Paths {
             .chain(trip.map.members(shard).iter().filter(|node| !retry.hints().contains(node)));
         let mut members: Vec<Hop> = known.filter_map(|&node| Hop::from_map(trip.map, node)).collect();
         members.shuffle(random);
-        if members.iter().all(|hop| retry.has_tried(hop.node)) {
-            retry.start_round();
+        // Whatever work they belong to, a swarm's probes go to its members in turn.
+        let is_probe = retry.is_swarms_probe();
+        if is_probe || members.iter().all(|hop| retry.has_tried(hop.node)) {
+            retry.forget_tried();
         }
         members.sort_by_key(|hop| {
             let unhinted = !retry.hints().contains(&hop.node);
@@ -103,7 +117,7 @@ impl Paths {
             let is_avoided = Some(hop.node) == trip.avoided_member;
             let is_shunned = self.is_shunned(now, hop.node);
             (
-                !retry.asks_again(hop.node),
+                self.shunned.get(&hop.node).filter(|_| is_probe).copied(),
                 retry.has_tried(hop.node),
                 is_shunned,
                 unhinted,

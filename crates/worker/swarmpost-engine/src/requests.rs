@@ -292,7 +292,7 @@ impl Requests {
                 let failure = match breakage {
                     Breakage::NoRoute | Breakage::Lost => Failure::Middle,
                     Breakage::Busy { retry_after_ms } => {
-                        Failure::Busy(Duration::from_millis(retry_after_ms.into()))
+                        Failure::GuardBusy(Duration::from_millis(retry_after_ms.into()))
                     }
                 };
                 let routes = &flight.request.routes;
@@ -330,7 +330,7 @@ impl Requests {
                     ReadError::Middle(_)
                         if flight.request.is_read && flight.request.reader.is_swarm_out() =>
                     {
-                        Failure::Swarm
+                        Failure::Swarm { will_tell: flight.request.reader.will_tell() }
                     }
                     ReadError::Middle(
                         MiddleFailure::Unreachable | MiddleFailure::Lost | MiddleFailure::Reset,

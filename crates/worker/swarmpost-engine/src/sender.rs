@@ -82,6 +82,8 @@ struct Job {
     refused: bool,
     /// Whether the budget has put it off. It then asks first, and goes in small pieces.
     is_thrifty: bool,
+    /// Whether it has been called refused for what the probes of other jobs met.
+    has_shared_verdict: bool,
 }
 
 struct Attempt {
@@ -163,6 +165,7 @@ impl Sender {
                 }
             }
         }
+        self.jobs.values_mut().try_for_each(|job| job.share_verdict(tx, network))?;
         let urgent = self.put_urgent_first(tx)?;
         // Urgent mail gets its job now, or text whose job was put off would go before it.
         while self.heads.first().is_some_and(|mailbox| urgent.contains(&mailbox)) {
@@ -321,6 +324,7 @@ impl Sender {
             answerer: None,
             refused: false,
             is_thrifty: false,
+            has_shared_verdict: false,
         };
         self.jobs.insert(self.jobs_made, job);
         self.jobs_by_mailbox.insert((mailbox, self.jobs_made));
@@ -554,7 +558,7 @@ impl Sender {
         }
         if certain && attempt.spare.is_some() && !attempt.late && job.attempts.is_empty() {
             // The spare will bring the same answer, which is counted then. Only push-back must be obeyed now.
-            if let Some(failure @ (Failure::Busy(_) | Failure::Declined(Refusal::Busy { .. }))) = &failure {
+            if let Some(failure) = failure.as_ref().filter(|it| it.asked_wait().is_some()) {
                 network.fail(now, &mut job.retry, failure, report.hops);
             }
             attempt.saved_before = saved.iter().take_while(|is_saved| **is_saved).count();
@@ -606,7 +610,7 @@ impl Sender {
         }
         let Some(failure) = failure else {
             job.just_probed = true;
-            job.retry.hurry(now);
+            network.prove(&mut job.retry);
             return Ok(());
         };
         // A new epoch or record is news, and no failure. The job goes on once a record has been fetched.
@@ -653,6 +657,15 @@ impl Job {
             .into_iter()
             .chain(self.half_refused)
             .try_for_each(|attempt| attempt.abandon(tx, network))
+    }
+
+    /// Mail that waits behind a swarm's probes is refused when they have missed every member, as its own tries would be.
+    fn share_verdict(&mut self, tx: &Tx, network: &Network) -> Result<()> {
+        let is_missed = self.attempts.is_empty() && network.is_swarm_missed(&self.retry);
+        if !std::mem::replace(&mut self.has_shared_verdict, is_missed) && is_missed {
+            tx.outgoing().mark_refused(&self.mailbox, &self.load(tx, network)?, &Refusal::NoQuorum)?;
+        }
+        Ok(())
     }
 
     /// Gives up attempts of an earlier epoch. Repeating their heads would put those ahead of any that it lost.

@@ -118,7 +118,7 @@ impl GuardSlot {
         self.parked.close(cx);
         if let Some(link) = self.link.take() {
             if link.is_welcome {
-                cx.budget.refund_dial();
+                cx.refund_dial();
             }
             cx.close(link);
         }
@@ -161,7 +161,7 @@ impl GuardSlot {
         if self.dialler.take(id).is_some() {
             if *obstacle == Obstacle::NoRoute {
                 // Nothing has left the device.
-                cx.budget.refund_dial();
+                cx.refund_dial();
             }
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
         }

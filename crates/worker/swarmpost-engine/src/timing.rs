@@ -12,8 +12,8 @@ pub(crate) const FLEET_TRIP: Duration = Duration::from_millis(250);
 pub(crate) const PAUSE: Duration = Duration::from_millis(500);
 /// What is full, or broken on this device, will not have mended sooner. A longer silence of everyone is an outage.
 pub(crate) const REST: Duration = Duration::from_secs(2);
-/// The longest gap between a follower's tries at a swarm that is down, so that it has mail within 5 s of the swarm's return.
-pub(crate) const SCOUT_GAP_MAX: Duration = Duration::from_millis(3900);
+/// The longest gap between a follower's tries, so that it has mail within 5 s of a fault's end.
+pub(crate) const FOLLOWER_GAP_MAX: Duration = Duration::from_millis(3900);
 /// How long something slow is given while it shows signs of life, and the longest gap between dials that a person waits for.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 /// The longest gap between tries that are small, so that mail resumes within 15 s of a fault's end.
