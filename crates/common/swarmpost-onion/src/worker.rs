@@ -164,9 +164,9 @@ impl ReplyReader {
         }
     }
 
-    /// A reader for the same onion without its first route. Ask before the first frame is read.
-    pub fn for_spares(&self) -> Self {
-        Self::new(self.layers.iter().skip(1).cloned().collect())
+    /// A reader for the same onion without its first `skipped` routes. Ask before the first frame is read.
+    pub fn for_routes_after(&self, skipped: usize) -> Self {
+        Self::new(self.layers.iter().skip(skipped).cloned().collect())
     }
 
     /// Opens the next frame, which came by `route`, and returns the replies that it completes.

@@ -65,18 +65,22 @@ pub(crate) struct Sealed {
 }
 
 impl Sealed {
-    /// The same onion with its spare route alone, if it has one.
-    pub(crate) fn spare(&self) -> Option<Self> {
+    /// The same onion without its first `skipped` routes, if it has more.
+    pub(crate) fn routes_after(&self, skipped: usize) -> Option<Self> {
         let Self { duty, onion, request } = self;
-        (onion.routes.len() > 1).then(|| Self {
+        (onion.routes.len() > skipped).then(|| Self {
             duty: *duty,
-            onion: Onion { routes: onion.routes[1..].to_vec(), ..onion.clone() },
+            onion: Onion { routes: onion.routes[skipped..].to_vec(), ..onion.clone() },
             request: Request {
-                routes: request.routes[1..].to_vec(),
-                reader: request.reader.for_spares(),
+                routes: request.routes[skipped..].to_vec(),
+                reader: request.reader.for_routes_after(skipped),
                 ..*request
             },
         })
+    }
+
+    pub(crate) fn has_spare(&self) -> bool {
+        self.onion.routes.len() > 1
     }
 
     pub(crate) fn drop_spare(&mut self) {
@@ -503,6 +507,14 @@ impl Network {
         Some(Sealed { duty, onion, request })
     }
 
+    /// Takes a turn for an onion that the guard has pushed back, and pays for it. If it must wait, this sets until when.
+    pub(crate) fn readmit(&mut self, now: Moment, sealed: &Sealed, retry: &mut Retry) -> bool {
+        let (obstacles, mut means) = self.obstacles(now);
+        retry
+            .way()
+            .is_none_or(|way| obstacles.admit(&mut means, way, sealed.request.bytes + REQUEST_BYTES, retry))
+    }
+
     /// The second half. It gives `None` if there is no link.
     pub(crate) fn send(&mut self, now: Moment, sealed: Sealed, retry: &Retry) -> Option<StreamId> {
         let Sealed { duty, mut onion, request } = sealed;
@@ -582,7 +594,8 @@ impl Network {
             _ => false,
         };
         let promise =
-            (is_promised && retry.duty() == Some(Duty::Read) && self.watch.is_kept()).then_some(middle);
+            (is_promised && retry.way().is_some_and(|way| way.duty == Duty::Read) && self.watch.is_kept())
+                .then_some(middle);
         let was_probe = retry.is_swarms_probe();
         let (obstacles, mut means) = self.obstacles(now);
         obstacles.fail(&mut means, retry, failure, promise);

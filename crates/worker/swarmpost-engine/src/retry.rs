@@ -12,7 +12,6 @@ mod tests;
 
 use swarmpost_base::limits::SWARM_MEMBERS_MAX;
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::Duty;
 
 pub(crate) use self::answer_timer::{ANSWER_WAIT_MIN, AnswerTimer};
 pub(crate) use self::failure::{Failure, is_final};
@@ -153,8 +152,8 @@ impl Retry {
         self.attempt.answered_at.is_some()
     }
 
-    pub(crate) fn duty(&self) -> Option<Duty> {
-        self.way.map(|way| way.duty)
+    pub(crate) fn way(&self) -> Option<Way> {
+        self.way
     }
 
     fn is_subscription(&self) -> bool {

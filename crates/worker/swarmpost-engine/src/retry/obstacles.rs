@@ -10,7 +10,7 @@ use swarmpost_map::Duty;
 use swarmpost_wire::mail::Refusal;
 
 use super::obstacle::{Down, Key, MAILBOX, MIDDLES, Obstacle, Pace, SWARM, State};
-use super::{Attempt, Failure, QUICK_RETRIES, Retry, Wait, Way};
+use super::{Attempt, Errand, Failure, QUICK_RETRIES, Retry, Wait, Way};
 use crate::budget::{Budget, Claim, Paid, SMALL_BYTES};
 use crate::timing::{FOLLOWER_GAP_MAX, MEMORY, PROBE_GAP};
 
@@ -412,7 +412,11 @@ fn settle(means: &mut Means, retry: &mut Retry, attempt: Attempt, failure: &Fail
     let (is_subscription, is_link_lost) = (retry.is_subscription(), *failure == Failure::LinkLost);
     let has_worked =
         is_subscription && attempt.answered_at.is_some_and(|at| means.now >= at + SUBSCRIPTION_WORKS_AFTER);
-    retry.is_repeat = !has_worked;
+    // A batch that only comes faster than the nodes take it has not failed, and is still on its first tries.
+    let is_queueing = failure.asked_wait().is_some()
+        && retry.failures < QUICK_RETRIES
+        && retry.way.is_some_and(|way| way.errand == Errand::Heads);
+    retry.is_repeat = !has_worked && (retry.is_repeat || !is_queueing);
     // A lost link is paid for by its dial. Charging for each subscription too would leave nothing to dial with.
     if attempt.answered_at.is_some() && !has_worked && !(is_subscription && is_link_lost) {
         means.budget.take_back(attempt.paid);
