@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::gauge::Gauge;
-use crate::knock::knock;
+use crate::knock::{Rings, knock};
 use crate::meter::{Meter, Readings};
 use crate::proxy::ProxySockets;
 use crate::transport::Wire;
@@ -32,6 +32,7 @@ pub struct Dialer {
     device: Arc<Mutex<Gauge>>,
     udp: Arc<Mutex<UdpRecord>>,
     random: Arc<Mutex<Random>>,
+    rings: Rings,
     map_start: Bytes,
 }
 
@@ -87,6 +88,7 @@ impl Dialer {
             device: Arc::default(),
             udp: Arc::default(),
             random: Arc::new(random.into()),
+            rings: Rings::default(),
             map_start: Bytes::new(),
         }
     }
@@ -160,11 +162,17 @@ impl Dialer {
     pub fn knock(&self, id: LinkId, target: Target, tcp: bool, events: mpsc::Sender<(LinkId, GuardEvent)>) {
         let packet = (!tcp).then(|| lock(&self.random).random());
         let answer = knock(self.sockets.clone(), Arc::new(Meter::new(self.device.clone())), target, packet);
-        tokio::spawn(async move {
-            if answer.await {
-                events.send((id, GuardEvent::Echo)).await.ok();
+        echo(id, answer, events);
+    }
+
+    /// A knock by TCP that a frozen relay's host cannot answer for it. It takes one more round trip.
+    pub fn ring(&self, id: LinkId, target: Target, events: mpsc::Sender<(LinkId, GuardEvent)>) {
+        match target {
+            Target::Relay { addresses, .. } => {
+                echo(id, self.rings.clone().ring(self.sockets.clone(), addresses), events)
             }
-        });
+            Target::Name(_) => self.knock(id, target, true, events),
+        }
     }
 
     /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.
@@ -177,6 +185,18 @@ impl Dialer {
         let device = lock(&self.device);
         (device.sent_bytes, device.received_bytes)
     }
+}
+
+fn echo(
+    id: LinkId,
+    answer: impl Future<Output = bool> + Send + 'static,
+    events: mpsc::Sender<(LinkId, GuardEvent)>,
+) {
+    tokio::spawn(async move {
+        if answer.await {
+            events.send((id, GuardEvent::Echo)).await.ok();
+        }
+    });
 }
 
 impl GuardLink {

@@ -2,24 +2,83 @@
 //!
 //! Its answer proves nothing about who gave it. It only says which dial is worth making.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use quinn::AsyncUdpSocket;
 use quinn::udp::{RecvMeta, Transmit};
 use swarmpost_wire::link::Target;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-use crate::Sockets;
 use crate::meter::{Meter, Metered};
+use crate::{Sockets, lock};
 
 /// The least packet that QUIC answers with a stateless reset of full size.
 pub const KNOCK_BYTES: usize = 43;
 /// Longer than any round trip with its queues.
 const KNOCK_WAIT: Duration = Duration::from_secs(5);
+/// A host that loses power cannot end a ring's connection, and is not back sooner than this.
+const RING_WAIT: Duration = Duration::from_secs(20);
+/// A TLS alert, on which a relay hangs up at once.
+const RING: [u8; 7] = [0x15, 3, 3, 0, 2, 2, 0];
+
+/// Knocks by TCP that only a relay's own process can answer.
+///
+/// A frozen relay's host still accepts connections. The first bytes then wait there, and are answered when it wakes. So
+/// a connection stays open, and further rings at that address share it.
+#[derive(Clone, Default)]
+pub struct Rings(Arc<Mutex<BTreeMap<SocketAddr, Ring>>>);
+
+#[derive(Clone)]
+struct Ring {
+    again: Arc<Notify>,
+    is_answered: watch::Receiver<bool>,
+}
+
+impl Rings {
+    /// Whether the process at any of `addresses` answers.
+    pub async fn ring(self, sockets: Arc<dyn Sockets>, addresses: Vec<SocketAddr>) -> bool {
+        let mut tries = JoinSet::new();
+        for address in addresses {
+            tries.spawn(self.clone().ring_at(sockets.clone(), address));
+        }
+        any(tries).await
+    }
+
+    async fn ring_at(self, sockets: Arc<dyn Sockets>, address: SocketAddr) -> io::Result<()> {
+        let open = {
+            let mut all = lock(&self.0);
+            all.retain(|_, ring| ring.is_answered.has_changed().is_ok());
+            all.get(&address).cloned()
+        };
+        if let Some(Ring { again, mut is_answered }) = open {
+            again.notify_one();
+            return is_answered.wait_for(|&it| it).await.map(drop).map_err(io::Error::other);
+        }
+        let mut stream = tokio::time::timeout(KNOCK_WAIT, sockets.connect(address)).await??;
+        let ((answer, is_answered), again) = (watch::channel(false), Arc::new(Notify::new()));
+        lock(&self.0).insert(address, Ring { again: again.clone(), is_answered });
+        // Any end is worth a dial. Writing again makes a host that has restarted end it.
+        let end = async {
+            while stream.write_all(&RING).await.is_ok() {
+                tokio::select! {
+                    biased;
+                    _ = stream.read_u8() => break,
+                    () = again.notified() => {}
+                }
+            }
+        };
+        tokio::time::timeout(RING_WAIT, end).await?;
+        answer.send_replace(true);
+        Ok(())
+    }
+}
 
 /// Whether any of the target's addresses answers: by UDP to `packet`, which is random, or else by TCP.
 pub async fn knock(
@@ -45,15 +104,16 @@ pub async fn knock(
     for connection in connections {
         tries.spawn(async { connection.await.map(drop) });
     }
-    let any = async {
-        while let Some(outcome) = tries.join_next().await {
-            if matches!(outcome, Ok(Ok(()))) {
-                return true;
-            }
+    tokio::time::timeout(KNOCK_WAIT, any(tries)).await.unwrap_or(false)
+}
+
+async fn any(mut tries: JoinSet<io::Result<()>>) -> bool {
+    while let Some(outcome) = tries.join_next().await {
+        if matches!(outcome, Ok(Ok(()))) {
+            return true;
         }
-        false
-    };
-    tokio::time::timeout(KNOCK_WAIT, any).await.unwrap_or(false)
+    }
+    false
 }
 
 async fn by_udp(

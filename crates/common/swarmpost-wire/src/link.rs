@@ -193,18 +193,26 @@ pub enum Notice {
     /// Whether the guard is cut off from most of the network, or in a slow site. It still takes onions, but another may
     /// do better. A new link is told before its [`Notice::Welcome`].
     Hampered(bool),
+    /// A read guard that has run for only a few seconds says so, before its [`Notice::Welcome`].
+    Started {
+        /// How long ago.
+        ago_ms: u16,
+    },
 }
 
 impl Notice {
     /// On the wire, [`Notice::Hampered`] is a welcome with one of these versions, which a worker of 0.4.0 takes no harm from.
     const HAMPERED: u64 = u64::MAX;
     const UNHAMPERED: u64 = u64::MAX - 1;
+    /// So is [`Notice::Started`], with its time added to this.
+    const STARTED: u64 = u64::MAX - (1 << 17);
 
     /// The form in which a guard sends it.
     pub fn into_sent(self) -> Self {
         match self {
             Self::Hampered(true) => Self::Welcome { map_version: Self::HAMPERED },
             Self::Hampered(false) => Self::Welcome { map_version: Self::UNHAMPERED },
+            Self::Started { ago_ms } => Self::Welcome { map_version: Self::STARTED + u64::from(ago_ms) },
             other => other,
         }
     }
@@ -214,6 +222,9 @@ impl Notice {
         match self {
             Self::Welcome { map_version: Self::HAMPERED } => Self::Hampered(true),
             Self::Welcome { map_version: Self::UNHAMPERED } => Self::Hampered(false),
+            Self::Welcome { map_version: version @ Self::STARTED.. } => {
+                Self::Started { ago_ms: (version - Self::STARTED).try_into().unwrap_or(u16::MAX) }
+            }
             other => other,
         }
     }

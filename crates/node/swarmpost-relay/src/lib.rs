@@ -182,6 +182,7 @@ impl Role for Relay {
     }
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
+        self.links.started_at.get_or_insert(cx.now.moment);
         // A middle that has promised word of a swarm's return must not die unnoticed.
         let is_trusted = |node| !self.watches.is_empty() && self.middles_heard.binary_search(&node).is_ok();
         for node in

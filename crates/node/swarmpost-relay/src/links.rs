@@ -24,6 +24,8 @@ const CACHED_UPDATES_MAX: usize = 64;
 const PROMPT_UPDATE_BYTES_MAX: usize = 1024;
 /// The worker may have asked nothing, or its map may be too old to ask with.
 const UPDATE_HOLD_MAX: Duration = Duration::from_secs(1);
+/// After this, that a guard has just started changes nothing for a follower.
+const YOUTH: Duration = Duration::from_secs(4);
 
 /// The onions that one link may open.
 pub type Allowance = TokenBucket<1000>;
@@ -44,6 +46,8 @@ pub struct Links {
     maps_due: bool,
     /// The nodes whose onion keys every worker has been sent.
     announced: BTreeSet<NodeId>,
+    /// When the relay first ran.
+    pub started_at: Option<Moment>,
     stopping: bool,
     is_hampered: bool,
     turned_away_total: u64,
@@ -133,6 +137,10 @@ impl Links {
         let mut link =
             Link { pass, map_version, is_held, used_at, allowance: Allowance::default(), is_hampered: false };
         link.tell(cx, id, self.is_hampered);
+        let age = self.started_at.map(|at| cx.now.moment - at);
+        if let Some(age) = age.filter(|&age| age < YOUTH && duty == Duty::Read) {
+            notify(cx, id, Notice::Started { ago_ms: age.as_millis() as u16 });
+        }
         notify(cx, id, Notice::Welcome { map_version: cx.network.map.version });
         self.open.insert(id, link);
         self.count(id, 1);

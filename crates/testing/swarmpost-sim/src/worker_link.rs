@@ -39,6 +39,10 @@ impl World {
                 let Some(relay) = self.relay_at(target) else { return };
                 return self.knock(worker, link, relay, tcp);
             }
+            Output::Ring { link, target } => {
+                let Some(relay) = self.relay_at(target) else { return };
+                return self.knock(worker, link, relay, false);
+            }
             Output::Probe { link } => {
                 return links
                     .get(&link)

@@ -44,6 +44,7 @@ impl GuardLinks {
                 self.open.insert(link, dialled);
             }
             Output::Knock { link, target, tcp } => self.dialer.knock(link, target, tcp, self.events.clone()),
+            Output::Ring { link, target } => self.dialer.ring(link, target, self.events.clone()),
             Output::Probe { link } => self.open.get(&link)?.probe(),
             Output::Open { link, stream, onion } => self.open.get(&link)?.open(stream, onion),
             Output::Cancel { link, stream } => self.open.get(&link)?.cancel(stream),

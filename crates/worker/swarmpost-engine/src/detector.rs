@@ -54,6 +54,8 @@ pub(crate) struct Round<'a> {
     pub is_urgent: bool,
     /// Whether a follower is waiting, who is owed mail within 5 s of an outage's end.
     pub is_followers: bool,
+    /// Whether hosts have answered for relays that seem to be frozen.
+    pub is_wary: bool,
 }
 
 pub(crate) struct Inquiry {
@@ -198,7 +200,7 @@ impl Inquiry {
 
     /// Sends a round, and sets when the next is due.
     pub(crate) fn ask(&mut self, cx: &mut Context, round: Round) {
-        let Round { suspect, mut links, relays, rtt, is_urgent, is_followers } = round;
+        let Round { suspect, mut links, relays, rtt, is_urgent, is_followers, is_wary } = round;
         let (now, age) = (cx.now, cx.now - self.since);
         let is_light = self.is_light_round(now);
         let is_tcp_due =
@@ -237,10 +239,12 @@ impl Inquiry {
         }
         self.rounds_before_knocks += u32::from(relays.is_empty() && self.rounds_before_knocks == self.rounds);
         suspect.into_iter().for_each(|link| probe(cx, link.id));
-        self.knocks.retain(|_, (_, at, _)| now < *at + PATIENCE);
+        self.knocks.retain(|_, (_, at, _)| now < *at + if is_wary { HOLD } else { PATIENCE });
         for (witness, target) in asked {
             match (witness, target) {
-                (Witness::Relay { tcp, .. }, Some(target)) => self.knock(cx, witness, target.clone(), tcp),
+                (Witness::Relay { tcp, .. }, Some(target)) => {
+                    self.knock(cx, witness, target.clone(), tcp, is_wary)
+                }
                 (Witness::Link { id, .. }, _) => probe(cx, id),
                 (Witness::Relay { .. }, None) => {}
             }
@@ -295,13 +299,17 @@ impl Inquiry {
         }
     }
 
-    fn knock(&mut self, cx: &mut Context, witness: Witness, target: Target, tcp: bool) {
+    fn knock(&mut self, cx: &mut Context, witness: Witness, target: Target, tcp: bool, is_wary: bool) {
         let addresses = if let Target::Relay { addresses, .. } = &target { addresses.len() } else { 1 };
         cx.budget.pay_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
         let link = cx.new_link_id();
         self.knocks.insert(link, (witness, cx.now, target.clone()));
         self.has_knocked_by_tcp |= tcp && key_of(&target).is_some();
-        cx.out.push(Output::Knock { link, target, tcp });
+        cx.out.push(if tcp && is_wary {
+            Output::Ring { link, target }
+        } else {
+            Output::Knock { link, target, tcp }
+        });
     }
 }
 

@@ -31,7 +31,7 @@ const GAP_GROWTH: f64 = 1.5;
 /// After this many, a dial no longer draws on the budget's reserve.
 const FRESH_DIALS: u32 = 6;
 /// After more handshakes than this in a row have not finished, a host that answers by TCP is likely to be frozen.
-const UNFINISHED_BY_CHANCE: u32 = 6;
+const UNFINISHED_BY_CHANCE: u32 = 2;
 /// With an empty budget, a dial that little speaks for goes this often: to a relay that may be frozen, or in search of a
 /// guard that reaches a middle.
 const DOUBTFUL_GAP: Duration = Duration::from_mins(3);
@@ -110,6 +110,11 @@ impl Dialler {
 
     pub(crate) fn is_followers(&self) -> bool {
         self.is_following && self.refusals < FOLLOWER_REFUSALS
+    }
+
+    /// Whether only a relay's own process, and not its host, is to be believed that it is there.
+    pub(crate) fn is_wary(&self) -> bool {
+        self.unfinished_dials > UNFINISHED_BY_CHANCE
     }
 
     /// A guard has turned the worker away, and has not said when to come back.
@@ -238,7 +243,7 @@ impl Dialler {
         let is_sure = sure_at.is_some_and(|at| at <= cx.now);
         let (lacks_link, is_promising) = (need.lacks_link(), self.is_promising(inquiry, key));
         let is_likely = self.is_there(inquiry, key) || self.search.blind_dials == 0 && !need.is_link_down;
-        let is_followers = self.keeps_pace(cx, need, key) && is_likely;
+        let is_followers = self.keeps_pace(need, key) && is_likely;
         let promised_at = match cx.memory.last_dial {
             _ if is_followers => self.last_at + FOLLOWER_GAP_MAX,
             _ if is_sure => self.last_at + TRY_GAP_MAX,
@@ -308,10 +313,6 @@ impl Dialler {
         };
         let strangers = self.search.knocked.iter().filter(|it| are_guards_out && is_of_use(key_of(it)));
         let there = guards.iter().chain(strangers).filter(|it| self.is_there(inquiry, key_of(it)));
-        // A dial to a frozen guard goes through when it wakes, so a follower keeps one open to each.
-        let are_guards_first = self.is_followers()
-            && self.unfinished_dials > UNFINISHED_BY_CHANCE
-            && !self.unfinished_dials.is_multiple_of(DIALS_AT_ONCE as u32 + 1);
         // One that has restarted may never end the dial that it had.
         let is_due = |target: &&Target| {
             let is_dead = |dial: &Link| cx.now >= dial.dialled_at + timing::long_handshake(need.rtt);
@@ -320,13 +321,12 @@ impl Dialler {
         };
         let best = there.filter(is_fresh).filter(is_due).min_by_key(|it| {
             let key = key_of(it);
-            let is_put_last = are_guards_first && !cx.is_guard(duty, key);
-            (is_put_last, !is_idle(it), self.tried.get(&key), !cx.has_duty(duty, key))
+            (!is_idle(it), self.tried.get(&key), !cx.has_duty(duty, key))
         });
         if let Some(target) = best {
             // The answer of one that lacks a dial may be just behind.
             let answered_at = inquiry.last_answer_at(key_of(target), true).filter(|_| !is_idle(&target));
-            let at = self.turn_at(cx, need, key_of(target));
+            let at = self.turn_at(need, key_of(target));
             return Some((target.clone(), answered_at.map_or(at, |it| at.max(it + PROBE_GAP)), claim));
         }
         // Some networks pass a handshake and drop every knock.
@@ -337,7 +337,7 @@ impl Dialler {
                 None => self.next_stranger(cx, need)?.clone(),
             };
         if blind_dials == 0 && self.dials.is_empty() && !is_link_down {
-            let at = self.turn_at(cx, need, key_of(&target));
+            let at = self.turn_at(need, key_of(&target));
             return Some((target, at, claim));
         }
         let from = self.last_at.max(inquiry.since);
@@ -350,18 +350,16 @@ impl Dialler {
     }
 
     fn is_promising(&self, inquiry: &Inquiry, key: RelayKey) -> bool {
-        self.unfinished_dials <= UNFINISHED_BY_CHANCE || self.has_answered_since_try(inquiry, key, false)
+        !self.is_wary() || self.is_there(inquiry, key)
     }
 
-    /// Whether this dial is owed to a follower's five seconds. By TCP, only a dial shows that a frozen relay has woken.
-    fn keeps_pace(&self, cx: &Context, need: &Need, key: RelayKey) -> bool {
-        self.is_followers()
-            && need.lacks_link()
-            && (cx.memory.used_tcp || self.is_promising(need.inquiry, key))
+    /// Whether this dial is owed to a follower's five seconds.
+    fn keeps_pace(&self, need: &Need, key: RelayKey) -> bool {
+        self.is_followers() && need.lacks_link() && self.is_promising(need.inquiry, key)
     }
 
-    fn turn_at(&self, cx: &Context, need: &Need, key: RelayKey) -> Moment {
-        if self.keeps_pace(cx, need, key) { self.follower_at.min(self.next_at) } else { self.next_at }
+    fn turn_at(&self, need: &Need, key: RelayKey) -> Moment {
+        if self.keeps_pace(need, key) { self.follower_at.min(self.next_at) } else { self.next_at }
     }
 
     /// One that answered may have died since, so each dial takes a new answer.

@@ -123,6 +123,13 @@ pub enum Output {
         /// Whether to knock by TCP, and not by UDP.
         tcp: bool,
     },
+    /// A knock by TCP that only the relay's own process answers, even much later. A frozen relay's host answers a plain one.
+    Ring {
+        /// The name under which the answer comes.
+        link: LinkId,
+        /// The relay.
+        target: Target,
+    },
     /// Sends an onion on a new stream.
     Open {
         /// A link that is up.

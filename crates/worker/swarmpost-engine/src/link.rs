@@ -70,6 +70,8 @@ pub(crate) struct Link {
     pub leaving: bool,
     /// The guard has said that another may reach more of the network.
     pub is_hampered: bool,
+    /// When the guard began to run, if that was just before the dial.
+    pub guard_started_at: Option<Moment>,
     pub heard_at: Moment,
     /// When the guard last showed that it hears the worker.
     pub reached_at: Moment,
@@ -116,6 +118,7 @@ impl Link {
             has_brought_map: false,
             leaving: false,
             is_hampered: false,
+            guard_started_at: None,
             heard_at: now,
             reached_at: now,
             asked_at: now,

@@ -13,8 +13,9 @@ use swarmpost_wire::mail::{self, Refusal};
 
 use crate::budget::{Budget, REQUEST_BYTES, SMALL_BYTES};
 use crate::context::{Context, Memory, Stored, relay_of};
+use crate::detector;
 use crate::discretion::Discretion;
-use crate::link::Owed;
+use crate::link::{Link, Owed};
 use crate::map_cache::MapCache;
 use crate::paths::{Aim, Paths, Trip};
 use crate::requests::{Answered, Owner, Report, Request, Requests};
@@ -395,6 +396,17 @@ impl Network {
     /// The same for whatever causes a push.
     pub(crate) fn send_link(&self) -> Option<LinkId> {
         self.carriers[place(Duty::Send)].filter(|_| self.map_cache.map().is_some())
+    }
+
+    pub(crate) fn read_link(&self) -> Option<&Link> {
+        self.slots.link(Duty::Read)
+    }
+
+    /// Asks the read guard for a sign of life.
+    pub(crate) fn probe_read_link(&mut self) {
+        if let Some(link) = self.link() {
+            self.with_slots(self.now, |_, cx| detector::probe(cx, link));
+        }
     }
 
     /// Whether large onions may go. Sent straight after the handshake, they can crowd out its last packet.

@@ -144,7 +144,7 @@ impl Reader {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
-        self.cuts.note_link(now, network.link());
+        self.cuts.advance(network, now);
         // What has just been heard may end a reading, and the next run then knows.
         if network.link().is_none() || self.awaits_list || tx.incoming().has_changed() {
             return Ok(());

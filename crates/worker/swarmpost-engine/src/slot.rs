@@ -206,6 +206,8 @@ impl GuardSlot {
             }
             self.end_search(cx);
             self.parked.close(cx);
+        }
+        if matches!(trouble, None | Some(Trouble::Useless)) {
             self.watch_pulse(cx, owed);
         }
         if let Some(link) = &mut self.link {
@@ -353,7 +355,15 @@ impl GuardSlot {
                 tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
                 inquiry.ask(
                     cx,
-                    Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent(), is_followers },
+                    Round {
+                        suspect: silent,
+                        links,
+                        relays,
+                        rtt,
+                        is_urgent: owed.is_urgent(),
+                        is_followers,
+                        is_wary: self.dialler.is_wary(),
+                    },
                 );
             }
         }

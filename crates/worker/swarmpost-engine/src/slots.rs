@@ -152,6 +152,9 @@ impl GuardSlots {
                     cx.pardon();
                 }
             }
+            Notice::Started { ago_ms } => {
+                link.guard_started_at = Some(Moment(cx.now.0.saturating_sub(1000 * u64::from(ago_ms))));
+            }
             Notice::Idle => {
                 self.spare_link_at = Some(Moment(u64::MAX));
                 self.on_closed(cx, id, Obstacle::HungUp);

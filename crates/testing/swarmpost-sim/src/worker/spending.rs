@@ -52,7 +52,7 @@ impl World {
         let (now, spending) = (self.time(), &mut self.devices[worker.0].spending);
         let price = match output {
             Output::Dial { .. } => DIAL_BYTES,
-            Output::Probe { .. } | Output::Knock { .. } => PROBE_BYTES,
+            Output::Probe { .. } | Output::Knock { .. } | Output::Ring { .. } => PROBE_BYTES,
             Output::Open { onion, .. } => encoded_len(onion) as f64 + ONION_EXTRA_BYTES,
             Output::Event(
                 Event::Delivered { .. } | Event::Shown { .. } | Event::Outcome { state: State::Saved, .. },

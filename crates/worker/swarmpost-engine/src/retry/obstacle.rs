@@ -129,10 +129,16 @@ impl Down {
         }
     }
 
-    /// Something has changed, or somebody new is waiting, so it is probed as if it had just gone down.
-    pub(super) fn renew(&mut self, now: Moment) {
-        (self.next_try, self.since, self.doublings) = (self.next_try.min(now), now, 0);
+    /// Its gaps grow afresh.
+    pub(super) fn quicken(&mut self, now: Moment) {
+        (self.since, self.doublings) = (now, 0);
         self.promises.clear();
+    }
+
+    /// Something has changed, so it is probed at once.
+    pub(super) fn renew(&mut self, now: Moment) {
+        self.quicken(now);
+        self.next_try = self.next_try.min(now);
     }
 
     /// Hears of a failed probe. One that left before the last had failed may have gone the same way, and counts for less.

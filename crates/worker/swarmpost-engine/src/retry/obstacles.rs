@@ -53,7 +53,7 @@ impl Obstacles {
                     .get_mut(key)
                     .and_then(Obstacle::down_mut)
                     .into_iter()
-                    .for_each(|down| down.renew(now));
+                    .for_each(|down| down.quicken(now));
             }
         }
         if self.turn_at(way, retry).is_some_and(|at| at > now) {

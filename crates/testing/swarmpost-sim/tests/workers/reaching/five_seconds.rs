@@ -442,7 +442,6 @@ fn one_of_more_than_eight_dead_swarms_returns() {
     let Scene { alice, .. } = follower_of(&mut world, 60);
     let (all, map) = (world.nodes(NodeRole::Storage), world.network().map.clone());
     assert!(map.swarms.len() > 9, "{}", map.swarms.len());
-    world.allow_spending(alice, 1_000_000 * map.swarms.len() as u64);
     let own = map.members(map.shard_of(&world.address(alice).mailbox()));
     set_down(&mut world, &Vec::from_iter(all.into_iter().filter(|it| !own.contains(it))), false, true);
     assert_all_within_five_seconds((0..6).map(|phase| {

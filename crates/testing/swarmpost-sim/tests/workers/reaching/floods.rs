@@ -103,6 +103,25 @@ fn relays_that_are_frozen() {
 }
 
 #[test]
+fn a_sender_on_tcp_resumes_within_fifteen_seconds_of_frozen_relays_waking() {
+    for (seed, seconds) in (990..).zip([15, 20, 30, 30, 45, 100, 100, 400, 1000]) {
+        let (mut world, alice, bob) = scene(seed, 9);
+        world.set_online(alice, false);
+        world.set_receive(alice, Receive::Manual);
+        world.set_profile(alice, LAN);
+        world.link_of(alice).block_udp(Direction::Up, true);
+        let relays = world.nodes(NodeRole::Relay);
+        relays.iter().for_each(|&relay| world.set_paused(relay, true));
+        let id = text(&mut world, alice, bob);
+        world.set_online(alice, true);
+        world.run(seconds * SECOND);
+        relays.iter().for_each(|&relay| world.set_paused(relay, false));
+        let took = wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, alice, id));
+        println!("saved {took:?} after {seconds} s");
+    }
+}
+
+#[test]
 fn a_swarm_without_a_quorum() {
     outage(905, |world| world.nodes(NodeRole::Storage)[..3].to_vec(), false, 90 * SECOND);
 }
@@ -131,12 +150,8 @@ fn a_follower_is_not_called_connected_while_every_relay_is_frozen() {
     wait(&mut world, "a link", 15 * SECOND, |world| world.engine(alice).link().is_some());
 }
 
-/// A follower of ten groups, on TCP, with a text and a file to send, draws every kind of loan at once.
-fn assert_loans_bounded(world: World, fault: impl FnOnce(&mut World)) {
-    assert_loans_within(world, 1_000_000, fault);
-}
-
-fn assert_loans_within(mut world: World, bytes_an_hour: u64, fault: impl FnOnce(&mut World)) {
+/// A follower of ten groups, on TCP, with a text and a file to send, probes every obstacle at once.
+fn assert_probes_bounded(mut world: World, fault: impl FnOnce(&mut World)) {
     let Scene { alice, bob, .. } = follower_of(&mut world, 10);
     world.set_online(bob, false);
     world.link_of(alice).block_udp(Direction::Up, true);
@@ -145,23 +160,22 @@ fn assert_loans_within(mut world: World, bytes_an_hour: u64, fault: impl FnOnce(
     fault(&mut world);
     text(&mut world, alice, bob);
     file(&mut world, alice, bob, 20_000);
-    world.allow_spending(alice, bytes_an_hour);
-    assert_within(&mut world, alice, [300_000, bytes_an_hour], |_| {});
+    assert_bounded(&mut world, alice, |_| {});
 }
 
 #[test]
-fn all_loans_together_while_a_swarm_is_down() {
+fn all_probes_together_while_a_swarm_is_down() {
     for count in [3, 5] {
-        assert_loans_bounded(world(980, 9, 5), |world| {
+        assert_probes_bounded(world(980, 9, 5), |world| {
             world.nodes(NodeRole::Storage)[..count].iter().for_each(|&node| world.kill(node));
         });
     }
 }
 
 #[test]
-fn all_loans_together_while_relays_are_down() {
+fn all_probes_together_while_relays_are_down() {
     for duties in [&[Duty::Middle][..], &[Duty::Read, Duty::Send, Duty::Middle]] {
-        assert_loans_bounded(world(981, 9, 5), |world| {
+        assert_probes_bounded(world(981, 9, 5), |world| {
             let nodes: Vec<_> = duties.iter().flat_map(|&duty| relays(world, duty)).collect();
             nodes.into_iter().for_each(|node| world.kill(node));
         });
@@ -169,7 +183,7 @@ fn all_loans_together_while_relays_are_down() {
 }
 
 #[test]
-fn all_loans_together_over_udp_while_the_middles_are_down() {
+fn all_probes_together_over_udp_while_the_middles_are_down() {
     for (seed, has_mail, count) in [(984, true, 30), (982, false, 9), (982, true, 9), (983, true, 9)] {
         let mut world = world(seed, count, 5);
         let Scene { alice, bob, .. } = follower_of(&mut world, 10);
@@ -183,50 +197,29 @@ fn all_loans_together_over_udp_while_the_middles_are_down() {
     }
 }
 
-/// Any one of them may return, so the five seconds take a try at each.
 #[test]
-#[should_panic(expected = "beyond 1 MB an hour")]
-fn open_n520_all_loans_together_while_several_swarms_are_down() {
+fn all_probes_together_while_several_swarms_are_down() {
     let world = world_of(982, Layout { storage: 20, shards: 16, ..Layout::default() });
-    assert_loans_bounded(world, |world| {
+    assert_probes_bounded(world, |world| {
         world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.kill(node))
     });
 }
 
 #[test]
-fn several_swarms_that_are_down_cost_no_more_than_they_did() {
-    let world = world_of(982, Layout { storage: 20, shards: 16, ..Layout::default() });
-    assert_loans_within(world, 2_800_000, |world| {
-        world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.kill(node))
-    });
-}
-
-#[test]
-fn all_loans_together_while_members_run_and_cannot_reach_each_other() {
-    assert_loans_bounded(world(983, 9, 5), |world| {
+fn all_probes_together_while_members_run_and_cannot_reach_each_other() {
+    assert_probes_bounded(world(983, 9, 5), |world| {
         let members = world.nodes(NodeRole::Storage);
         (1..5).for_each(|place| world.partition(&members[..place], &members[place..=place]));
     });
 }
 
-/// Only a dial shows that a relay has woken, since its host answers a knock by TCP.
+/// Their hosts still accept connections.
 #[test]
-#[should_panic(expected = ", then ")]
-fn open_n520_relays_that_are_frozen_while_a_follower_is_on_tcp() {
-    assert_frozen_relays_cost_under(1_000_000);
-}
-
-#[test]
-fn relays_that_are_frozen_cost_a_follower_on_tcp_no_more_than_they_did() {
-    assert_frozen_relays_cost_under(3_400_000);
-}
-
-fn assert_frozen_relays_cost_under(bytes_an_hour: u64) {
+fn relays_that_are_frozen_while_a_follower_is_on_tcp() {
     let (mut world, alice, _) = scene(908, 9);
     world.link_of(alice).block_udp(Direction::Up, true);
     world.cut_links(alice);
     world.run(MINUTE);
-    world.allow_spending(alice, FOLLOWERS_DIALS);
     world.nodes(NodeRole::Relay).into_iter().for_each(|relay| world.set_paused(relay, true));
-    assert_within(&mut world, alice, [300_000, bytes_an_hour], |_| {});
+    assert_bounded(&mut world, alice, |_| {});
 }

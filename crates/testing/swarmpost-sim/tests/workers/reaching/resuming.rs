@@ -221,6 +221,34 @@ fn thousands_of_full_mailboxes_hold_up_no_other_mail() {
     wait(&mut world, "the text", 20 * SECOND, |world| is_saved(world, alice, id));
 }
 
+/// A batch on a quick link comes faster than a guard takes onions from one worker.
+#[test]
+fn each_of_thousands_of_full_mailboxes_is_soon_called_refused() {
+    let mut world = with_quota(916, 1000);
+    let alice = writer(&mut world);
+    world.set_profile(alice, Profile { up_kbit: 200_000, down_kbit: 200_000, rtt: SECOND / 500, ..LAN });
+    // Each refusal takes a probe and both routes of its onion, which is more than the check allows a first try.
+    world.allow_spending(alice, u64::MAX);
+    world.set_online(alice, false);
+    for _ in 0..4200 {
+        let (to, body) = (
+            Identity::generate(world.random()).address(),
+            [(); 1500].map(|()| world.random().random_range('!'..='~')),
+        );
+        world.queue(alice, to, Message::text(String::from_iter(body)));
+    }
+    world.set_online(alice, true);
+    let progress =
+        |world: &World| world.engine(alice).store().read(world.wall(), |tx| tx.progress()).unwrap();
+    for _ in 0..60 {
+        world.run(SECOND);
+        if progress(&world).refused == 4200 {
+            return;
+        }
+    }
+    panic!("{:?}", progress(&world));
+}
+
 #[test]
 fn a_broadcast_to_a_hung_swarm_holds_up_no_other_mail() {
     let mut world = world(884, 6, 10);
@@ -261,17 +289,24 @@ fn a_follower_over_tcp_hears_within_five_seconds_of_a_spell_of_restarting_guards
 }
 
 #[test]
-#[should_panic(expected = "in the first minute")]
-fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_restart() {
+fn a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_restart() {
     let spent = bytes_of_a_minute_of_restarting_guards();
+    println!("{spent} bytes");
     assert!(spent < 300_000, "{spent} bytes in the first minute");
 }
 
 #[test]
-fn restarting_guards_cost_a_follower_of_many_groups_no_more_than_they_did() {
-    let spent = bytes_of_a_minute_of_restarting_guards();
-    println!("{spent} bytes");
-    assert!(spent < 730_000, "{spent} bytes in the first minute");
+fn a_follower_of_many_groups_hears_within_five_seconds_of_the_last_restart_of_its_guards() {
+    for (seed, restarts) in (904..916).zip(2..) {
+        let mut world = world(seed, 6, 5);
+        let (scene, guards) = (follower_of(&mut world, 20), relays(&world, Duty::Read));
+        for _ in 0..restarts {
+            let up_for = Duration::from_millis(world.random().random_range(1000..6000));
+            world.run(up_for);
+            outage(&mut world, &guards, SECOND / 2);
+        }
+        assert_hears(&mut world, &scene, 5 * SECOND);
+    }
 }
 
 fn bytes_of_a_minute_of_restarting_guards() -> u64 {
