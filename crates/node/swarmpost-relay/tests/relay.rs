@@ -13,7 +13,7 @@ use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkAction, LinkEvent, Role};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, Priority, Route, StreamId};
 use swarmpost_wire::mail::{Op, Request};
-use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
+use swarmpost_wire::peer::{Back, CircuitId, Forward, Isolated, PeerFrame, Reach};
 
 const ME: NodeId = NodeId(6);
 const LINK: LinkId = LinkId(1);
@@ -61,6 +61,8 @@ impl Bench {
             circuits: 0,
         };
         bench.serve_as(Duty::Read);
+        // A guard that has just started says so too.
+        bench.wait(4010);
         let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
         let greeted = bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
         assert!(matches!(greeted.notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
@@ -689,4 +691,48 @@ fn unread_replies_on_many_links_of_one_address_close_no_other_workers_download()
     let honest = leave_unread(LinkId::from_source(1, 1), 11);
     (2..3400).for_each(|link| _ = leave_unread(LinkId::from_source(2, link), 10));
     assert!(matches!(bench.reply(honest, 100, true).downs[..], [Down::Reply { .. }]));
+}
+
+#[test]
+fn a_read_guard_that_has_just_started_says_so_before_its_welcome() {
+    let mut bench = Bench::new();
+    bench.relay = Relay::new(&mut bench.random);
+    bench.wait(1510);
+    let notices = bench.greet(2, bench.network.invite.pass, Duty::Read, None).notices;
+    assert!(matches!(notices[..], [Notice::Started { ago_ms: 1500 }, Notice::Welcome { .. }]));
+    assert_eq!(notices[0].clone().into_sent().into_meant(), notices[0]);
+}
+
+#[test]
+fn a_watch_ends_when_a_middle_has_news_or_is_lost_and_only_a_read_guard_keeps_one() {
+    let watch = |stream| Event::Link(LINK, LinkEvent::Onion(StreamId(stream), Onion::watch()));
+    let mut bench = Bench::new();
+    let news = [Event::Peer(NodeId(7), PeerFrame::Reach(Reach::Most)), Event::PeerDown(NodeId(8))];
+    for (stream, news) in (1..).zip(news) {
+        let opened = bench.event(watch(stream));
+        assert!(opened.sent.is_empty() && matches!(opened.downs[..], [Down::Taken { .. }]));
+        assert_eq!(bench.wait(60_000).downs, []);
+        assert_eq!(bench.event(news).downs, [Down::Broken(Breakage::Lost)]);
+    }
+    bench.serve_as(Duty::Send);
+    bench.greet(LINK.0, bench.network.invite.pass, Duty::Send, None);
+    assert_eq!(bench.event(watch(3)).downs, [Down::Broken(Breakage::NoRoute)]);
+}
+
+#[test]
+fn a_middle_tells_the_guards_when_a_swarm_that_it_called_out_is_back() {
+    let mut bench = Bench::new();
+    bench.network.change(|_, roster| roster.policy.feature_level = 2);
+    bench.set_duties([Duty::Middle, Duty::Read, Duty::Read, Duty::Read]);
+    let isolated = |node, it| {
+        Event::Peer(NodeId(node), PeerFrame::Member(swarmpost_base::codec::encode(&Isolated(it)).into()))
+    };
+    let told = |output: Output| output.sent.iter().filter(|it| matches!(it.1, PeerFrame::Reach(_))).count();
+    assert_eq!(told(bench.event(Event::PeerDown(NodeId(1)))), 0);
+    assert!((2..=5).all(|node| told(bench.event(isolated(node, true))) == 0));
+    let (output, mut reader) = bench.offer_onion(7, 1, false);
+    failure_in(&output, &mut reader);
+    assert!(reader.is_swarm_out() && reader.will_tell());
+    assert_eq!(told(bench.event(isolated(2, false))), 3);
+    assert_eq!(told(bench.event(isolated(3, false))), 0);
 }

@@ -258,11 +258,10 @@ impl Network {
         let Some(link) = self.slots.link_mut(duty) else { return };
         link.note_word(now);
         if self.watch.has(stream) {
-            return self
-                .watch
-                .hear(stream, &down)
-                .then(|| self.obstacles.renew(now, duty))
-                .unwrap_or_default();
+            if self.watch.hear(stream, &down) {
+                self.obstacles.renew(now, duty);
+            }
+            return;
         }
         let (requests, key) = (&mut self.requests[place(duty)], link.key);
         let answered = requests.on_down(now, link, stream, down, &mut self.out);

@@ -94,9 +94,15 @@ fn the_saved_start_of_a_batch_is_not_refused_when_its_spare_route_is() {
 
 #[test]
 fn a_head_that_a_relay_says_it_has_not_passed_on_is_never_called_refused() {
-    for lie in EXCUSES {
+    for lie in [Lie::Says(Breakage::NoRoute), Lie::BlamesMember] {
         assert_eq!(to_a_full_mailbox((lie, HEAD)), (vec![State::Unknown], true), "{lie:?}");
     }
+}
+
+#[test]
+fn a_head_that_a_guard_pushes_back_is_offered_again_so_that_a_kept_copy_stores_nothing() {
+    let lie = Lie::Says(Breakage::Busy { retry_after_ms: 250 });
+    assert_eq!(to_a_full_mailbox((lie, HEAD)), (vec![State::Refused(Refusal::MailboxFull)], false));
 }
 
 #[test]
