@@ -79,12 +79,13 @@ impl Links {
             // A browser talks only to a key that it knows beforehand.
             Output::Dial { link, .. } => self.inputs.push((link, Input::Closed(Obstacle::NoRoute))),
             // A page has no small UDP packet, and Chromium delays WebTransport after each handshake that fails.
-            Output::Knock { link, target: Target::Relay { addresses, .. }, .. } => {
+            Output::Knock { link, target: Target::Relay { addresses, .. }, .. }
+            | Output::Ring { link, target: Target::Relay { addresses, .. } } => {
                 for address in addresses {
                     self.knocks.insert(self.orders.begin(Order::Knock(address)), (link, now + KNOCK_WAIT));
                 }
             }
-            Output::Knock { .. } => {}
+            Output::Knock { .. } | Output::Ring { .. } => {}
             Output::Open { link, stream, onion } => self.obey(link, Command::Open(stream, onion)),
             Output::Cancel { link, stream } => self.obey(link, Command::Cancel(stream)),
             Output::Probe { link } => self.obey(link, Command::Probe),
