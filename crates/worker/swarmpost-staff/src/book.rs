@@ -1,0 +1,158 @@
+//! The **book**: a record in which the registrar lists the staff, and which the members of the all-staff list can open.
+//!
+//! A reader fetches only the slots that have changed. Each is sealed with the key of its **epoch**, and that key is the hash of
+//! the next. So the latest opens the whole book, and somebody who has left the list opens nothing that is written later.
+
+use std::collections::BTreeMap;
+
+use swarmpost_base::{MailboxId, SigningKey, codec};
+use swarmpost_envelope::DeviceKeys;
+use swarmpost_group::{Draft, Secret};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::lock::Organisation;
+use swarmpost_wire::record::{PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot};
+
+use crate::Entry;
+
+const VERSION: u8 = 1;
+/// After so many changes of the list's key, the book's stays the same.
+const LAST_EPOCH: u32 = 1 << 18;
+const FIRST_SHELF: u8 = SUCCESSIONS + 1;
+/// A keyed hash of each ID picks one of 64 shelves, and one of its slots.
+const SLOTS_ON_SHELF: u16 = 1024;
+/// A slot is padded to a multiple of this, so that its size says little of a name's length.
+const PADDING_BYTES: usize = 64;
+/// With the record's own slots, so much fits one piece of an upload.
+const WRITTEN_BYTES_MAX: usize = PUT_BYTES_MAX - 12 * 1024;
+
+/// The key of one epoch.
+#[derive(Clone)]
+pub struct BookKey {
+    /// Counts from 1.
+    pub epoch: u32,
+    key: Secret,
+}
+
+impl BookKey {
+    /// The one in `held`, if that is sealed for this key of the all-staff list.
+    pub fn of(held: &Held, list_key: &Secret) -> Option<Self> {
+        let (epoch, sealed) = body(held)?;
+        Some(Self { epoch, key: list_key.open(&("book", epoch), &sealed)? })
+    }
+
+    /// The entries in the slots that were written after record `number`.
+    pub fn entries(&self, held: &Held, number: u32) -> Vec<Entry> {
+        let slots = held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.0));
+        self.open(slots).into_iter().flat_map(|(_, entries)| entries).collect()
+    }
+
+    fn open(&self, slots: impl Iterator<Item = Slot>) -> Vec<((u8, u32), Vec<Entry>)> {
+        let split = |slot: Slot| {
+            let (epoch, sealed) = codec::decode_prefix::<u32>(&slot.data).ok()?;
+            Some((epoch, (slot.shelf, slot.index), sealed.to_vec()))
+        };
+        let mut slots = Vec::from_iter(slots.filter_map(split).filter(|(epoch, ..)| *epoch <= self.epoch));
+        slots.sort_unstable_by_key(|(epoch, ..)| std::cmp::Reverse(*epoch));
+        let mut key = self.clone();
+        let open = |(epoch, place, sealed): (u32, (u8, u32), Vec<u8>)| {
+            key = key.back_to(epoch);
+            let (entries, _padding): (Vec<Entry>, Vec<u8>) = key.key.open(&place, &sealed)?;
+            Some((place, entries))
+        };
+        slots.into_iter().filter_map(open).collect()
+    }
+
+    fn back_to(&self, epoch: u32) -> Self {
+        let step = |key: [u8; 32], _| *blake3::keyed_hash(&key, b"swarmpost 5 book epoch").as_bytes();
+        Self { epoch, key: Secret((epoch..self.epoch).fold(self.key.0, step)) }
+    }
+}
+
+/// The registrar's keys to its book.
+pub struct Registry {
+    organisation: Organisation,
+    admin: SigningKey,
+    places: [u8; 32],
+    last: BookKey,
+}
+
+impl Registry {
+    /// Those of `registrar`.
+    pub fn of(registrar: &DeviceKeys) -> Self {
+        let secret = |subject: &str| registrar.derive_secret("swarmpost 5 book", subject.as_bytes());
+        let admin = SigningKey::from_seed(secret("admin"));
+        let organisation = Organisation { registrar: registrar.address().0, book: MailboxId(admin.public()) };
+        let last = BookKey { epoch: LAST_EPOCH, key: Secret(secret("last epoch")) };
+        Self { organisation, admin, places: secret("places"), last }
+    }
+
+    /// What its staff's locks name.
+    pub fn organisation(&self) -> Organisation {
+        self.organisation
+    }
+
+    /// The key that signs the book's uploads.
+    pub fn admin(&self) -> &SigningKey {
+        &self.admin
+    }
+
+    /// The key that opens all of `held`.
+    pub fn key(&self, held: &Held) -> BookKey {
+        self.last.back_to(body(held).map_or(0, |(epoch, _)| epoch))
+    }
+
+    /// The record after `held`, for those who have `list_key`, with as many of `entries` merged in as fit one piece.
+    ///
+    /// A new epoch comes after `used`, which is the highest that the registrar has known, since a swarm may have lost some.
+    pub fn with(&self, held: &Held, list_key: &Secret, used: u32, entries: &[Entry]) -> Held {
+        let key = BookKey::of(held, list_key).filter(|key| key.epoch >= used).unwrap_or_else(|| {
+            let epoch = used.max(body(held).map_or(0, |(epoch, _)| epoch)).saturating_add(1);
+            self.last.back_to(epoch.min(LAST_EPOCH))
+        });
+        let mut slots = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for entry in entries {
+            slots.entry(self.place(&entry.id)).or_default().insert(entry.id.clone(), entry.clone());
+        }
+        let stored = slots.keys().filter_map(|&(shelf, index)| {
+            Some(Slot { shelf, index, written: 0, data: held.slots().get(shelf, index)?.clone() })
+        });
+        for (place, old) in key.open(stored) {
+            for old in old {
+                let slot = slots.entry(place).or_default();
+                slot.entry(old.id.clone()).and_modify(|new| *new = new.merged(&old)).or_insert(old);
+            }
+        }
+        let (mut draft, mut bytes) = (Draft::after(held), 0);
+        for (place, entries) in slots {
+            if bytes > WRITTEN_BYTES_MAX {
+                break;
+            }
+            let entries = Vec::from_iter(entries.into_values());
+            let padding = vec![0_u8; PADDING_BYTES - 1 - codec::encoded_len(&entries) % PADDING_BYTES];
+            let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, padding))].concat();
+            bytes += data.len() + SLOT_OVERHEAD_BYTES;
+            draft.put(place.0, place.1, data);
+        }
+        // Shelves that the swarm has lost are emptied, and then written again.
+        (FIRST_SHELF..SHELVES)
+            .filter(|&shelf| held.lacking().contains(shelf))
+            .for_each(|shelf| draft.restate(shelf));
+        draft.put_history(&[], u32::MAX);
+        let body =
+            codec::encode_versioned(VERSION, &(key.epoch, list_key.seal(&("book", key.epoch), &key.key)));
+        draft.sign(&self.organisation.book, &self.admin, self.admin.public(), self.admin.public(), body)
+    }
+
+    fn place(&self, id: &str) -> (u8, u32) {
+        let hash = blake3::keyed_hash(&self.places, id.as_bytes());
+        let number = u16::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        (FIRST_SHELF + (number / SLOTS_ON_SHELF) as u8, (number % SLOTS_ON_SHELF).into())
+    }
+}
+
+/// The epoch, and its key as it is sealed for the list.
+fn body(held: &Held) -> Option<(u32, Vec<u8>)> {
+    codec::decode_versioned(VERSION, &held.record()?.record.body)
+        .ok()
+        .filter(|(epoch, _)| *epoch <= LAST_EPOCH)
+}

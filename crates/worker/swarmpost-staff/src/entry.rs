@@ -1,0 +1,102 @@
+//! One person in the book.
+//!
+//! Two entries for one ID merge, whatever their order. So no old backup, of a swarm or of the registrar, undoes a revocation.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_envelope::Address;
+use swarmpost_wire::lock::Ruling;
+
+use crate::Moves;
+
+/// All that colleagues learn of one row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// From the spreadsheet.
+    pub id: String,
+    /// The later wins.
+    pub details: Details,
+    /// The later wins.
+    pub ruling: Ruling,
+    /// That of the invite which is good. The higher wins.
+    pub generation: u32,
+    /// Who has used that invite.
+    pub holder: Option<Holder>,
+    /// Earlier holders, who are revoked for good.
+    pub former: BTreeSet<Address>,
+}
+
+/// What the spreadsheet says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Details {
+    /// The registrar's clock, or one past the last version.
+    pub version: u64,
+    /// Like any text from others, it is not safe to print as it is.
+    pub name: String,
+    /// Likewise. It may be empty.
+    pub office: String,
+    /// Whether another row has that name. The book may not list it yet.
+    pub has_namesake: bool,
+}
+
+/// Somebody who has enrolled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// By the registrar's clock, in seconds. Of two who used one invite, the earlier stays.
+    pub enrolled_at: u64,
+    /// Theirs for good.
+    pub address: Address,
+    /// Their keys.
+    pub moves: Moves,
+}
+
+impl Entry {
+    /// The address that has the name now.
+    pub fn active(&self) -> Option<Address> {
+        self.holder.as_ref().filter(|_| !self.ruling.is_revoked).map(|holder| holder.address)
+    }
+
+    /// Every address that has had it, the latest first.
+    pub fn addresses(&self) -> impl Iterator<Item = Address> {
+        self.holder.iter().map(|holder| holder.address).chain(self.former.iter().copied())
+    }
+
+    /// What the lock of one of those is to say.
+    pub fn ruling_for(&self, address: &Address) -> Ruling {
+        if self.former.contains(address) {
+            Ruling { serial: u64::MAX, is_revoked: true }
+        } else {
+            self.ruling
+        }
+    }
+
+    /// Whether it belongs in the book. A row that has only been invited does not.
+    pub fn is_published(&self) -> bool {
+        self.holder.is_some() || self.generation > 0 || self.ruling != Ruling::default()
+    }
+
+    /// What it says together with `other`, which has the same ID.
+    pub fn merged(&self, other: &Self) -> Self {
+        let generation = self.generation.max(other.generation);
+        let mut former = &self.former | &other.former;
+        let current = [self, other].into_iter().filter(|entry| entry.generation == generation);
+        let holders = Vec::from_iter(current.filter_map(|entry| entry.holder.as_ref()));
+        let first = holders.iter().min_by_key(|holder| (holder.enrolled_at, holder.address));
+        let holder = first.map(|&first| {
+            let same = holders.iter().filter(|holder| holder.address == first.address);
+            let latest = same.map(|holder| &holder.moves).max_by_key(|moves| moves.latest());
+            Holder { moves: latest.unwrap_or(&first.moves).clone(), ..first.clone() }
+        });
+        let all = self.holder.iter().chain(&other.holder).map(|one| one.address);
+        former.extend(all.filter(|address| holder.as_ref().is_none_or(|one| one.address != *address)));
+        Self {
+            id: self.id.clone(),
+            details: (&self.details).max(&other.details).clone(),
+            ruling: self.ruling.max(other.ruling),
+            generation,
+            holder: holder.filter(|holder| !former.contains(&holder.address)),
+            former,
+        }
+    }
+}

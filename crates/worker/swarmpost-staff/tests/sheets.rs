@@ -1,0 +1,70 @@
+//! The spreadsheet as people save it, and as they get it wrong.
+
+use swarmpost_staff::STAFF_MAX;
+use swarmpost_staff::sheet::parse;
+
+const PLAIN: &str = "id,name,office,teams\n007,Amina Yusuf,Goma,Water;Night shift\nE2,\"Dupré, Zoé\",,\n";
+
+fn people(text: &str) -> Vec<String> {
+    let rows = parse(text).unwrap_or_else(|problems| panic!("{text:?}: {problems}"));
+    rows.into_iter().map(|row| format!("{}|{}|{}|{:?}", row.id, row.name, row.office, row.teams)).collect()
+}
+
+fn problems(rows: &str) -> String {
+    parse(&format!("id,name,office,teams\n{rows}")).unwrap_err().to_string()
+}
+
+#[test]
+fn every_way_of_saving_it_gives_the_same_people() {
+    assert_eq!(people(PLAIN), [r#"007|Amina Yusuf|Goma|{"Night shift", "Water"}"#, "E2|Dupré, Zoé||{}"]);
+    for text in [
+        &format!("\u{feff}{}", PLAIN.replace('\n', "\r\n")),
+        &PLAIN.replace('\n', "\r"),
+        &format!("Staff list,,,\nAs of May,,,\n,,,\n{PLAIN},,,\n\n\u{1a}"),
+        "sep=;\nID;Name;Office;Teams\n007;Amina Yusuf;Goma;\"Water;Night shift\"\nE2;Dupré, Zoé;;",
+        "id;name;office;teams\n007;Amina Yusuf;Goma;Water;Night shift\nE2;Dupré, Zoé\n",
+        "\tTeams \tphone\tname\tid\toffice\n\tWater; Night  shift;water;\t1\t Amina\u{a0}Yusuf\t007\tGoma\n\
+         \tTeams\tphone\tname\tid\toffice\n\tAll-Staff\t\"2\n3\"\tDupre\u{301}, Zoe\u{301}\u{200e}\tE2\t\n",
+    ] {
+        assert_eq!(people(text), people(PLAIN), "{text:?}");
+    }
+}
+
+#[test]
+fn each_bad_row_is_named_by_its_line() {
+    for (rows, said) in [
+        ("1,Ann,,\n\n\n,Bob,,\n", "line 5: the id is empty"),
+        ("1,,Goma,\n", "line 2: the name is empty"),
+        ("Total,300,,\n", "line 2: \"300\" is not a name"),
+        ("1,#REF!,,\n", "is not a name"),
+        ("e1,Ann,,\nE1,Bob,,\n", "line 3: the id \"E1\" is also on line 2"),
+        ("1,Doe, Ann,Goma,Water\n", "line 2: it has more cells"),
+        ("1,Ann,Goma,\"Water\n2,Bob,,\n", "line 2: a quote"),
+        ("1,\"Ann\nDoe\",,\n", "line 2: the name has a line break"),
+        ("1,Ann\u{1b}[2J,,\n", "control character"),
+        ("1,Zo\u{fffd},,\n", "CSV UTF-8"),
+        ("1.23457E+11,Ann,,\n", "rounded"),
+        ("../x,Ann,,\n", "cannot name a file"),
+        ("sheet.html,Ann,,\n", "cannot name a file"),
+        ("1,Ann,,Hope\n2,Hope,,\n", "line 3: \"Hope\" is also the name of a team"),
+        ("", "it lists nobody"),
+    ] {
+        assert!(problems(rows).contains(said), "{rows:?}: {}", problems(rows));
+    }
+    assert!(problems(&",x,,\n".repeat(25)).ends_with("and 5 more"));
+}
+
+#[test]
+fn a_missing_or_doubled_column_is_named() {
+    let said = |text| parse(text).unwrap_err().to_string();
+    assert!(said("Staff\nid;name;office;team\n1;Ann;;\n").contains("line 2: there is no column \"teams\""));
+    assert!(said("id,name,name,office,teams\n").contains("more than one column \"name\""));
+    assert!(said("1,Ann,Goma,Water\n").contains("no row has the headings"));
+}
+
+#[test]
+fn it_takes_as_many_people_as_the_all_staff_list_does() {
+    let rows = |count| String::from_iter((0..count).map(|number| format!("{number},Ann,,\n")));
+    assert_eq!(people(&format!("id,name,office,teams\n{},,,\n", rows(STAFF_MAX))).len(), STAFF_MAX);
+    assert!(problems(&rows(STAFF_MAX + 1)).contains("can have 65535 people"));
+}
