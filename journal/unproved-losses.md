@@ -7,7 +7,7 @@ to somebody whose removal was lost too. That backup has no key for stubs, so the
 
 ## Options
 
-Only the last was built.
+The last was built first, and the one before it [later](#asking-the-admins).
 
 | design | verdict |
 |---|---|
@@ -20,10 +20,28 @@ Only the last was built.
 The hold begins in the transaction that finds the lost mail, so no post can pass the proof either. A shard now answers a proof with its epochs,
 which show whether it was taken. If not, the posts wait for `network new-history` and then the admins, or for `group join`. Their reason names all three.
 
+## Asking the admins
+
+That hold had three ways round it: an old backup with a declared loss, a refused proof where the shard lists any earlier loss, and a group first heard of afterwards. It also needed lost mail of the device's own.
+A member who had only *seen* a lost record put it back and posted, though a later removal could have gone too. A reader whose cursor was gone did nothing.
+
+All came from asking the shard's epochs whether a loss is known, which cannot say *which* loss. The group's era can. So each group now notes, whenever its era changes, that a lost record, cursor or stub is explained,
+until it has seen that thing whole again. Any other is news, and holds posts in that era. So does an era that comes back.
+
+| how the hold ends with no operator | verdict |
+|---|---|
+| An admin marks the record | One record would serve all. But with no era to name, a mark from before the restore looks the same |
+| The admin's word stands for later requests too | It would cover a second restore, which they had not checked |
+| The admin's device answers unasked | It cannot know what their other devices did |
+| **Each request has a token, and `group vouch` answers those that have come** | Chosen. An admin is asked again for each latecomer, until the operator runs `new-history` |
+
+**Wrong guess.** A record that goes back always means a loss. A disputed one also gives way to the real admin's, and that held posts for nothing.
+New seeds also found two devices that were held and asked nobody: they were out when their proof went unanswered, and were added again. Any held group now asks.
+
 ## What is left
 
-- The status shows the operator only [a claim](claimed-losses.md).
-- If the old backup already has a declared loss, the shard's first epoch tells of that one. The device takes it for the new loss, and does not hold its posts. Keeping the era with each stub would tell them apart.
-- A refused proof also ends the hold if the shard lists any earlier loss. A stub that a declared loss covers looks the same after a reboot, and would stop groups for nothing.
-- A group that the device first hears of after the loss is not held.
-- The simulator's test covers a proof that is taken. Only the script covers one that is refused.
+- A member who saw nothing that was lost cannot know of the loss. Their device is, bit for bit, one in a network that was only rebooted.
+- A lost cursor in the worker's own mailbox holds no group. It may be one swarm's accepted loss, after which posts must go with no admin.
+- A group that is first heard of afterwards is held only if the device had lost mail that no declared loss could explain.
+- The status shows the operator only [a claim](claimed-losses.md). Admins on 0.4.0 answer no request.
+- No test has a restore to a backup with a declared loss in it, or a group that is first heard of afterwards.

@@ -82,8 +82,11 @@ impl Story {
                     }
                     self.posts.retain_mut(|post| {
                         post.is_refused &= post.device != device || !is_confirmed;
-                        self.world.look(post.device, |tx| tx.entry(post.row)).state != State::Cancelled
-                            || post.device != device
+                        // One whose attempt had no answer is abandoned instead.
+                        !matches!(
+                            self.world.look(post.device, |tx| tx.entry(post.row)).state,
+                            State::Cancelled | State::Abandoned
+                        ) || post.device != device
                             || is_confirmed
                     });
                 }

@@ -368,7 +368,12 @@ impl Story {
             Kind::Leave => tx.leave_group(&group),
         };
         self.attempt(device, work)?;
-        if matches!(kind, Kind::Remove | Kind::Leave) {
+        let is_announced =
+            |tx: &Tx| Ok(tx.conversations()?.iter().flat_map(|one| &one.group).any(|it| it.announce));
+        // Only admins may post announcements.
+        if matches!(kind, Kind::Remove | Kind::Leave)
+            || kind == Kind::Demote && self.world.look(device, is_announced)
+        {
             self.ever_out.insert(person);
         }
         let number = self.people.iter().position(|one| *one == person);

@@ -152,17 +152,24 @@ impl Groups<'_> {
     /// Asks and answers what is due, in the groups whose records have been fetched and put back.
     pub(super) fn tend_suspicions(self, all: &mut [Kept]) -> Result<()> {
         let (watches, has_asks) = (self.watches()?, self.asks()?.iter().any(|ask| ask.is_granted));
+        let unproved = self.held_unproved()?;
         for kept in all.iter_mut().filter(|kept| kept.tracker.can_get_keys() && !kept.tracker.is_busy()) {
             let suspicion = watches.get(&kept.key()).and_then(|watch| watch.suspicion.clone());
-            if let Some(suspicion) = suspicion.filter(|suspicion| suspicion.era == kept.tracker.era()) {
+            // The worker may have been out when a proof was refused, and be back since.
+            let is_unproved = unproved.contains(&kept.key()) && !kept.tracker.awaits_admins();
+            let suspicion = (suspicion.filter(|suspicion| suspicion.era == kept.tracker.era()))
+                .or_else(|| is_unproved.then(|| self.new_suspicion(kept.tracker.era())));
+            if let Some(suspicion) = suspicion {
                 self.ask_admins(kept, suspicion)?;
             }
             if has_asks && kept.tracker.has_nothing_to_put_back() {
                 self.answer_asks(kept)?;
             }
             // Either may have had the record doubted.
-            if let Some(stored) =
-                (has_asks || !watches.is_empty()).then(|| self.get(&kept.key())).transpose()?.flatten()
+            if let Some(stored) = (has_asks || is_unproved || !watches.is_empty())
+                .then(|| self.get(&kept.key()))
+                .transpose()?
+                .flatten()
             {
                 *kept = stored;
             }
@@ -252,15 +259,18 @@ impl Groups<'_> {
 
     fn answer_asks(self, kept: &Kept) -> Result<()> {
         let (group, me) = (kept.key(), self.0.identity().address());
-        let (due, rest): (Vec<_>, Vec<_>) =
+        let (mut due, mut rest): (Vec<_>, Vec<_>) =
             self.asks()?.into_iter().partition(|ask| ask.group == group && ask.is_granted);
         if due.is_empty() {
             return Ok(());
         }
-        self.0.set_setting(ASKS, &rest)?;
+        // Somebody who is out gets no answer, and may yet be added again.
         let authors = self.authors(&kept.tracker)?;
-        let is_member = |ask: &&Ask| authors.as_ref().is_none_or(|all| all.has_now(&ask.from));
-        for ask in due.iter().filter(|ask| ask.from != me).filter(is_member) {
+        let of_outsiders =
+            due.extract_if(.., |ask| authors.as_ref().is_some_and(|all| !all.has_now(&ask.from)));
+        rest.extend(of_outsiders.map(|ask| Ask { is_granted: false, ..ask }));
+        self.0.set_setting(ASKS, &rest)?;
+        for ask in due.iter().filter(|ask| ask.from != me) {
             self.notify(&group, ask.from, Notice::Vouched { group, tokens: vec![ask.token] })?;
         }
         // The worker's other devices have had the same requests.

@@ -93,6 +93,17 @@ impl Groups<'_> {
         })
     }
 
+    /// The groups that are held although their shard has answered.
+    pub(super) fn held_unproved(self) -> Result<BTreeSet<PublicKey>> {
+        let mut held = BTreeSet::new();
+        for (shard, loss) in self.unproved()? {
+            if !self.is_asking(shard)? {
+                held.extend(loss.groups);
+            }
+        }
+        Ok(held)
+    }
+
     /// Lets a group's posts go regardless.
     pub(super) fn go_on_unproved(self, key: &PublicKey) -> Result<()> {
         let mut all = self.unproved()?;
