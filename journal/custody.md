@@ -55,7 +55,7 @@ could not show that the stub was older. Putting the declared epoch after that el
 
 ## Left
 
-Only 5,250 new seeds have been run. In the forks that they draw, nobody reads until the cut has healed, and no test hands a group's post over.
+Only 5,250 new seeds have been run, and 4,500 more since copies compare their jumps. In the forks that they draw, nobody reads until the cut has healed, and no test hands a group's post over.
 
 ## Not measured
 

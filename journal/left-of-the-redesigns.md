@@ -4,7 +4,7 @@ The README lists the known bugs. This lists what was planned and is not built, o
 
 | area | not built | not measured |
 |---|---|---|
-| [Custody](custody.md) and [healing](healing.md) | Cover for the resend that first proves a loss. `going_back` and `Compare` stay, since only they report a restore while no sender returns. [Two ways](unproved-losses.md) for a post to pass an unproved loss | 5,250 and 2,500 new seeds ran, of 200,000. Whether a guard can time a dummy, which skips the fsync. The map's size and a hand-over's time at scale. A post's hand-over has no test |
+| [Custody](custody.md) and [healing](healing.md) | Cover for the resend that first proves a loss. `going_back` and `Compare` stay, since only they report a restore while no sender returns. [Two ways](unproved-losses.md) for a post to pass an unproved loss | 5,250, 2,500 and 4,500 new seeds ran, of 200,000. Whether a guard can time a dummy, which skips the fsync. The map's size and a hand-over's time at scale. A post's hand-over has no test |
 | [One owner](one-owner.md) | Windows, whose pipes need a watchdog. A name for a piped file | A caller who is another user. Commands on a million messages ran only on tmpfs, with one conversation |
 | [Deliveries](deliveries.md) | K13. `labels.rs` is as long as it was, and two functions store a message | The two fsyncs that [overwriting free blocks](free-blocks.md) adds |
 | Files | Lepton builds a whole scan in memory, inside its library. Positions in saved e-mail, xz, bzip2 and zstd | No geotagged sample came from Microsoft Office itself |
