@@ -16,6 +16,8 @@ use crate::output::Output;
 const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
 const WARNING_GAP_MAX: Duration = Duration::from_secs(600);
 const TROUBLE_REST: Duration = Duration::from_secs(1);
+/// A follower has had two turns to dial by then.
+const OUTAGE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Fetch {
@@ -106,14 +108,20 @@ async fn follow(
     }
 }
 
-/// Fetches again after each lost link, which is how a follower learns that it is being turned away.
+/// Fetches again after each outage. A link that is soon replaced is no reason to: a fetch asks for every group at once,
+/// whatever the budget says.
 async fn stay_fetched(client: &Handle, output: Output) -> Result<(), Error> {
     loop {
         client.fetch().await?;
         warn_of_lost_groups(client, output)?;
-        let mut changes = client.changes();
-        while client.link().is_some() && changes.changed().await.is_ok() {}
-        tokio::task::yield_now().await;
+        loop {
+            let mut changes = client.changes();
+            while client.link().is_some() && changes.changed().await.is_ok() {}
+            // This is also how a follower learns that it is being turned away.
+            let Ok(link) = tokio::time::timeout(OUTAGE_AFTER, client.connected()).await else { break };
+            link?;
+            tokio::task::yield_now().await;
+        }
     }
 }
 

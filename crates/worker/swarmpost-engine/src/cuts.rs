@@ -57,7 +57,7 @@ impl Cuts {
             };
         }
         if let Hold::Checking { since, probe_at } = self.hold {
-            if link.heard_at >= since {
+            if link.reached_at >= since {
                 self.hold = Hold::None;
             } else if probe_at <= now {
                 self.hold = Hold::Checking { since, probe_at: now + timing::echo(link.rtt).max(PAUSE / 2) };

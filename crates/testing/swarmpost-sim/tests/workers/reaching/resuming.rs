@@ -309,6 +309,30 @@ fn a_follower_of_many_groups_hears_within_five_seconds_of_the_last_restart_of_it
     }
 }
 
+/// As in the story `budget_with_restarting_guards`.
+#[test]
+fn a_follower_of_many_groups_keeps_to_the_budget_however_its_guards_are_stopped() {
+    let spent = (920..928).map(|seed| {
+        let mut world = world(seed, 6, 5);
+        let (Scene { alice, .. }, guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
+        let (before, end) = (world.traffic(alice), world.time() + MINUTE);
+        while world.time() < end {
+            let (up_for, is_clean) = (world.random().random_range(1000..3000), world.random().random());
+            world.run(Duration::from_millis(up_for));
+            if is_clean {
+                guards.iter().for_each(|&guard| world.stop(guard));
+                world.run(SECOND / 2);
+            }
+            outage(&mut world, &guards, SECOND / 20);
+        }
+        let after = world.traffic(alice);
+        after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes
+    });
+    let spent = Vec::from_iter(spent);
+    println!("{spent:?} bytes");
+    assert!(spent.iter().all(|&bytes| bytes < 300_000), "{spent:?}");
+}
+
 fn bytes_of_a_minute_of_restarting_guards() -> u64 {
     let mut world = world(900, 6, 5);
     let (Scene { alice, .. }, guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
