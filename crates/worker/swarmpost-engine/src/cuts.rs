@@ -4,6 +4,8 @@
 //! A guard that restarts cuts its links without a word, so the five seconds then count from the start that the next reports.
 //! It also goes without a spare route, which is a quarter of its cost, even where links last a little longer.
 
+use std::time::Duration;
+
 use swarmpost_base::Moment;
 use swarmpost_wire::link::LinkId;
 
@@ -12,6 +14,8 @@ use crate::timing::{self, FOLLOWER_GAP_MAX, HOLD, PAUSE};
 
 /// Fewer in a row may be chance.
 const SHORT_LINKS: u32 = 2;
+/// The least gap between probes of a link that groups are waiting for.
+const CHECK_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Cuts {
@@ -51,7 +55,10 @@ impl Cuts {
                 (self.short_links >= SHORT_LINKS).then(|| self.last_at + (FOLLOWER_GAP_MAX - PAUSE));
             // Its welcome says whether the guard has just started.
             let started_at = if link.is_welcome { link.guard_started_at } else { Some(up_at) };
-            self.hold = match after_cut.max(started_at.map(|at| at + FOLLOWER_GAP_MAX)).unwrap_or_default() {
+            self.hold = match after_cut
+                .max(started_at.map(|at| at + (FOLLOWER_GAP_MAX - CHECK_TIME)))
+                .unwrap_or_default()
+            {
                 at if at > now => Hold::Until(at),
                 at => Hold::Checking { since: at, probe_at: now },
             };
@@ -60,7 +67,7 @@ impl Cuts {
             if link.reached_at >= since {
                 self.hold = Hold::None;
             } else if probe_at <= now {
-                self.hold = Hold::Checking { since, probe_at: now + timing::echo(link.rtt).max(PAUSE / 2) };
+                self.hold = Hold::Checking { since, probe_at: now + timing::echo(link.rtt).max(CHECK_TIME) };
                 network.probe_read_link();
             }
         }
