@@ -14,6 +14,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Telling a dead guard from a bad link](failure-detector.md)
 - [One budget for failure, and knocks before dials](knocks-and-budget.md)
 - [Leaving a guard that is cut off or slow](hampered-guards.md)
+- [One state and one probe for each obstacle](obstacles.md)
 - [Retries: who repeats a lost request, and when](retries.md)
 - [Followers: noticing a dead hop in five seconds, on 40 kB an hour](followers.md)
 - [What TCP hides: uploads without acknowledgments, and back-off after a partition](silent-tcp.md)

@@ -1,10 +1,17 @@
 # K49: a batch that thousands of mailboxes refuse stalls
 
-Status: open
+Status: fixed
 
-`regressions/library/refused_crowd_blocks_outbox` sends to 4,200 full mailboxes. It took about 20 s on 0.4.0, 0e095983 and 7ba567b5, at load averages of 40 to 149.
-On cfed2da3 and c6480209, at 8 to 12, it failed 7 times of 7: after 90 s, 182 to 743 sends were still unknown. All stayed in the outbox.
+**How it showed.** `regressions/library/refused_crowd_blocks_outbox` sends to 4,200 full mailboxes. It passed at load averages of 37 to 149, and failed 7 times of 7 at 8 to 12.
 
-**The cause is not traced.** Either a commit between those made it, or it shows only on an idle machine. Running 0.4.0 on one would tell which.
+**Cause.** A guard takes 1,000 onions a second from one link, after 2,000 at once, and each refusal takes three. Only an idle machine is quick enough to be pushed back. Two faults followed.
 
-The script called that a failed set-up. It now calls it wrong, with the same limit, and is listed as open. Until this is fixed, CI therefore does not notice the script's own bug either.
+- Push-back made the next try a repeat, which the budget must pay for. A refusal earns nothing back, so the budget was soon empty, and the rest went at its income.
+- A head that the guard had pushed back was sealed afresh. The guard could have kept the first onion, so the message was `unknown` for good, though it was refused again and again.
+
+In the simulator, which has no CPU to wait for, 2,585 were still queued after a minute, and 205 unknown.
+
+**Fix.** Push-back holds all of the link's work at [one obstacle](obstacles.md), and a head's first three are no repeats. The pushed-back onion is offered again unchanged. A member opens each route only once, so its refusal covers the guard's copy too.
+Keeping under the guard's limit at the worker was not chosen: a guard also pushes back when others have filled it.
+
+**Tests.** `reaching::resuming::each_of_thousands_of_full_mailboxes_…` and `liars::a_head_that_a_guard_pushes_back_…` in the simulator, and the script.

@@ -12,12 +12,12 @@ that reach no middle, no longer grow fresh with time. A follower of ten groups o
 
 Three or more members that ran and made no quorum took three tries a round, and 2 to 3 MB an hour. Members now [tell the middles](bug-N760-follower-sticks-to-a-cut-off-member.md), and a middle answers for them all: 0.97 MB.
 
-**Open.** The five seconds rank above the budget, and [keeping them](bug-K29-follower-waits-over-five-seconds.md) made three faults dearer than they were.
-- Links that keep being cut. Any cut may be the last, so a follower must dial within 5 s of each, and a handshake is at least 6 kB: over 4 MB an hour. It spends 4.4 in the test, where some dials are cut short, and about 8 if none is.
-- Several of its swarms down at once. Any one may return: 0.7 to 0.9 MB an hour for each.
-- Every relay frozen, for a follower on TCP. Their hosts answer knocks, so [only a dial shows that one has woken](bug-N841-repeated-hangs-deafen-a-tcp-follower.md): 3.1 MB an hour. It was 10.8 until seven such dials in eight left QUIC out.
+**The rest.** Keeping [the five seconds](bug-K29-follower-waits-over-five-seconds.md) made three faults dearer. [Obstacles](obstacles.md) replaced the loans, and ended two of them.
+- Several swarms down at once cost 0.7 to 0.9 MB an hour each. Four now cost 0.62 together.
+- Every relay frozen cost a follower on TCP 3.1 MB an hour. With [rings](bug-N1122-sender-waits-after-a-hang.md) it is 0.49.
 
-The first has no fix: 1 MB an hour is 1,083 bytes every 3.9 s, and the first packet of a QUIC handshake alone has 1,200. The second would have one if nodes held a subscription through an outage, which was not built.
+**Open.** Links that keep being cut have no fix. Any cut may be the last, so a follower must make a handshake within 5 s of each. 1 MB an hour is 1,389 bytes in 5 s, and the two key shares alone are 2,336.
+Resuming a session would not help against a guard that restarts, and would let a guard link a worker's addresses. The faults that [no relay announces](obstacles.md#what-is-left) also pass the budget.
 
-**Tests.** `reaching::floods::all_loans_together_…` in the simulator. Three tests there, `open_n520_…`, are expected to fail, and beside each `…_cost_no_more_than_they_did` holds today's figure. One is the earlier test of cut links, with its limits unchanged.
+**Tests.** `reaching::floods` in the simulator. `open_n520_…` there is expected to fail, and beside it `…_cost_no_more_than_they_did` holds a bound.
 Tests that time a follower after minutes of cuts raise the bound of the check on spending, to a dial every 3.9 s.

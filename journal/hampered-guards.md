@@ -41,7 +41,7 @@ The new timing also exposed an old fault. A follower on TCP whose guard hung bet
 
 ## One state and one prober for each obstacle
 
-This is done only for a guard that knows its own trouble. `Retry`, the loans and the rounds are as they were. For whoever reshapes them:
+This was done first for a guard that knows its own trouble, and [later for the rest](obstacles.md). The advice was as follows. The middle that holds a read was not built, and the guard's tables are still four.
 
 - **Push the end of a fault, and do not poll for it.** A follower's round is about 0.7 MB of the hour's 1 MB, and that is why each loan exists. While its guard reaches no middle, the worker could wait for `Hampered(false)` and make no rounds.
   The notice must then tell "no middle" from "slow", and a slow poll must remain for guards that lie.

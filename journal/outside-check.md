@@ -26,7 +26,7 @@ measurement was a follower that spent nothing. Each move to another guard subscr
 | an allowance of 300 kB for groups alone | its own mail comes, but no post from the seventh; 517 kB in the other story |
 | **no charge for a group's subscription whose link is lost** | all eight within 3.7 s; with 250 groups, 3.9 s |
 
-Five seconds rank above bytes, so `budget_with_restarting_guards` keeps its limit, and can fail.
+Five seconds rank above bytes, so `budget_with_restarting_guards` kept its limit, and failed until [K28](bug-K28-restarting-guards.md) was fixed.
 
 **Expired mail came back.** In `expiry-in-motion.toml` with seed 8101, a member slept for longer than the retention, and then passed on two sends that had waited in its socket. 0.2.0 does the same.
 Nodes now pass on nothing that waited through a long stall, and the seed passes.
