@@ -1,6 +1,6 @@
 # K13: new mail can take a row before mail that was shown and then lost
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reasoning, in earlier work on rows. It has not been shown on real processes.
 
@@ -15,12 +15,20 @@ In `history`, an answer by a slow clock can also stand before its question.
 
 **Cost.** Up to 6 bytes in a head, and only if a clock is wrong. Its reader then learns that the author had their message.
 
-**What is left.** New mail that was written earlier, or that comes before any page proves the loss, still takes a row before the lost mail. The device is given the very same bytes as for mail that survived, so no reader can tell them apart,
+**What that left.** New mail that was written earlier, or that came before any page proved the loss, still took a row before the lost mail. The device is given the very same bytes as for mail that survived, so no reader can tell them apart,
 and a swarm that is restored does not know where its history forked. Mail that the swarm still has is always in its order, and the loss is told. An answer from 0.3.0 carries no lag.
 
-**That can now be fixed, and is not.** Since 0.5.0 a restored shard does know: its epochs say which log index each kept, and each slot has its index. A reader would store the epoch of its pages ahead, name it in the first fetch after a loss,
-and be told the last number that the later epochs all kept. Rows that are set aside would then serve only up to that number. It needs extras on fetches, which have none.
-A page's age cannot stand in, since a restore takes the shard's clock back and makes survivors look new.
+**The rest, by epochs.** Since 0.5.0 a restored shard does know: its epochs say which log index each kept, and each slot has its index. A reader stores the names of the shard's epochs with its pages ahead,
+names them after a loss, and is told the first item that was stored in none of them. That item, and all after it, follow what was shown. Mail shown before every node ran 0.5.0 has only the rule of clocks.
 
-**Tests.** `an_answer_by_a_slow_clock_follows_its_question_in_a_backlog`, `after_a_loss_new_mail_from_anybody_follows_what_was_shown` and `mail_that_outlived_a_loss_keeps_its_place`. `open_k13_…` is expected to fail, for mail that comes before the proof.
-It used to give the device the same bytes as `mail_that_outlived_a_loss_keeps_its_place` and expect the other order, so no program could pass both. The passing test is right: mail that the swarm still has must keep its place.
+| considered | why not |
+|---|---|
+| The epoch in the device's map | A map from before a harmless restart makes survivors look new. So the member corrects it, in the first page, and only if it is wrong |
+| The epoch in a frame's padding | A full frame has none |
+| One epoch's name | A restore may undo that epoch, and the shard then knows only an earlier name |
+| The member searches for the fork | It needs a read of the index. Judging each page's own slots needs none |
+| A page's age | A restore takes the shard's clock back, and makes survivors look new |
+| `kept` alone | It stops at a blanked entry, and is zero with a shard's first key, though later mail survives. The entry's term decides there |
+
+**Tests.** `an_answer_by_a_slow_clock_follows_its_question_in_a_backlog`, `after_a_loss_new_mail_from_anybody_follows_what_was_shown`, `mail_that_outlived_a_loss_keeps_its_place`,
+`so_does_new_mail_that_comes_before_a_page_proves_the_loss`, and in the simulator `mail_that_was_written_before_a_restore_and_saved_after_it_follows_what_was_shown`.

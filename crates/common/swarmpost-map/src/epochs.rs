@@ -63,6 +63,11 @@ impl Kept {
         Self(term.map_or(0, |term| u64::from(term) + 1) << Self::INDEX_BITS | index)
     }
 
+    /// The index, unless the epoch vouches for nothing.
+    pub fn through(self) -> Option<u64> {
+        (self != Self::default()).then(|| self.index())
+    }
+
     fn index(self) -> u64 {
         self.0 % (1 << Self::INDEX_BITS)
     }
@@ -113,6 +118,11 @@ impl Epochs {
     /// The name of the latest.
     pub fn current(&self) -> EpochName {
         self.listed.last().map_or(self.before, |epoch| epoch.name)
+    }
+
+    /// Those of all, oldest first.
+    pub fn names(&self) -> Vec<EpochName> {
+        std::iter::once(self.before).chain(self.listed.iter().map(|epoch| epoch.name)).collect()
     }
 
     /// Oldest first.

@@ -188,10 +188,11 @@ impl ReplyWriter {
     }
 
     /// Queues a reply with extras. Only a worker whose request had some can read them.
-    pub fn write_with(&mut self, reply: &Reply, extras: &Extras) {
+    pub fn write_with(&mut self, reply: &Reply, extras: &Extras) -> usize {
         let mut encoded = codec::encode(reply);
         extras.append_to(&mut encoded);
         self.write_encoded(&encoded);
+        encoded.len()
     }
 
     /// Queues any bytes as a reply's encoding.

@@ -236,7 +236,7 @@ impl ReplyReader {
         Some(self.epoch).filter(|name| *name != [0; 4])
     }
 
-    /// The extras of the last reply.
+    /// The extras of the last reply that had any.
     pub fn extras(&self) -> &Extras {
         &self.extras
     }
@@ -252,7 +252,9 @@ impl ReplyReader {
             let Some(encoded) = rest.get(..len) else { break };
             let (reply, extras) = Extras::decode_after(encoded).map_err(|_| ReadError::Damaged)?;
             replies.push(reply);
-            self.extras = extras;
+            if !extras.is_empty() {
+                self.extras = extras;
+            }
             self.pending.advance(self.pending.len() - rest.len() + len);
         }
         if self.pending.is_empty() {

@@ -1,4 +1,5 @@
-//! What lets a sender notice that saved mail has been lost, and prove it. All of it travels as extras of sends and probes.
+//! What lets a sender notice that saved mail has been lost, and prove it. Also what tells a reader new mail from that which
+//! outlived a loss. All of it travels as extras.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,10 @@ use swarmpost_map::{EpochName, Epochs, SavedAt};
 pub const CHECKED: Extra<Checked> = Extra::new(0);
 /// In a request: the stub of mail that has been lost.
 pub const LOST: Extra<Stub> = Extra::new(1);
+/// In a fetch: the latest epoch that the reader knows. Only then do pages have extras.
+pub const READS_IN: Extra<EpochName> = Extra::new(2);
+/// In a fetch: [`Epochs::names`] as they were when the reader showed mail that may since have been lost.
+pub const SHOWN_IN: Extra<Vec<EpochName>> = Extra::new(3);
 /// In a probe: zeros that give it the size of a send. No node reads them.
 pub const FILLER: Extra<Bytes> = Extra::new(15);
 
@@ -16,6 +21,11 @@ pub const FILLER: Extra<Bytes> = Extra::new(15);
 pub const STUB: Extra<Stub> = Extra::new(0);
 /// In a reply: the shard's epochs, if the request did not name the latest.
 pub const EPOCHS: Extra<Epochs> = Extra::new(1);
+
+/// With a page, and for all later ones: the shard's [`Epochs::names`], if the fetch did not name the latest.
+pub const EPOCH_NAMES: Extra<Vec<EpochName>> = Extra::new(2);
+/// Likewise: the number of the stream's first item that was stored after the epochs in [`SHOWN_IN`].
+pub const FIRST_NEW: Extra<u64> = Extra::new(3);
 
 /// How far a sender has followed a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

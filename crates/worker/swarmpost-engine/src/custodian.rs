@@ -28,7 +28,7 @@ pub(crate) struct Word {
     mailbox: MailboxId,
     /// The epoch that the request named.
     named: Option<EpochName>,
-    extras: Extras,
+    pub extras: Extras,
     /// On a page: the shard's.
     epoch: Option<EpochName>,
     /// That of the member's map.

@@ -7,8 +7,10 @@
 use std::ops;
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment};
+use swarmpost_base::{Extras, MailboxId, Moment};
 use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
+use swarmpost_map::EpochName;
+use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
 use swarmpost_wire::link::{LinkId, Priority, StreamId};
 use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
@@ -75,6 +77,8 @@ struct Open {
     is_live: bool,
     /// The pages so far of a group's record that has come in place of mail.
     pages: Vec<RecordPage>,
+    /// The shard's epochs by the device's map, until the member names others.
+    epochs: Vec<EpochName>,
 }
 
 impl Reading {
@@ -230,6 +234,10 @@ impl Reading {
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let is_live = self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some());
         let is_thrifty = self.shared && self.wanted_since.is_none() && cuts.is_spell();
+        self.front.exchange.extras = Extras::default();
+        if let Some(epochs) = tx.incoming().shown_in(&self.mailbox)? {
+            self.front.exchange.extras.set(SHOWN_IN, &epochs);
+        }
         self.front.ask(network, now, &stored, fetch, !routine && !is_thrifty);
         self.front.open.iter_mut().for_each(|open| open.is_live = is_live);
         Ok(())
@@ -304,6 +312,7 @@ impl Reading {
         let stream = if is_front { &mut self.front } else { &mut self.backlog };
         let Some(mut open) = stream.open.take_if(|_| stream.exchange.awaits(&report)) else { return Ok(()) };
         let (started, mut passed, mut taken) = (report.started, Vec::new(), None);
+        let told = report.word().map(|word| word.extras.clone()).unwrap_or_default();
         let failure = stream.exchange.hear(network, now, report, |reply| {
             let page = match reply {
                 Reply::Page(page) if open.is_answered_by(&page) => page,
@@ -317,8 +326,10 @@ impl Reading {
                 false => is_front && (is_ahead || page.after > open.fetch.cursor.number),
             };
             let is_taken = if keeps {
-                tx.incoming().by(open.source()).keep_ahead(&mailbox, &page)?
+                let epochs = told.get(EPOCH_NAMES).unwrap_or_else(|| open.epochs.clone());
+                tx.incoming().by(open.source()).keep_ahead(&mailbox, &page, epochs)?
             } else {
+                tx.incoming().note_fork(&mailbox, told.get(FIRST_NEW))?;
                 open.take_page(tx, mailbox, &page, &mut passed)?
             };
             if !is_taken {
@@ -417,6 +428,8 @@ impl Stream {
             aim: if stored.shared { Aim::Any } else { Aim::Leader },
             spare,
         };
+        let epochs = network.map().map().map(|map| map.epochs(map.shard_of(&mailbox))).unwrap_or_default();
+        self.exchange.extras.set(READS_IN, &epochs.current());
         self.exchange.ask(network, now, ask);
         let open = Open {
             started: now,
@@ -426,6 +439,7 @@ impl Stream {
             resting_since: None,
             is_live: false,
             pages: Vec::new(),
+            epochs: epochs.names(),
         };
         self.open = self.exchange.is_open().then_some(open);
     }

@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
-use swarmpost_store::{Body, Keys, Mailbox, Phase, Record};
+use swarmpost_map::EpochName;
+use swarmpost_store::{Body, Keys, Mailbox, Phase, Record, Setting};
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Page, Range};
 
 use crate::display::Timing;
@@ -18,6 +20,22 @@ use crate::take::Arrival;
 use crate::{Digests, Error, Incoming, Result, Row, Tx, stored};
 
 const AFTER_ALL: Row = Row(i64::MAX);
+
+/// For each mailbox that has rows set aside.
+const FORK: Setting<Fork> = Setting::new("fork");
+
+/// What tells the history that rows were set aside in from a later one.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Fork {
+    /// The shard's, when the last page was kept.
+    epochs: Vec<EpochName>,
+    /// By the swarm's word, mail from this number on was stored after those.
+    first_new: Option<u64>,
+}
+
+fn fork_of(mailbox: &MailboxId) -> Setting<Fork> {
+    FORK.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
+}
 
 /// A page, and when its first item expires by the device's clock.
 type Kept = (Page, WallTime);
@@ -42,6 +60,8 @@ pub(crate) struct Awaited {
     shown: BTreeMap<(PublicKey, u32), Shown>,
     /// If the swarm has certainly lost all that was shown: its last row, and when the device had all of it.
     lost: Option<(Row, WallTime)>,
+    /// See [`Fork::first_new`].
+    first_new: Option<u64>,
     /// Set if the page shows a loss that nothing else will.
     pub has_lost: Cell<bool>,
 }
@@ -60,9 +80,12 @@ impl Shown {
 
 impl Awaited {
     /// Whether a message that would take `row` is later than something that was shown in a higher one.
-    fn comes_too_early(&self, row: Row, record: &Record) -> bool {
+    fn comes_too_early(&self, row: Row, number: u64, record: &Record) -> bool {
+        let is_new = self.first_new.is_some_and(|first| number >= first);
         match self.shown.get(&(record.from, record.device)) {
-            Some(shown) => shown.is_followed_by(row, record),
+            // What its sender wrote earlier has been lost, and sent again.
+            Some(shown) => shown.is_followed_by(row, record) || is_new && record.sequence > shown.1,
+            None if is_new => true,
             // Two clocks prove nothing, but either order is right for the mail that the swarm still has.
             None => self.lost.is_some_and(|(last_row, at)| row < last_row && record.written_at >= at),
         }
@@ -87,8 +110,8 @@ impl Incoming<'_> {
     /// lies past the cursor and clear of the others.
     ///
     /// Only one process may do this, and only with a request that named an item held, if there is one. That keeps all
-    /// that is ahead to one history.
-    pub fn keep_ahead(&self, name: &MailboxId, page: &Page) -> Result<bool> {
+    /// that is ahead to one history. `epochs` are those of the page's shard.
+    pub fn keep_ahead(&self, name: &MailboxId, page: &Page, epochs: Vec<EpochName>) -> Result<bool> {
         let (tx, ahead, mut mailbox) = (self.0, self.0.db.ahead(), self.0.db.mailboxes().get(name)?);
         let (cursor, next) = (mailbox.cursor.number, page.next());
         let overlaps = ahead.next::<Kept>(name, page.after)?.is_some_and(|(other, _)| other.after < next);
@@ -99,6 +122,7 @@ impl Incoming<'_> {
         }
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
         ahead.keep(name, next, &(page, expires_at))?;
+        tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
         let known = ahead.reserve(name, cursor, next)?;
         let (passed_over, filled) =
             (page.after.saturating_sub(known), known.clamp(page.after, next) - page.after);
@@ -121,6 +145,23 @@ impl Incoming<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// The epochs in which rows were set aside, if no page vouches for those any more.
+    pub fn shown_in(&self, name: &MailboxId) -> Result<Option<Vec<EpochName>>> {
+        Ok(self.unvouched_fork(name)?.map(|fork| fork.epochs))
+    }
+
+    /// Hears, before a page is taken, whether its stream has come to mail that was stored after those epochs.
+    pub fn note_fork(&self, name: &MailboxId, first_new: Option<u64>) -> Result<()> {
+        match self.unvouched_fork(name)?.filter(|fork| fork.first_new != first_new) {
+            Some(fork) => self.0.set_setting(fork_of(name), &Fork { first_new, ..fork }),
+            None => Ok(()),
+        }
+    }
+
+    fn unvouched_fork(&self, name: &MailboxId) -> Result<Option<Fork>> {
+        if self.is_unvouched(name)? { self.0.setting(fork_of(name)) } else { Ok(None) }
     }
 
     /// Moves the cursor past the page that was kept ahead and starts just `after` a number, if there is one.
@@ -206,7 +247,11 @@ impl Incoming<'_> {
         let (any, is_crowded) = (self.0.db.ahead().is_awaited(name)?, self.0.is_crowded()?);
         let mut awaited = Awaited { any, is_crowded, ..Awaited::default() };
         // A resend keeps its number, so numbers are never proof of another history. They only help to place what is lost.
-        if !awaited.any || self.1 == Source::Backlog || !self.0.db.ahead().is_doubted(name)? {
+        if !awaited.any || self.1 == Source::Backlog {
+            return Ok(awaited);
+        }
+        awaited.first_new = self.unvouched_fork(name)?.and_then(|fork| fork.first_new);
+        if awaited.first_new.is_none() && !self.0.db.ahead().is_doubted(name)? {
             return Ok(awaited);
         }
         let early = self.0.db.ahead().early(name, AFTER_ALL)?;
@@ -317,7 +362,10 @@ impl Tx<'_> {
     /// The row for a new message at the cursor: the one set aside, unless the message follows what was shown.
     pub(crate) fn row_for(&self, arrival: &Arrival, record: &Record) -> Result<Row> {
         match arrival.reserved {
-            Some(row) if self.db.ahead().is_free(row)? && !arrival.awaited.comes_too_early(row, record) => {
+            Some(row)
+                if self.db.ahead().is_free(row)?
+                    && !arrival.awaited.comes_too_early(row, arrival.number, record) =>
+            {
                 return Ok(row);
             }
             // What is read again, or opened late, has no place in the order.
@@ -336,6 +384,7 @@ impl Tx<'_> {
     fn stop_awaiting(&self, mailbox: &MailboxId) -> Result<()> {
         self.db.ahead().discard(mailbox, u64::MAX)?;
         self.db.ahead().release(mailbox, u64::MAX)?;
+        self.db.remove_setting(fork_of(mailbox))?;
         self.pass_unmet(mailbox, AFTER_ALL)
     }
 

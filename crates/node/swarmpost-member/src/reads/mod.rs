@@ -2,6 +2,7 @@
 
 mod cache;
 mod disk;
+mod fork;
 mod jobs;
 mod pages;
 mod reader;

@@ -6,11 +6,13 @@ use swarmpost_wire::held::RecordPages;
 use swarmpost_wire::mail::{Op, Reply};
 use swarmpost_wire::record::TURNS;
 
+use super::fork::Fork;
 use super::source::Source;
 use super::task::{Failure, Next, Task};
 use crate::checked::{CheckedRequest, record_wanted};
 
 pub struct Reader {
+    pub fork: Fork,
     unchecked: UncheckedRequest,
     state: State,
 }
@@ -25,7 +27,7 @@ enum State {
 
 impl Reader {
     pub fn new(unchecked: UncheckedRequest) -> Self {
-        Self { unchecked, state: State::New }
+        Self { fork: Fork::new(&unchecked.extras), unchecked, state: State::New }
     }
 
     pub fn follows(&self) -> bool {

@@ -61,7 +61,12 @@ impl Stream {
             cache,
         };
         let refusal = match reader.next(&mut source) {
-            Ok(next) => return next,
+            Ok(next) => {
+                if let Next::More(Reply::Page(page)) | Next::Last(Reply::Page(page)) = &next {
+                    reader.fork.note(&source, page);
+                }
+                return next;
+            }
             Err(Failure::Refused(refusal)) => refusal,
             Err(Failure::Cold(want)) if !may_read => return Next::AwaitDisk(want.lane()),
             Err(Failure::Cold(want)) => match source.job(want) {
@@ -95,7 +100,10 @@ impl Stream {
     pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
         self.awaiting_freshness_since = None;
         totals.count_reply(reply);
-        self.circuit.writer.write(reply)
+        match self.reader.as_mut().and_then(|reader| reader.fork.take_news()) {
+            Some(extras) => self.circuit.writer.write_with(reply, extras),
+            None => self.circuit.writer.write(reply),
+        }
     }
 
     pub fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {

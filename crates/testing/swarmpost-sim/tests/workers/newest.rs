@@ -248,6 +248,55 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
     }
 }
 
+/// Carol writes offline, so no clock tells her later mail from that which was in the backup.
+#[test]
+fn mail_that_was_written_before_a_restore_and_saved_after_it_follows_what_was_shown() {
+    for (seed, restarts) in [(84, 0), (85, 1), (86, 2)] {
+        let mut world = world(seed, 8, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::EDGE), writer(&mut world));
+        let carol = writer(&mut world);
+        world.set_online(alice, false);
+        let mut sent = Vec::new();
+        // Each such start begins an epoch, which loses nothing, and of which Alice's map is ignorant.
+        let mut save = |world: &mut World, from, count| {
+            sent.extend(write(world, from, alice, count));
+            await_outbox(world, from, 2 * MINUTE);
+        };
+        save(&mut world, bob, 200);
+        for _ in 0..restarts {
+            let backups = world.back_up_swarms();
+            world.restore_swarms(&backups);
+            save(&mut world, carol, 100);
+        }
+        save(&mut world, carol, 100);
+        let backups = world.back_up_swarms();
+        // The ledger knows of no restore, and would wait for all of these.
+        world.allow_groups();
+        let to = world.address(alice).0;
+        let mut lost = post(&mut world, bob, to, 150);
+        await_outbox(&mut world, bob, MINUTE);
+        [bob, carol].into_iter().for_each(|writer| world.set_online(writer, false));
+        let later = write(&mut world, carol, alice, 30);
+        world.run(MINUTE);
+        world.set_online(alice, true);
+        wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).contains(&lost[149]));
+        world.set_online(alice, false);
+        assert!(delivered(&world, alice).len() < 200);
+        world.run(5 * SECOND);
+        world.restore_swarms(&backups);
+        world.set_online(carol, true);
+        await_outbox(&mut world, carol, 2 * MINUTE);
+        let seen = shown(&world, alice);
+        lost.retain(|id| seen.contains(id));
+        let in_order = [sent, lost, later].concat();
+        world.set_online(alice, true);
+        wait(&mut world, "everything", 3 * MINUTE, |world| delivered(world, alice).len() == in_order.len());
+        let rows = world.look(alice, |tx| tx.new_messages(900));
+        assert!(delivered(&world, alice) == in_order, "seed {seed}");
+        assert!(rows.into_iter().map(|entry| entry.id).eq(in_order), "seed {seed}");
+    }
+}
+
 /// A member who is put out of a group while its newest posts are ahead of the rest. Returns them, after its admin.
 fn removed_in_mid_catch_up(world: &mut World) -> ([Worker; 2], PublicKey, Vec<MessageId>) {
     let (admin, member) = (writer(world), worker_on(world, Profile::EDGE));

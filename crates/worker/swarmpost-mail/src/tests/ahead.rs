@@ -12,7 +12,9 @@ impl Device {
     }
 
     pub(super) fn keep(&self, after: u64, items: Vec<Item>) -> bool {
-        self.with(|tx| tx.incoming().keep_ahead(&self.mailbox(), &Page { after, items, ..Page::default() }))
+        self.with(|tx| {
+            tx.incoming().keep_ahead(&self.mailbox(), &Page { after, items, ..Page::default() }, Vec::new())
+        })
     }
 
     /// Takes a page of the backlog, and those ahead that it reaches.
