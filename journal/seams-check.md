@@ -41,7 +41,8 @@ Since then, blocks [are no longer shared](account-state.md), which ends the loss
 - In 2 of the 60 runs, devices ended with different names for one group, such as `Ali` and `Ali-2`. In one more, a numbered name passed unasked from a group to a contact. It had been listed, but never used.
 - `send --id X --file a/x b/x` is refused with "that ID was used for a different message", and names a row that was never queued.
 
-Of these, the lost posts of somebody who is out now fail once, and nobody is asked about their posts until they may post again. The owner's refusal came from no swarm: it is how a held post is kept, and showed once the hold had ended.
+The exit 4 is left. Giving such posts up was tried and undone, since they go if their author is added again; `sync` should keep them and not count them.
+Nobody is now asked about their posts until they may post again. The owner's refusal came from no swarm: it is how a held post is kept, and showed once the hold had ended.
 
 ## Wrong guesses
 

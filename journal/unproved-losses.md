@@ -45,3 +45,4 @@ New seeds also found two devices that were held and asked nobody: they were out 
 - A group that is first heard of afterwards is held only if the device had lost mail that no declared loss could explain.
 - The status shows the operator only [a claim](claimed-losses.md). Admins on 0.4.0 answer no request.
 - No test has a restore to a backup with a declared loss in it, or a group that is first heard of afterwards.
+- Of the groups' stories 910,000 to 910,449, three ended with held posts. In 910,108 an admin's stepping down waited for announcements that waited for their word, which is fixed. 910,388 (a member who was added again waits for a word) and 910,163 (an admin keeps out of a former admin's record) are not explained.

@@ -73,21 +73,3 @@ fn a_new_history_takes_the_place_of_the_members_request() {
     [ann, dan, ann, bob, ann, carol].into_iter().for_each(|worker| attend(&mut world, &[worker]));
     assert_eq!([ann, carol].map(|worker| has_secret(&world, worker, group)), [true, false]);
 }
-
-#[test]
-fn a_lost_post_of_somebody_who_has_left_fails_once_and_leaves_the_outbox() {
-    let mut world = network(194);
-    world.run(Duration::from_secs(120));
-    let (group, [admin, bob]) = team(&mut world, 0);
-    let backup = world.backup_everything();
-    let row = post(&mut world, bob, group, "lost");
-    world.sync(&[bob]);
-    remove(&mut world, admin, group, bob);
-    world.sync(&[bob]);
-    world.disconnect_workers();
-    world.restore_everything(&backup);
-    world.run(Duration::from_secs(60));
-    [admin, bob, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
-    assert_eq!(world.look(bob, |tx| tx.entry(row)).latest_state(), &State::Failed);
-    assert!(!world.look(bob, |tx| tx.outgoing().has_mail(&MailboxId(group))));
-}

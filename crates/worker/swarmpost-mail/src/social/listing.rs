@@ -274,9 +274,6 @@ impl Tx<'_> {
         let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
         let mut file =
             File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
-        let is_out = about
-            .group
-            .is_some_and(|group| matches!(group.membership, Membership::Left | Membership::Removed));
         let is_unjoined = about.group.is_some_and(|group| group.membership == Membership::Invited);
         if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
             file.reason = Some("it comes once you have joined that group".into());
@@ -305,7 +302,6 @@ impl Tx<'_> {
                     Some(AWAITS_ALLOWANCE.to_owned())
                 }
                 State::Unknown if sending_again => Some(LOST.to_owned()),
-                State::Failed if entry.loss == Some(Loss::GivenUp) && is_out => Some(LOST_AND_OUT.to_owned()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 // No swarm said that: it is how a held post is kept.
@@ -319,7 +315,6 @@ impl Tx<'_> {
 }
 
 const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
-const LOST_AND_OUT: &str = "the network lost it, and you are no longer in the group";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";
 const LOST_AND_DELETED: &str = "the network lost it, and its file is no longer on this device";

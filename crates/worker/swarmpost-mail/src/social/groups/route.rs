@@ -8,8 +8,8 @@ use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
 use super::Groups;
+use crate::Result;
 use crate::social::Membership;
-use crate::{Error, Event, Loss, Result, State};
 
 const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
@@ -80,24 +80,6 @@ impl Groups<'_> {
     /// Why a group's posts cannot go, if that will last.
     pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
         Ok(if let Some(Route::Held(reason)) = self.route(&MailboxId(*key))? { Some(reason) } else { None })
-    }
-
-    /// Ends the resends of posts that a swarm has lost, for a worker who is out. No swarm would take them.
-    pub(super) fn give_up_lost_posts(self, key: &PublicKey) -> Result<()> {
-        let (tx, mailbox) = (self.0, MailboxId(*key));
-        for row in tx.db.outbox().rows_for(&mailbox)? {
-            if tx.db.outbox().get(row)?.is_none_or(|queued| queued.place >= 0) {
-                continue;
-            }
-            tx.leave_outbox(row)?;
-            let id = match tx.listed(row) {
-                Err(Error::Damaged(_) | Error::NoMessage) => continue,
-                message => message?.record.id,
-            };
-            tx.db.messages().lose(row, Loss::GivenUp)?;
-            tx.emit(Event::Outcome { row, mailbox, id, state: State::Failed, attempts: 0 });
-        }
-        Ok(())
     }
 
     /// Has a group's record fetched again. Returns whether that can bring new keys.

@@ -104,9 +104,6 @@ impl Groups<'_> {
                 kept.tracker.leave();
                 self.put(&mut kept)?;
             }
-            if kept.tracker.is_out() {
-                self.give_up_lost_posts(&kept.key())?;
-            }
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
@@ -308,7 +305,7 @@ impl Groups<'_> {
         let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);
         let is_announced = kept.tracker.view.as_ref().is_some_and(|view| view.state.announce);
         let posts_wait = is_announced
-            && kept.tracker.awaits_admins()
+            && (kept.tracker.awaits_admins() || self.is_suspected(&kept)?)
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
             if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
@@ -348,6 +345,7 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         Ok(kept.tracker.posting().is_some_and(|view| view.state.announce)
             && self.is_handing_over(kept)?
+            && !self.is_suspected(kept)?
             && self.0.outgoing().has_mail(&queue)?)
     }
 
