@@ -14,7 +14,7 @@ use crate::requests::parse_invite;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(tag = "name", content = "with")]
 pub enum Founding {
-    /// Makes a new identity.
+    /// Makes a new identity. With a personal invite it asks to enrol too.
     Join {
         /// From the network's operator.
         invite: String,
@@ -43,7 +43,7 @@ impl Founding {
     pub fn check(&self, random: &mut Random) -> Result<Founder> {
         let (Self::Join { invite } | Self::Restore { invite, .. }) = self;
         let identity = match self {
-            Self::Join { .. } => Identity::generate(random),
+            Self::Join { .. } => Identity::of_new_account(random),
             Self::Restore { phrase, .. } => {
                 Identity::from_phrase(phrase).map_err(|error| InputError::Unreadable(error.to_string()))?
             }
@@ -67,6 +67,6 @@ impl Founder {
     /// The same, for a host that has begun the transaction.
     pub fn fill(&self, tx: &Tx) -> Result<()> {
         tx.create().and_then(|()| tx.set_invite(&self.invite))?;
-        if self.is_restored { tx.groups().note_restored() } else { Ok(()) }
+        if self.is_restored { tx.groups().note_restored() } else { tx.enrol(&self.invite) }
     }
 }

@@ -84,7 +84,8 @@ impl Dropper {
             self.stage = Stage::Dropping { gone, point: Some(point) };
             (Op::Drop { through: point.through, cursor: point.cursor }, Priority::Text)
         };
-        let (request, key) = (Request { mailbox, op }, Some(tx.identity().signing_key()));
+        let signer = tx.drop_key()?;
+        let (request, key) = (Request { mailbox, op }, Some(&signer));
         let ask = Ask { owner: Owner::Dropper, request, key, priority, aim: Aim::Leader, spare: true };
         self.exchange.ask(network, now, ask);
         Ok(())

@@ -15,8 +15,9 @@ use crate::group::{post_key, read_key, seal_body};
 use crate::review::{Review, carry_forward};
 use crate::tree::{Holder, Shape, Start, Tree, write_start};
 use crate::{
-    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, MEMBERS_MAX, Mark,
-    MembershipId, Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Secret, State, Step, Wish,
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, LatestKeys,
+    MEMBERS_MAX, Mark, MembershipId, Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Secret, State,
+    Step, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
@@ -53,12 +54,14 @@ pub(crate) struct Plan<'a> {
     pub nonce: Option<[u8; 16]>,
     /// Lost steps that the author knew, and so is not overtaken by.
     pub known: Vec<IntentId>,
+    pub keys: &'a LatestKeys,
 }
 
 impl<'a> Plan<'a> {
     /// A record that keeps the mark of `group`.
     pub fn after(group: &Group, me: &'a DeviceKeys, oldest: u32) -> Self {
-        Self { me, mark: group.mark(), oldest, start: None, nonce: None, known: Vec::new() }
+        static NONE: LatestKeys = LatestKeys::new();
+        Self { me, mark: group.mark(), oldest, start: None, nonce: None, known: Vec::new(), keys: &NONE }
     }
 }
 
@@ -149,7 +152,9 @@ impl Group {
                 && carrying.is_none_or(|carrying| carrying == turn && turn != Turn::Last);
             let Some(work) = work.as_mut().filter(|_| has_room) else { break };
             match work.grant(wish) {
-                Ok(()) if work.events.is_empty() => changed.settled.push((*id, Ok(()))),
+                Ok(()) if work.events.is_empty() && *wish != Wish::Renew => {
+                    changed.settled.push((*id, Ok(())))
+                }
                 outcome => {
                     changed.carried.push((*id, outcome));
                     carrying = Some(turn);
@@ -161,6 +166,7 @@ impl Group {
             !work.events.is_empty()
                 || !changed.carried.is_empty()
                 || self.needs_record()
+                || self.has_outdated_leaves(plan.keys)
                 || plan.mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, plan, None, changed.carried.clone(), random)?);
@@ -279,6 +285,7 @@ impl Work {
             Wish::Promote(people) => (EventKind::Promoted, those(people, &|person| !self.is_admin(person))),
             Wish::Demote(people) => (EventKind::Demoted, those(people, &|person| self.is_admin(person))),
             Wish::Rename(name) => return self.rename(name),
+            Wish::Renew => return Ok(()),
         };
         let admins = self.state.admins.len();
         let admins_named = people.iter().filter(|person| self.is_admin(person)).count();
@@ -363,7 +370,8 @@ impl Work {
                 self.holders.push(None);
                 (self.holders.len() - 1) as u16
             });
-        self.holders[usize::from(leaf)] = Some(Holder { address, joined: self.number });
+        let moved = self.holder(&address).and_then(|old| old.moved);
+        self.holders[usize::from(leaf)] = Some(Holder { address, joined: self.number, moved });
         if self.leaves.insert(address, leaf).is_none() {
             self.newcomers.push(leaf);
         }
@@ -394,6 +402,20 @@ impl Work {
         }
     }
 
+    /// Seals leaves to the keys that their holders have moved to. Their other devices knew all that a removed member would.
+    fn follow_moves(&mut self, keys: &LatestKeys, may_change_secret: bool) {
+        for (address, &leaf) in self.leaves.iter().filter(|(address, _)| keys.contains_key(address)) {
+            let Some(holder) = &mut self.holders[usize::from(leaf)] else { continue };
+            let Some(moved) = holder.next_key(keys, self.number) else { continue };
+            holder.moved = Some(moved);
+            self.to_write.insert(leaf);
+            self.new_key |= !self.newcomers.contains(&leaf);
+            // A founder's first secret follows from their address's key, too.
+            self.new_admin_secret |=
+                may_change_secret && self.state.admins.iter().any(|admin| admin.address == *address);
+        }
+    }
+
     fn tell(&mut self, kind: EventKind, people: &[Address]) {
         let room = LISTED_MAX - self.events.iter().map(|event| event.people.len()).sum::<usize>();
         let (named, others) = people.split_at(people.len().min(room));
@@ -415,6 +437,7 @@ impl Work {
         let mut admin_secret = group.admin_secret.clone()?;
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;
+        self.follow_moves(plan.keys, has_room);
         if self.state.needs_renewal && !self.new_admin_secret && has_room {
             self.new_admin_secret = true;
             draft.flags.push(STOPGAP);

@@ -155,7 +155,7 @@ impl Group {
     pub fn roster(&self) -> Option<Vec<(Address, MembershipId)>> {
         let holders = self.holders()?.into_iter().zip(0..=u16::MAX);
         let admitted = |(holder, leaf): (Option<Holder>, u16)| {
-            holder.map(|Holder { address, joined }| (address, MembershipId { joined, leaf }))
+            holder.map(|Holder { address, joined, .. }| (address, MembershipId { joined, leaf }))
         };
         Some(holders.filter_map(admitted).collect())
     }

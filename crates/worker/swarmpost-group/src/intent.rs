@@ -32,6 +32,8 @@ pub enum Wish {
     Rename(String),
     /// [`Wish::Release`], for an admin who has agreed that the group closes if there is no other.
     Close(Address, u32),
+    /// Makes a record, even if nothing else changes. Every reader hears of that.
+    Renew,
 }
 
 impl Wish {
@@ -40,7 +42,7 @@ impl Wish {
         match self {
             Self::Add(people) | Self::Remove(people) | Self::Promote(people) | Self::Demote(people) => people,
             Self::Release(person, _) | Self::Close(person, _) => std::slice::from_ref(person),
-            Self::Rename(_) => &[],
+            Self::Rename(_) | Self::Renew => &[],
         }
     }
 

@@ -144,7 +144,7 @@ impl<'a> Review<'a> {
             Wish::Rename(name) if is_unseen(self.group.state.named_in) => {
                 name.clone_from(&self.group.state.name)
             }
-            Wish::Rename(_) | Wish::Release(..) | Wish::Close(..) => return None,
+            Wish::Rename(_) | Wish::Release(..) | Wish::Close(..) | Wish::Renew => return None,
         }
         held.strike(intent.wish.people());
         self.what_is_left(Question { wish: held, made_at, cause: Cause::Overtaken })
@@ -161,7 +161,7 @@ impl<'a> Review<'a> {
             Wish::Promote(people) => people.retain(|person| self.admin_since(person).is_none()),
             Wish::Demote(people) => people.retain(|person| self.admin_since(person).is_some()),
             Wish::Rename(name) => return (*name != self.group.state.name).then_some(question),
-            Wish::Release(..) | Wish::Close(..) => {}
+            Wish::Release(..) | Wish::Close(..) | Wish::Renew => {}
         }
         (!question.wish.people().is_empty()).then_some(question)
     }

@@ -14,6 +14,7 @@ use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::Shelves;
 
 use crate::draft::Draft;
+use crate::moves::Moved;
 use crate::{MembershipId, Secret};
 
 /// The shelf of the nodes that stand above more than one block.
@@ -47,10 +48,28 @@ impl Start {
 }
 
 /// Whom a leaf is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Holder {
     pub address: Address,
     pub joined: u32,
+    pub moved: Option<Moved>,
+}
+
+impl Holder {
+    /// One who has never moved takes no more room for it, and earlier releases can read them.
+    fn seal(&self, secret: &Secret, place: &impl Serialize) -> Vec<u8> {
+        match self.moved {
+            None => secret.seal(place, &(self.address, self.joined)),
+            Some(moved) => secret.seal(place, &(self.address, self.joined, moved)),
+        }
+    }
+
+    fn open(secret: &Secret, place: &impl Serialize, sealed: &[u8]) -> Option<Self> {
+        let unmoved = secret.open(place, sealed).map(|(address, joined)| (address, joined, None));
+        let moved =
+            || secret.open(place, sealed).map(|(address, joined, moved)| (address, joined, Some(moved)));
+        unmoved.or_else(moved).map(|(address, joined, moved)| Self { address, joined, moved })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,8 +187,7 @@ pub(crate) fn open_leaf(
     leaf: u16,
 ) -> Option<(MembershipId, Secret)> {
     let (_, sealed) = Place::leaf(leaf.into()).read::<Leaf>(slots)?.taken?;
-    let (joined, secret) =
-        codec::decode(&me.opening_key().open(&leaf_info(mailbox, leaf), &sealed).ok()?).ok()?;
+    let (joined, secret) = codec::decode(&me.open_with_any(&leaf_info(mailbox, leaf), &sealed)?).ok()?;
     Some((MembershipId { joined, leaf }, secret))
 }
 
@@ -214,7 +232,7 @@ impl Tree<'_> {
     pub fn holders(&self, slots: &Slots) -> Option<Vec<Option<Holder>>> {
         let holder = |position| match Place::leaf(position).read(slots)? {
             Leaf { salt, taken: Some((sealed, _)) } => {
-                self.admin_secret.open(&(position, salt), &sealed).map(Some)
+                Holder::open(self.admin_secret, &(position, salt), &sealed).map(Some)
             }
             Leaf { taken: None, .. } => Some(None),
         };
@@ -244,9 +262,9 @@ impl Tree<'_> {
                     let secret =
                         if is_admin { self.admin_secret.clone() } else { self.leaf_key(position, salt) };
                     let plain = codec::encode(&(holder.joined, secret));
-                    let sealed =
-                        holder.address.sealing_key()?.seal(&leaf_info(self.mailbox, leaf), &plain).ok()?;
-                    Some((self.admin_secret.seal(&(position, salt), &holder), sealed))
+                    let key = holder.moved.map_or(holder.address, |moved| Address(moved.key));
+                    let sealed = key.sealing_key()?.seal(&leaf_info(self.mailbox, leaf), &plain).ok()?;
+                    Some((holder.seal(self.admin_secret, &(position, salt)), sealed))
                 }
                 None => None,
             };

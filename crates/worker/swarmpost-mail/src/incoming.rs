@@ -49,7 +49,7 @@ pub struct Followed {
     /// Whether it must be read in order, as a released group's must, where a notice decides if later posts count; and
     /// any whose pages ahead were thrown away.
     pub in_order: bool,
-    /// For a group, the record that `key` is of.
+    /// For a group, or a person's mailbox with a lock, the record that `key` is of.
     pub record: Option<Known>,
     /// How far it has been read.
     pub cursor: Cursor,
@@ -355,6 +355,7 @@ impl Incoming<'_> {
 
     fn followed(&self, mailbox: &Mailbox) -> Result<Option<Followed>> {
         let found = match mailbox.keys {
+            Keys::Person(_) if mailbox.name == self.0.identity().mailbox() => self.0.locks().reader()?,
             Keys::Person(seed) => Some((SigningKey::from_seed(seed), None)),
             Keys::Shared(keys) => Some((SigningKey::from_seed(keys.read), None)),
             Keys::Group(key) => self.0.groups().reader(&key)?.map(|(key, known)| (key, Some(known))),

@@ -5,7 +5,7 @@ mod custody;
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
-use swarmpost_envelope::{Destination, Postscript, seal_letter};
+use swarmpost_envelope::{Destination, DeviceKeys, Postscript, seal_letter};
 use swarmpost_store::{Body, Listed, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request, Sought};
 
@@ -202,11 +202,10 @@ impl Outgoing<'_> {
             Some(_) => return Ok(None),
             None => None,
         };
-        let (row, tried) = (queued.row, queued.stage == Stage::Unknown);
+        let (row, tried, keys) = (queued.row, queued.stage == Stage::Unknown, self.0.keys()?);
         self.unless_damaged(row, |record, id| {
             let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
-            let item = self
-                .seal(record, id, group, has_checked_address, lag_seconds)
+            let item = Self::seal(&keys, record, id, group, has_checked_address, lag_seconds)
                 .filter(|_| record.mailbox == *mailbox);
             Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled, is_question: false }))
         })
@@ -232,7 +231,7 @@ impl Outgoing<'_> {
 
     /// A post is sealed for a `group`'s keys, and names its record.
     fn seal(
-        &self,
+        keys: &DeviceKeys,
         record: &Record,
         id: MessageId,
         group: Option<(Destination, u32)>,
@@ -246,7 +245,7 @@ impl Outgoing<'_> {
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
         let postscript =
             Postscript { record: group_record, lag_seconds, message: (id != record.id).then_some(record.id) };
-        seal_letter(self.0.identity(), &to, postscript, id, stamp, &content).ok()
+        seal_letter(keys, &to, postscript, id, stamp, &content).ok()
     }
 
     /// Gives `load` a message in the outbox, and the ID of its item. If that finds damage, the delivery fails.
@@ -352,6 +351,10 @@ impl Outgoing<'_> {
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.
     pub fn mark_refused(&self, mailbox: &MailboxId, parcels: &[Parcel], refusal: &Refusal) -> Result<()> {
         let Some(first) = parcels.first() else { return Ok(()) };
+        if *refusal == Refusal::Revoked && !first.is_message() {
+            // A lost notice that goes again has no outbox line by which to cancel it, and nobody left to tell.
+            return self.mark_saved(first);
+        }
         let from = if first.is_question { i64::MIN } else { first.place };
         self.refuse(mailbox, from, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
     }

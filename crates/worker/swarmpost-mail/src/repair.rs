@@ -132,6 +132,9 @@ impl Tx<'_> {
 
         salvage.unsent = db.outbox().count()?;
         self.list_nameless_people()?;
+        if !whole.settings || !is_whole("people")? {
+            self.staff().mend()?;
+        }
         (salvage.lost_keys, salvage.lost_members) = self.groups().mend(whole)?;
         db.messages()
             .rows()?

@@ -44,7 +44,9 @@ impl Tx<'_> {
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
-                return self.unless_rejected(|| self.groups().hear(&mailbox, opened.from, event)).map(drop);
+                return self
+                    .unless_rejected(|| self.groups().hear_letter(&mailbox, &opened, event))
+                    .map(drop);
             }
             Content::Chat { manifest: Some(_), .. } => self.mend_file(arrival, &opened)?,
             _ => {}
@@ -52,6 +54,7 @@ impl Tx<'_> {
         if !is_new {
             return Ok(());
         }
+        let endorser = opened.endorser;
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
         if let Some(conversation) = &conversation {
@@ -63,6 +66,7 @@ impl Tx<'_> {
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
         };
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
+        self.staff().note_endorser(row, &record, endorser)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
@@ -81,10 +85,11 @@ impl Tx<'_> {
         {
             return Ok(());
         }
-        let (digest, follows) = (opened.content.digest(), Follows::of(&opened));
+        let (digest, follows, endorser) = (opened.content.digest(), Follows::of(&opened), opened.endorser);
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
+        self.staff().note_endorser(row, &record, endorser)?;
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;
         }

@@ -9,8 +9,11 @@ mod page;
 mod people;
 mod reading;
 mod sending;
+mod staff;
 
-pub use {device::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*};
+pub use {
+    device::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*, staff::*,
+};
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
     device::QUERIES,
@@ -33,4 +36,6 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     reading::COMMANDS,
     sending::QUERIES,
     sending::COMMANDS,
+    staff::QUERIES,
+    staff::COMMANDS,
 ];

@@ -215,6 +215,7 @@ impl Tracker {
             nonce: Some(self.entry.charter.nonce),
             oldest: self.oldest,
             known: cx.archive.lost.ids().collect(),
+            keys: cx.keys,
         };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {
             self.fetch.whole = Some(group.shelves());

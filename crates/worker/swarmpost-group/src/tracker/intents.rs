@@ -160,6 +160,10 @@ impl Tracker {
             let added = roster.filter(|(_, membership)| membership.joined == number);
             cx.effects.extend(added.map(|(person, membership)| Effect::Invite(person, membership)));
         }
+        // A thief's move may have had their own device think itself removed.
+        let moved =
+            group.filter(|_| !cx.keys.is_empty()).into_iter().flat_map(|group| group.moved_since(number - 1));
+        cx.effects.extend(moved.map(|(person, membership)| Effect::InviteAgain(person, membership)));
         self.settle(cx, group, outcomes);
         let behind = cx.archive.intents.iter_mut().filter(|intent| intent.made_at + 1 == number);
         behind.for_each(|intent| intent.made_at = number);
@@ -192,7 +196,7 @@ impl Tracker {
                     cx.effects.push(Effect::Uninvite(people));
                 }
                 // Another admin will see to a release, and a leaver's membership shows what became of their own.
-                (Ok(()), _) | (_, Wish::Release(..) | Wish::Close(..)) => {}
+                (Ok(()), _) | (_, Wish::Release(..) | Wish::Close(..) | Wish::Renew) => {}
                 (Err(rejection), wish) => {
                     cx.effects.push(Effect::Rejected(*rejection));
                     if matches!(&wish, Wish::Remove(people) if !people.is_empty()) {

@@ -238,6 +238,8 @@ pub struct Pieces {
 pub struct Context<'a, R> {
     /// The worker.
     pub me: &'a DeviceKeys,
+    /// The keys that people have moved to. Only an admin needs them.
+    pub keys: &'a crate::LatestKeys,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// Those of its last upload.

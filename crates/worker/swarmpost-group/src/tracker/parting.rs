@@ -39,7 +39,8 @@ impl Tracker {
                 cx.archive.parting.is_none() && !self.is_closed()
             }
             Standing::Removed if has_old_membership && group.is_admin() && group.state.admins.len() == 1 => {
-                true
+                // Unless the leaf was only sealed to a key that this device has got since.
+                group.moved_since(cx.archive.held.id().number).all(|(person, _)| person != cx.me.address())
             }
             _ => self.is_out() && has_old_membership && is_usurped,
         }

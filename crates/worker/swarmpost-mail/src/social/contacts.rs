@@ -140,16 +140,20 @@ impl Tx<'_> {
     /// Whether a conversation was started by a stranger, and the worker has not taken it up.
     pub(super) fn is_request(&self, key: &PublicKey, about: &About) -> Result<bool> {
         Ok(match about.group {
-            _ if about.written_to || *key == self.identity().address().0 => false,
+            _ if *key == self.identity().address().0 => false,
+            None if self.staff().has_revoked(&Address(*key))? => true,
+            _ if about.written_to => false,
             Some(group) => !self.is_contact(&group.admin)? || self.groups().is_nameless(key)?,
-            None => about.name.is_none(),
+            None => about.name.is_none() && !self.staff().vouches_for(&Address(*key))?,
         })
     }
 
-    /// Whether the worker has named a person, or is that person. Answering a stranger does not vouch for their groups.
+    /// Whether the worker or their organisation has named a person, or they are that person. Answering a stranger does not vouch for their groups.
     pub(super) fn is_contact(&self, person: &Address) -> Result<bool> {
-        let is_named = |about: About| about.name.is_some() && about.group.is_none() && !about.blocked;
-        Ok(*person == self.identity().address() || self.about(&person.0)?.is_some_and(is_named))
+        let (about, staff) = (self.about(&person.0)?.unwrap_or_default(), self.staff());
+        let is_named =
+            if about.name.is_some() { !staff.has_revoked(person)? } else { staff.vouches_for(person)? };
+        Ok(*person == self.identity().address() || is_named && about.group.is_none() && !about.blocked)
     }
 
     pub(super) fn person(&self, key: &PublicKey) -> Result<About> {

@@ -152,4 +152,7 @@ pub enum InputError {
     /// Past [`GROUP_MEMBERS_MAX`].
     #[error("a group can have {GROUP_MEMBERS_MAX} members")]
     TooManyMembers,
+    /// It concerns the organisation, or signing devices out.
+    #[error(transparent)]
+    Staff(#[from] super::StaffError),
 }

@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use super::contacts::About;
 
-use super::{InputError, Leaving, Membership};
+use super::{Doubt, InputError, Leaving, Membership};
 use crate::{Entry, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -25,8 +25,10 @@ const ID_TAKEN: &str = "another of your devices has sent a different message und
 pub struct Conversation {
     /// Its key, for [`parse_key`].
     pub key: String,
-    /// Absent for a person who is not a contact.
+    /// Absent for a person who is neither a contact nor a colleague.
     pub name: Option<String>,
+    /// If the organisation has revoked the person's address, the name that it had.
+    pub revoked: Option<String>,
     /// Absent for a group.
     pub address: Option<String>,
     /// Whether a stranger started it, and the worker has neither answered nor added them.
@@ -89,8 +91,12 @@ pub struct Line {
     pub id: String,
     /// The sender's address.
     pub from: String,
-    /// The sender's name, if they are a contact.
+    /// The sender's name, if they are a contact or a colleague, and there is no `doubt`.
     pub from_name: Option<String>,
+    /// Why it may not be from the person whose address it bears.
+    pub doubt: Option<Doubt>,
+    /// The name that it would have borne but for that.
+    pub doubted_name: Option<String>,
     /// For an outgoing message to a person, their address.
     pub to: Option<String>,
     /// That person's name, if they are a contact.
@@ -239,7 +245,8 @@ impl Tx<'_> {
             request,
             inviter: about.group.map(|group| self.address_text(&group.admin)).transpose()?,
             urgent: !request && self.db.messages().has_unread_urgent(&key)?,
-            name: about.name,
+            name: if about.name.is_some() { about.name } else { self.staff().name_of(&Address(key))? },
+            revoked: self.staff().former_name(&Address(key))?,
             blocked: about.blocked,
             unread,
             last: last.transpose()?,
@@ -260,9 +267,10 @@ impl Tx<'_> {
         Ok(line)
     }
 
-    /// The name of a contact.
+    /// The name of a contact or a colleague.
     pub fn name_of(&self, person: &Address) -> Result<Option<String>> {
-        Ok(self.about(&person.0)?.and_then(|about| about.name))
+        let chosen = self.about(&person.0)?.and_then(|about| about.name);
+        if chosen.is_some() { Ok(chosen) } else { self.staff().name_of(person) }
     }
 
     fn line_of_head(&self, entry: Entry) -> Result<Line> {
@@ -280,19 +288,27 @@ impl Tx<'_> {
         }
         let sending_again =
             entry.resend.is_some() && self.db.outbox().get(entry.row)?.is_some_and(|it| it.place < 0);
+        let doubt =
+            if entry.outgoing { None } else { self.staff().doubt(&entry.from, entry.id, entry.stored_at)? };
+        let (from_name, doubted_name) = match self.name_of(&entry.from)? {
+            name if doubt.is_none() => (name, None),
+            name => (None, name.or(self.staff().former_name(&entry.from)?)),
+        };
         Ok(Line {
             file,
             sending_again,
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: self.address_text(&entry.from)?,
-            from_name: self.name_of(&entry.from)?,
+            from_name,
+            doubt,
+            doubted_name,
             to: to_person.then(|| self.address_text(&Address(entry.conversation))).transpose()?,
-            to_name: about.name.clone().filter(|_| to_person),
+            to_name: if to_person { self.name_of(&Address(entry.conversation))? } else { None },
             group: about.group.and(about.name),
             request,
             text: entry.message.text,
-            urgent: entry.message.urgent,
+            urgent: entry.message.urgent && doubt != Some(Doubt::Revoked),
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
             resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),

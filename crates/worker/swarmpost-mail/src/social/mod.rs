@@ -8,9 +8,12 @@ mod contacts;
 mod error;
 mod groups;
 mod listing;
+mod locks;
 mod missed;
 mod names;
 mod progress;
+mod staff;
+mod table;
 pub mod testing;
 #[cfg(test)]
 mod tests;
@@ -27,9 +30,14 @@ pub use groups::{
 };
 pub(crate) use groups::{Route, Whole};
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
+pub use locks::Access;
 pub use missed::Missed;
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
+pub use staff::{
+    Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Import, Invitation, Rebuff,
+    StaffError,
+};
 pub use swarmpost_store::{Preparation, Problem, Unqueued};
 
 use crate::{Draft, Result, Row, State, Tx};
@@ -48,6 +56,7 @@ impl Tx<'_> {
             Some(label) => packed.with_label(crate::labels::stand_in(label).as_deref().unwrap_or(label)),
             None => packed,
         };
+        self.check_access()?;
         let message = packed.message().clone();
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let about = self.about(conversation)?.unwrap_or_default();
@@ -131,7 +140,7 @@ fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
     match (&opened.content, tx.about(&conversation)?) {
         (Content::Group(event), _) => {
-            tx.groups().hear(&tx.identity().mailbox(), opened.from, event).map(|()| None)
+            tx.groups().hear_letter(&tx.identity().mailbox(), opened, event).map(|()| None)
         }
         (Content::Chat { .. }, Some(about)) if !about.blocked => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {

@@ -13,7 +13,7 @@ use swarmpost_store::Among;
 use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
-use super::{InputError, Membership};
+use super::{InputError, Membership, StaffError};
 use crate::{Error, Result, Tx};
 
 /// The longest name of a contact or group.
@@ -26,6 +26,13 @@ impl Tx<'_> {
     pub fn resolve(&self, text: &str) -> Result<PublicKey> {
         let key = self.look_up(text)?;
         match self.group(&key)? {
+            // By their address or a contact's name, mail is queued, and waits in case they are reinstated.
+            None if self.staff().has_revoked(&Address(key))?
+                && self.staff().look_up(text).ok() == Some(Some(key))
+                && self.named(text)? != Some(key) =>
+            {
+                Err(InputError::from(StaffError::Revoked(tidy(text))).into())
+            }
             // Nothing goes to a group that the worker is out of, and whatever is tried says so.
             Some(Group {
                 membership: Membership::Left | Membership::Removed | Membership::Closed, ..
@@ -52,6 +59,8 @@ impl Tx<'_> {
     pub fn look_up(&self, text: &str) -> Result<PublicKey> {
         match (text.parse::<WrittenAddress>(), self.named(text)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
+            (_, Some(key)) if self.group(&key)?.is_none() || !super::is_request(self, &key)? => Ok(key),
+            _ if let Some(colleague) = self.staff().look_up(text)? => Ok(colleague),
             (_, Some(key)) => Ok(key),
             _ if self.claims(text)?.is_disputed() => Err(InputError::NameDisputed(tidy(text)).into()),
             (Err(AddressError::NotAnAddress), None) => Err(InputError::UnknownName(text.to_owned()).into()),
@@ -264,7 +273,9 @@ impl Tx<'_> {
     }
 
     fn is_unused(&self, name: &str) -> Result<bool> {
-        Ok(!self.db.conversations().is_reserved(self.name_hash(name))? && self.named(name)?.is_none())
+        Ok(!self.db.conversations().is_reserved(self.name_hash(name))?
+            && self.named(name)?.is_none()
+            && !self.staff().uses_name(name)?)
     }
 
     fn is_named_by_another(&self, holder: &PublicKey, name: &str) -> Result<bool> {
@@ -275,7 +286,7 @@ impl Tx<'_> {
         Ok(self.db.conversations().reserve(self.name_hash(name), owner)?)
     }
 
-    fn named(&self, name: &str) -> Result<Option<PublicKey>> {
+    pub(super) fn named(&self, name: &str) -> Result<Option<PublicKey>> {
         match self.db.conversations().named(self.name_hash(name))? {
             // The key comes from an index. With a bit flipped there, mail would be saved for nobody.
             Some(key) if self.about(&key)?.is_none() => {
@@ -319,7 +330,7 @@ pub(super) fn is_numbered_from(name: &str, suggestion: &str) -> bool {
 }
 
 /// What is the same for all names that look alike.
-fn fold(name: &str) -> String {
+pub(super) fn fold(name: &str) -> String {
     let is_shaping = |c: char| matches!(c, '\u{34f}' | '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}');
     tidy(&name.chars().filter(|&c| !is_shaping(c)).nfkc().collect::<String>().to_lowercase())
 }

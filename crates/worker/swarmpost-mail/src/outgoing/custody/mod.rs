@@ -143,6 +143,7 @@ impl Custody<'_> {
         }
         self.cover(self.shards().map(|shard| (shard, self.map.epochs(shard))), &mut repeats)?;
         self.tx.mend_allowance()?;
+        self.tx.locks().follow_map(self.map)?;
         self.requeue(repeats)
     }
 

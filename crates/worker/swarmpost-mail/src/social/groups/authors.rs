@@ -110,7 +110,7 @@ impl Groups<'_> {
         {
             return Ok(Some(Arc::new(authors)));
         }
-        let group = tracker.group(&self.archive(&key)?, tx.identity());
+        let group = tracker.group(&self.archive(&key)?, &tx.keys()?);
         let authors = group.as_ref().map(|group| group.authors());
         if tx.is_writing()? {
             tx.set_setting(setting(FORMER, &key), &authors.as_ref().map(Authors::former))?;

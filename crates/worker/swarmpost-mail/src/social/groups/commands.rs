@@ -262,7 +262,7 @@ impl Tx<'_> {
             Some(Tracker { view: Some(_), .. }) if limit <= LISTED_MAX => Vec::new(),
             Some(tracker @ Tracker { view: Some(_), .. }) => {
                 let roster = tracker
-                    .group(&self.groups().archive(key)?, self.identity())
+                    .group(&self.groups().archive(key)?, &self.keys()?)
                     .and_then(|group| group.roster());
                 roster.into_iter().flatten().map(|(person, _)| person).collect()
             }
@@ -365,7 +365,11 @@ impl Tx<'_> {
     pub(super) fn check_room_for_group(&self) -> Result<()> {
         let groups = self.group_conversations()?.into_iter().filter_map(|(_, about)| about.group);
         let count = groups.filter(|group| group.membership == Membership::Active).count();
-        if count < GROUPS_MAX { Ok(()) } else { Err(InputError::TooManyGroups.into()) }
+        if count < GROUPS_MAX || self.staff().is_registrar()? {
+            Ok(())
+        } else {
+            Err(InputError::TooManyGroups.into())
+        }
     }
 
     fn active_group(&self, key: &PublicKey) -> Result<()> {
@@ -377,9 +381,12 @@ impl Tx<'_> {
     }
 
     fn found_group(&self, name: &str, announce: bool) -> Result<PublicKey> {
+        self.found_group_with(name, self.random(|random| random.random()), announce)
+    }
+
+    pub(super) fn found_group_with(&self, name: &str, nonce: [u8; 16], announce: bool) -> Result<PublicKey> {
         self.check_room_for_group()?;
-        let (me, charter) =
-            (self.identity().address(), Charter::new(self.identity(), self.random(|random| random.random())));
+        let (me, charter) = (self.identity().address(), Charter::new(self.identity(), nonce));
         let (key, name) =
             (charter.conversation(), self.free_name(name, &charter.conversation(), Use::Chosen)?);
         let mut tracker = Tracker::new(charter, &name, Standing::Member, self.wall());
@@ -414,7 +421,7 @@ impl Tx<'_> {
     }
 
     /// A group's members once the changes that wait are made.
-    fn members_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
+    pub(super) fn members_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
         let mut members = BTreeSet::from_iter(self.members(key, GROUP_MEMBERS_MAX)?);
         for wish in self.groups().archive(key)?.wishes() {
             match wish {

@@ -63,7 +63,7 @@ impl Groups<'_> {
             Wish::Release(person, joined) => Some((person, joined)),
             _ => None,
         }));
-        let group = kept.tracker.group(&archive, self.0.identity());
+        let group = kept.tracker.group(&archive, &self.0.keys()?);
         let (memberships, known_through): (BTreeSet<_>, _) = match group
             .and_then(|group| Some((group.roster()?, group.held.id())))
         {

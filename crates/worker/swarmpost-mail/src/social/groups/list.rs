@@ -155,7 +155,10 @@ impl Groups<'_> {
         if !is_time && !state.has_news && !state.is_in_doubt() && !self.is_list_owed()? {
             return Ok(None);
         }
-        let (list, held) = (AccountRecord::of(self.0.identity()), self.list_record()?);
+        if self.0.locks().holds_up_list()? {
+            return Ok(None);
+        }
+        let (list, held) = (self.list()?, self.list_record()?);
         let task = |list: &AccountRecord, op: Op| {
             let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
             Ok(Some(Task { doubts: state.doubts, ..Task::new(TaskName::List, list.mailbox(), op, key) }))
@@ -192,14 +195,14 @@ impl Groups<'_> {
         }
         self.0.db.set_setting(RECORD, &next)?;
         let written = Held::default().followed_by(put.record.clone(), put.slots.clone());
-        self.0.merge_facts(AccountRecord::of(self.0.identity()).state(&written).facts().cloned())?;
+        self.0.merge_facts(self.list()?.state(&written).facts().cloned())?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
     }
 
     /// The swarm's list stands, even if it is older than the one held: whatever it lacks is then written again.
     pub(super) fn take_list(self, task: &Task, known: Known, pages: Vec<RecordPage>) -> Result<()> {
         let (tx, mailbox) = (self.0, task.request.mailbox);
-        let (list, held) = (AccountRecord::of(tx.identity()), self.list_record()?);
+        let (list, held) = (self.list()?, self.list_record()?);
         let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
         let after = |base: Held| {
             let record = pages.first()?.record.clone()?;
@@ -301,6 +304,17 @@ impl Groups<'_> {
             Ok(Fact::Group { entry: tracker.entry, named_in })
         };
         self.all()?.into_iter().filter(|kept| !kept.tracker.entry.memberships.is_empty()).map(fact).collect()
+    }
+
+    /// The keys to the list.
+    pub(super) fn list(self) -> Result<AccountRecord> {
+        Ok(AccountRecord::of(&self.0.locks().list_keys()?))
+    }
+
+    /// Hears that the list is now kept under other keys.
+    pub(in crate::social) fn start_list_again(self) -> Result<()> {
+        self.0.db.remove_setting(RECORD)?;
+        self.list_is_behind().and_then(|()| self.read_list_again())
     }
 
     pub(super) fn list_state(self) -> Result<ListState> {

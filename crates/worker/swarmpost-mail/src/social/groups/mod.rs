@@ -7,6 +7,7 @@ mod commands;
 mod copies;
 mod eras;
 mod events;
+mod for_staff;
 mod leaves;
 mod list;
 mod mending;
@@ -136,9 +137,12 @@ impl Groups<'_> {
         let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
             (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
+        let is_admin = kept.tracker.view.as_ref().is_none_or(|view| view.is_admin);
+        let (me, keys) = (tx.keys()?, if is_admin { tx.locks().latest_keys()? } else { Default::default() });
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
-                me: tx.identity(),
+                me: &me,
+                keys: &keys,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,
@@ -281,6 +285,11 @@ impl Groups<'_> {
             (false, true) => mailboxes.start(&Mailbox::new(name, Keys::Group(key)))?,
             (true, false) => mailboxes.stop(&name)?,
             _ => {}
+        }
+        let last_key = |kept: &Kept| kept.tracker.keys.last().cloned();
+        let has_new_key = old.as_ref().and_then(last_key) != last_key(kept);
+        if has_new_key || old.as_ref().and_then(known) != known(kept) {
+            tx.staff().hear_of_record(&key, has_new_key)?;
         }
         let mut changes = tx.changes.borrow_mut();
         changes.mailboxes |= was_read != is_read || old.as_ref().and_then(known) != known(kept);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::BATCH_ITEMS_MAX;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, codec};
-use swarmpost_envelope::{Address, Content, Destination, Stamp};
+use swarmpost_envelope::{Address, Content, Destination, Opened, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, MembershipId};
 use swarmpost_store::Keys;
@@ -14,7 +14,7 @@ use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::{Membership, is_request};
+use crate::social::{Membership, is_request, staff};
 
 const VERSION: u8 = 2;
 const ANSWERS_MAX: usize = 16;
@@ -52,6 +52,8 @@ pub(super) enum Notice {
         group: PublicKey,
         tokens: Vec<MessageId>,
     },
+    /// No group's affair, but it is sent in the same way.
+    Staff(staff::Notice),
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -155,7 +157,7 @@ impl Groups<'_> {
                 let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
                 let (to, stamp) =
                     (Destination::Person(to), Stamp { has_checked_address, ..Stamp::default() });
-                (to.mailbox(), swarmpost_envelope::seal_head(self.0.identity(), &to, id, stamp, &content)?)
+                (to.mailbox(), swarmpost_envelope::seal_head(&self.0.keys()?, &to, id, stamp, &content)?)
             }
             Some((_, Outgoing::Answer(Answer(mailbox, id)))) => {
                 (mailbox, Item { id, kind: ItemKind::Head { parts: 0 }, body: vec![0; padded_len(0)].into() })
@@ -224,14 +226,22 @@ impl Groups<'_> {
 
     /// Who is known to be in a group. A former admin does not know, and so goes on inviting.
     fn memberships(self, key: &PublicKey) -> Result<Option<BTreeSet<(Address, MembershipId)>>> {
-        let tracker = self.get(key)?.map(|kept| kept.tracker);
-        let group = tracker
-            .zip(Some(self.archive(key)?))
-            .and_then(|(tracker, archive)| tracker.group(&archive, self.0.identity()));
+        let (tracker, me) = (self.get(key)?.map(|kept| kept.tracker), self.0.keys()?);
+        let group =
+            tracker.zip(Some(self.archive(key)?)).and_then(|(tracker, archive)| tracker.group(&archive, &me));
         Ok(match group {
             Some(group) if group.state.closed => Some(BTreeSet::new()),
             group => group.and_then(|group| group.roster()).map(BTreeSet::from_iter),
         })
+    }
+
+    /// [`Groups::hear`], unless the letter is from a device that has been signed out. Its sender may have moved again.
+    pub(crate) fn hear_letter(self, mailbox: &MailboxId, letter: &Opened, notice: &[u8]) -> Result<()> {
+        let tells_of_move = || {
+            matches!(codec::decode_versioned(VERSION, notice), Ok(Notice::Staff(staff::Notice::Moved { .. })))
+        };
+        let is_heard = self.0.staff().is_endorsed(&letter.from, letter.endorser)? || tells_of_move();
+        if is_heard { self.hear(mailbox, letter.from, notice) } else { Ok(()) }
     }
 
     /// Acts on a notice. Hearing one twice does no harm, and one that is malformed or out of place is ignored.
@@ -246,6 +256,7 @@ impl Groups<'_> {
             Ok(Notice::Vouch { group, era }) => self.hear_word(from, &group, era),
             Ok(Notice::AskToVouch { group, era, token }) => self.hear_ask(from, group, era, token),
             Ok(Notice::Vouched { group, tokens }) => self.hear_answer(from, &group, &tokens),
+            Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }
@@ -282,6 +293,7 @@ impl Groups<'_> {
             },
             _ => return Ok(()),
         };
+        let is_new = !kept.tracker.entry.memberships.contains(&membership);
         if kept.tracker.offer(membership) {
             // An invitation that goes unanswered comes again.
             kept.answers.clear();
@@ -291,6 +303,10 @@ impl Groups<'_> {
         let is_known = tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from);
         if is_known && kept.answers.len() < ANSWERS_MAX {
             kept.answers.extend(answer.filter(|answer| !kept.answers.contains(answer)));
+        }
+        if is_known && is_new && tx.keys()?.moved().is_some() && from != tx.identity().address() {
+            // They may have sealed the leaf to a key that signed-out devices have.
+            self.tell(from, staff::Notice::Moved { group: Some(key) })?;
         }
         let is_vouched_for = tx.is_contact(&from)? && is_request(tx, &key)?;
         if is_vouched_for {

@@ -47,6 +47,8 @@ pub enum OwedKind {
     Notices,
     /// Finding the worker's groups, or recording them so that the recovery phrase finds them.
     List,
+    /// Enrolling, revoking or signing devices out, and telling others of it.
+    Staff,
 }
 
 impl Tx<'_> {
@@ -143,6 +145,13 @@ impl Tx<'_> {
                 refused: false,
             });
         }
+        if let count @ 1.. =
+            if only.is_none() { self.staff().owed()? + groups.unsent_staff_notices()? } else { 0 }
+        {
+            let text = "enrolling, revoking or signing devices out".to_owned();
+            let (kind, people) = (OwedKind::Staff, Vec::new());
+            all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused: false });
+        }
         Ok(all)
     }
 
@@ -151,6 +160,7 @@ impl Tx<'_> {
         let (groups, mut decisions) = (self.groups(), self.groups().all_decisions()?);
         let (mut queued, mut held) =
             (self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?), 0);
+        queued += self.staff().owed()?;
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
             held += decisions.remove(&kept.key()).unwrap_or_default().questions.len() as u64;

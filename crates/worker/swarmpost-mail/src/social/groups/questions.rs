@@ -106,6 +106,7 @@ impl Tx<'_> {
             Wish::Promote(_) => format!("making {names} admin"),
             Wish::Demote(_) => format!("making {names} an ordinary member"),
             Wish::Rename(name) => format!("renaming it to {name}"),
+            Wish::Renew => "telling its members that the book has changed".to_owned(),
         })
     }
 }

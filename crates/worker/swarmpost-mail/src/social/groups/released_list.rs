@@ -1,7 +1,7 @@
 //! Turning what a home of 0.4.0 or before knows of names, contacts and blocks into the account's facts.
 
 use swarmpost_base::{PublicKey, WallTime};
-use swarmpost_group::account::{AccountRecord, Claim, Fact, Subject, Use};
+use swarmpost_group::account::{Claim, Fact, Subject, Use};
 use swarmpost_store::Setting;
 use swarmpost_wire::record::RecordId;
 
@@ -23,7 +23,7 @@ impl Groups<'_> {
     pub(crate) fn adopt_account(self) -> Result<()> {
         self.adopt_facts()?;
         // Another device may have been upgraded first.
-        let listed = AccountRecord::of(self.0.identity()).state(&self.list_record()?);
+        let listed = self.list()?.state(&self.list_record()?);
         listed.entries().try_for_each(|entry| self.take_entry(entry))?;
         self.follow_account(&listed)
     }
@@ -35,7 +35,7 @@ impl Groups<'_> {
             self.adopt_list_state()?;
         }
         let (known, held) = (tx.account()?, self.list_record()?);
-        let list = AccountRecord::of(tx.identity());
+        let list = self.list()?;
         self.merge_list(&list, &held)?;
         let (listed, reserved) = (list.state(&held), tx.take_released_reservations()?);
         tx.share(reserved.iter().filter_map(|(name, owner)| Fact::of_reserved(*name, *owner)))?;

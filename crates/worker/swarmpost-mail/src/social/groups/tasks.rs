@@ -1,6 +1,7 @@
 //! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
 
 use swarmpost_base::{MailboxId, PublicKey, Random, SigningKey};
+use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
 use swarmpost_group::{Cause, Wish};
 use swarmpost_store::Keys;
@@ -21,6 +22,10 @@ pub enum TaskName {
     Answers,
     /// Sending one notice.
     Notice(i64),
+    /// Offering or fetching a person's lock.
+    Lock(Address),
+    /// The organisation's book.
+    Book,
 }
 
 /// Who waits for a piece of work.
@@ -94,11 +99,13 @@ impl Task {
 impl Groups<'_> {
     /// The work that waits, with the first `notices` notices.
     pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
+        // This goes first, since it may change groups and the list.
+        let mut tasks = self.0.staff().tasks()?;
         let mut all = self.all()?;
         self.follow_history(&mut all)?;
         self.give_out_room(&mut all)?;
         self.tend_suspicions(&mut all)?;
-        let (mut tasks, list) = (Vec::new(), self.list_task()?);
+        let list = self.list_task()?;
         for mut kept in all {
             if kept.tracker.standing() == Standing::Leaving && self.is_drained(&kept)? {
                 kept.tracker.leave();
@@ -139,6 +146,7 @@ impl Groups<'_> {
     /// leaves have been heard, and whether mirrors have made vouching needless.
     pub fn look_again(self) -> Result<()> {
         self.check_list()?;
+        self.0.staff().read_book_again()?;
         let is_open = |kept: &Kept| {
             kept.tracker.standing() == Standing::Left
                 || kept.tracker.can_get_keys() && kept.tracker.waits_for_admin()
@@ -156,6 +164,8 @@ impl Groups<'_> {
             TaskName::List => self.list_task(),
             TaskName::Answers => self.answers_task(),
             TaskName::Notice(place) => self.notice_task(place),
+            TaskName::Lock(person) => self.0.locks().task(person),
+            TaskName::Book => self.0.staff().book_task(),
         };
         task?.map(|task| self.resume(task)).transpose()
     }
@@ -173,6 +183,10 @@ impl Groups<'_> {
                 }
             }
             (TaskName::List, Some((known, pages))) => self.take_list(task, known, pages)?,
+            (TaskName::Lock(person), Some((_, pages))) => {
+                return self.0.locks().take_record(person, Some(task.doubts), &pages);
+            }
+            (TaskName::Book, Some((known, pages))) => self.0.staff().take_book(task.doubts, known, pages)?,
             _ => {}
         }
         Ok(Answered::Done)
@@ -186,6 +200,7 @@ impl Groups<'_> {
                 self.update(&key, |kept| kept.tracker.await_turns())
             }
             Keys::Group(key) => self.take_pages(&key, known, None, pages),
+            Keys::Person(_) => self.0.locks().take_record(Address(mailbox.0), None, &pages).map(drop),
             _ => Ok(()),
         }
     }
@@ -225,6 +240,16 @@ impl Groups<'_> {
             self.hear_refusal(&key, *era)?;
         }
         match (task.name, &task.request.op, reply) {
+            (TaskName::Lock(person), op, _) if is_done || is_refused => {
+                return self.0.locks().take_reply(person, op, refusal);
+            }
+            (TaskName::Book, Op::PutRecord(put), _) if is_done || is_outdated => {
+                self.0.staff().book_put_answered(put, is_done)?
+            }
+            // Nobody is left there to tell.
+            (TaskName::Notice(place), ..) if refusal == Some(&Refusal::Revoked) => {
+                return Ok(self.0.db.groups().remove_notice(place).map(|()| Answered::Done)?);
+            }
             (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
                 if is_done && !put.last =>
             {
@@ -255,7 +280,7 @@ impl Groups<'_> {
         // After these a record's writer has something else to try.
         let goes_on = match task.name {
             TaskName::Group(_) => is_outdated || *reply == Reply::Declined(Refusal::RecordFull),
-            TaskName::List => is_outdated,
+            TaskName::List | TaskName::Book => is_outdated,
             _ => false,
         };
         Ok(match is_done {

@@ -7,6 +7,7 @@ mod deliveries;
 mod feed;
 mod new_count;
 mod packing;
+mod people;
 mod stubs;
 
 use crate::{Result, Transaction};
@@ -20,6 +21,7 @@ pub(crate) const STEPS: &[Step] = &[
     packing::STEP,
     new_count::STEP,
     stubs::STEP,
+    people::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

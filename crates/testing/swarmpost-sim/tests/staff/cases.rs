@@ -1,0 +1,183 @@
+//! One rule each.
+
+use swarmpost_client::social::{Doubt, Enrolment, Rebuff};
+use swarmpost_sim::Profile;
+use swarmpost_wire::mail::Cursor;
+
+use super::*;
+
+#[test]
+fn a_follower_on_a_satellite_link_loses_a_revoked_persons_name_within_ten_seconds() {
+    let (mut org, [amina, bosco]) = Org::of(1, 2);
+    let leaver = org.world.address(amina);
+    for worker in [org.registrar, bosco] {
+        org.world.set_profile(worker, Profile::GEO);
+    }
+    org.world.set_receive(bosco, Receive::Push);
+    org.world.sync(&[bosco]);
+    let start = org.world.time();
+    org.world.command(org.registrar, |tx| tx.revoke_staff("0")).unwrap();
+    org.world.set_online(org.registrar, true);
+    org.world
+        .wait_for("the name to go", PATIENCE, |world| world.look(bosco, |tx| tx.name_of(&leaver)).is_none());
+    let named = org.world.time() - start;
+    org.world
+        .wait_for("all of it", PATIENCE, |world| world.look(org.registrar, |tx| tx.owed(None)).is_empty());
+    println!("the name went in {named:?}, and all was in force in {:?}", org.world.time() - start);
+    assert!(org.world.time() - start < Duration::from_secs(10));
+    assert!(!org.can_fetch(amina) && org.members(TEAM) == [org.world.address(bosco)]);
+}
+
+#[test]
+fn a_leavers_later_names_stay_shut_and_colleagues_own_groups_put_them_out() {
+    let (mut org, [amina, bosco]) = Org::of(2, 1);
+    let leaver = org.world.address(amina);
+    let own = org.world.command(bosco, |tx| tx.create_group("friends")).unwrap();
+    org.world.command(bosco, |tx| tx.add_members(&own, &[leaver])).unwrap();
+    org.settle(&[bosco]);
+    org.settle(&[amina]);
+    assert_eq!(org.world.look(amina, |tx| tx.resolve("friends")), own);
+    org.order(|tx| tx.revoke_staff("0"));
+    org.sheet += "2,Chantal,Goma,\n";
+    org.import();
+    let chantal = org.join(2);
+    org.world.sync(&[chantal]);
+    org.settle(&[bosco, chantal]);
+    org.try_sync(amina);
+    assert_eq!(org.key(bosco, "Chantal"), org.world.address(chantal).0);
+    assert!(org.world.look(amina, |tx| tx.colleagues("Chantal", 9)).is_empty());
+    assert_eq!(org.world.look(amina, |tx| tx.membership(&own)), Some(Membership::Removed));
+}
+
+#[test]
+fn a_thief_can_drop_nothing_and_the_phrase_reads_what_came_before_a_revocation() {
+    let (mut org, [amina, bosco]) = Org::of(3, 1);
+    let [to, from] = [amina, bosco].map(|worker| org.world.address(worker).0);
+    org.write(bosco, to, "before");
+    assert!(!org.swarm_lets(amina, Op::Drop { through: 0, cursor: Cursor::default() }));
+    org.order(|tx| tx.revoke_staff("0"));
+    let late = org.write(bosco, to, "after");
+    assert_eq!(org.state(bosco, late), State::Refused(Refusal::Revoked));
+    org.try_sync(amina);
+    let restored = org.restore(amina);
+    assert!(org.line(amina, from, "before").is_none() && org.line(restored, from, "before").is_some());
+
+    // What waited goes once the ruling is undone.
+    org.order(|tx| tx.reinstate_staff("0"));
+    org.settle(&[bosco]);
+    org.settle(&[amina]);
+    assert!(org.line(amina, from, "after").is_some());
+    assert_eq!(org.world.look(amina, |tx| tx.membership(&tx.look_up(TEAM)?)), Some(Membership::Active));
+}
+
+#[test]
+fn the_phrase_takes_back_a_group_whose_only_admins_thief_was_first() {
+    let (mut org, [amina, bosco]) = Org::of(4, 1);
+    let [owner, member] = [amina, bosco].map(|worker| org.world.address(worker));
+    let own = org.world.command(amina, |tx| tx.create_group("friends")).unwrap();
+    org.world.command(amina, |tx| tx.add_members(&own, &[member])).unwrap();
+    org.settle(&[amina]);
+    org.settle(&[bosco]);
+    let thief = org.seize(amina);
+    assert!(org.sign_out(thief, false) && !org.sign_out(amina, false));
+    org.settle(&[bosco]);
+    assert!(org.sign_out(amina, true));
+    org.settle(&[amina, bosco]);
+    org.write(bosco, own, "between us");
+    org.write(amina, own, "I am back");
+    org.settle(&[amina, bosco]);
+    org.try_sync(thief);
+    assert!(org.line(amina, own, "between us").is_some() && org.line(thief, own, "between us").is_none());
+    assert_eq!(org.line(bosco, own, "I am back").unwrap().from_name.as_deref(), Some("Amina"));
+    assert_eq!(org.world.look(bosco, |tx| tx.admins(&own)), [owner]);
+}
+
+#[test]
+fn a_device_that_was_signed_out_neither_writes_under_the_name_nor_leaves_nor_changes_contacts() {
+    let (mut org, [amina, bosco, chantal]) = Org::of(5, 1);
+    let [owner, reader, other] = [amina, bosco, chantal].map(|worker| org.world.address(worker));
+    org.world.command(amina, |tx| tx.add_contact("Boss", &reader)).unwrap();
+    org.settle(&[amina]);
+    let (thief, team) = (org.seize(amina), org.key(amina, TEAM));
+    // All this is queued before the thief's device can hear that it is out.
+    let mischief = |tx: &Tx| {
+        tx.remove_contact(&reader).and_then(|()| tx.add_contact("Boss", &other))?;
+        tx.post(&reader.0, Message::text("forged"), None).and_then(|_| tx.leave_group(&team))
+    };
+    org.world.command(thief, mischief).unwrap();
+    assert!(org.sign_out(amina, false));
+    org.settle(&[amina]);
+    org.world.run(Duration::from_secs(5));
+    org.try_sync(thief);
+    org.write(amina, reader.0, "real");
+    org.settle(&[bosco]);
+    let [forged, real] = ["forged", "real"].map(|text| org.line(bosco, owner.0, text).unwrap());
+    assert_eq!((forged.from_name, forged.doubt), (None, Some(Doubt::SignedOut)));
+    assert_eq!((real.from_name.as_deref(), real.doubt), (Some("Amina"), None));
+    assert!(org.members(TEAM).contains(&owner));
+    let restored = org.restore(amina);
+    assert_eq!((org.access(restored), org.key(restored, "Boss")), (Access::SignedIn, reader.0));
+}
+
+#[test]
+fn an_old_backup_of_the_registrar_neither_lets_a_leaver_back_nor_takes_a_spent_invite() {
+    let (mut org, [amina, bosco]) = Org::of(6, 1);
+    org.sheet += "2,Chantal,Goma,\n3,Dede,Goma,\n";
+    org.import();
+    let (old, [used, withdrawn]) = (org.seize(org.registrar), [2, 3].map(|place| org.invite(place)));
+    let chantal = org.join(2);
+    org.world.sync(&[chantal]);
+    org.order(|tx| tx.revoke_staff("0").and_then(|_| tx.revoke_staff("3")));
+    org.world.with_engine(org.registrar, |engine, _| engine.drop_fetched());
+    org.settle(&[]);
+    org.registrar = old;
+    org.world.set_device_clock(old, clock(&org.world));
+    org.import();
+    let late = [used, withdrawn].map(|invite| {
+        let worker = device(&mut org.world);
+        org.world.command(worker, |tx| tx.enrol(&invite)).map(|()| worker).unwrap()
+    });
+    org.world.sync(&late);
+    org.settle(&[bosco, late[0], late[1]]);
+    let rebuff = |worker| match org.world.look(worker, |tx| tx.enrolment()) {
+        Enrolment::Rebuffed { why, .. } => why,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(late.map(rebuff), [Rebuff::Used, Rebuff::Withdrawn]);
+    assert_eq!(org.key(bosco, "Chantal"), org.world.address(chantal).0);
+    assert!(!org.can_fetch(amina) && org.members(TEAM) == [org.world.address(bosco)]);
+}
+
+#[test]
+fn a_request_that_expired_while_the_registrar_was_away_comes_again() {
+    let (mut org, [amina]) = Org::of(7, 1);
+    org.sheet += "1,Bosco,Goma,\n";
+    org.import();
+    let bosco = org.join(1);
+    for _ in 0..2 {
+        org.world.sync(&[bosco]);
+        org.world.disconnect_workers();
+        org.world.run(Duration::from_secs(5));
+        org.world.leap(Duration::from_hours(20 * 24));
+    }
+    org.world.sync(&[bosco]);
+    org.settle(&[amina, bosco]);
+    assert_eq!(org.key(amina, "Bosco"), org.world.address(bosco).0);
+}
+
+#[test]
+fn a_restore_of_every_node_from_before_enrolment_leaves_no_lock_lost() {
+    let (mut org, [amina]) = Org::of(8, 1);
+    let backups = org.world.back_up_swarms();
+    org.sheet += "1,Bosco,Goma,\n";
+    org.import();
+    let bosco = org.join(1);
+    org.world.sync(&[bosco]);
+    org.settle(&[amina, bosco]);
+    org.order(|tx| tx.revoke_staff("1"));
+    org.world.restore_swarms(&backups);
+    org.world.run(Duration::from_secs(60));
+    assert!(org.can_fetch(bosco));
+    org.settle(&[amina]);
+    assert!(!org.can_fetch(bosco));
+}

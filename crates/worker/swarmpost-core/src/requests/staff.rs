@@ -1,0 +1,94 @@
+//! The worker's organisation, a registrar's staff, and signing devices out.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_envelope::Account;
+use swarmpost_mail::social::{Access, Colleague, Enrolment, Import, InputError, Invitation};
+use swarmpost_mail::{Result, Tx};
+
+use crate::request::{commands, queries};
+
+/// What [`GetStanding`] gives. The field names are its JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// Where this device stands with an organisation.
+    pub enrolment: Enrolment,
+    /// Whether it may use the mailbox, as far as it has heard.
+    pub access: Access,
+    /// Whether that is being checked or changed.
+    pub lock_open: bool,
+    /// Whether the swarm lets the phrase overrule any device.
+    pub phrase_pinned: bool,
+    /// Whether this device has the phrase, so that a thief would too.
+    pub holds_phrase: bool,
+}
+
+queries!(
+    /// Where this device stands with its mailbox and its organisation.
+    fn GetStanding(tx: &Tx) -> Result<Standing> {
+        Ok(Standing {
+            enrolment: tx.enrolment()?,
+            access: tx.access()?,
+            lock_open: tx.is_lock_open()?,
+            phrase_pinned: tx.is_phrase_pinned()?,
+            holds_phrase: tx.identity().account().is_some(),
+        })
+    }
+
+    /// The first `limit` of the organisation's people in whose name, ID or office each word of `search` occurs.
+    fn ListStaff(tx: &Tx, search: String, limit: u32) -> Result<Vec<Colleague>> {
+        tx.colleagues(&search, limit as usize)
+    }
+
+    /// Whether news is on its way that may take a sender's name from their mail.
+    fn IsCheckingSenders(tx: &Tx) -> Result<bool> {
+        tx.is_checking_senders()
+    }
+
+    /// What [`ImportStaff`] would do.
+    fn CompareStaff(tx: &Tx, sheet: String) -> Result<Import> {
+        tx.compare_staff(&sheet)
+    }
+
+    /// The registrar's personal invites for these IDs.
+    fn GetStaffInvites(tx: &Tx, ids: Vec<String>) -> Result<Vec<Invitation>> {
+        tx.staff_invites(&ids)
+    }
+);
+
+commands!(
+    /// Makes this home the registrar of the people in a spreadsheet's text. If it lacks many, `revoking` must say how many.
+    fn ImportStaff(tx: &Tx, sheet: String, revoking: Option<usize>) -> Result<Import> {
+        tx.import_staff(&sheet, revoking)
+    }
+
+    /// Ends a person's mailbox, groups and name.
+    fn RevokeStaff(tx: &Tx, id: String) -> Result<Colleague> {
+        tx.revoke_staff(&id)
+    }
+
+    /// Undoes that.
+    fn ReinstateStaff(tx: &Tx, id: String) -> Result<Colleague> {
+        tx.reinstate_staff(&id)
+    }
+
+    /// Revokes a person's address for good, and has [`GetStaffInvites`] give an invite for their successor.
+    fn ReplaceStaff(tx: &Tx, id: String) -> Result<Colleague> {
+        tx.replace_staff(&id)
+    }
+
+    /// Has the worker's lock fetched. See [`Standing::lock_open`].
+    fn CheckLock(tx: &Tx) -> Result<()> {
+        tx.check_lock()
+    }
+
+    /// See [`Standing::phrase_pinned`].
+    fn PinPhrase(tx: &Tx) -> Result<()> {
+        tx.pin_phrase()
+    }
+
+    /// Signs out every other device. With the recovery `phrase`, which is not kept, that overrules any of them.
+    fn SignOutOthers(tx: &Tx, phrase: Option<String>) -> Result<()> {
+        let account = phrase.as_deref().map(Account::from_phrase).transpose();
+        tx.sign_out_others(account.map_err(|error| InputError::Unreadable(error.to_string()))?.as_ref())
+    }
+);

@@ -1,0 +1,183 @@
+//! What the organisation and people's locks need of groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::{MailboxId, PublicKey, SigningKey};
+use swarmpost_envelope::{Address, GroupId};
+use swarmpost_group::tracker::Standing;
+use swarmpost_group::{Secret, Wish};
+use swarmpost_wire::mail::Op;
+
+use super::{Groups, Kept, Notice, Task, TaskName};
+use crate::social::{InputError, is_request, staff};
+use crate::{Error, Result};
+
+/// What their notices are filed under.
+const NO_GROUP: PublicKey = PublicKey([0; 32]);
+
+impl Task {
+    /// A request that is no group's. Its answer settles `doubts`.
+    pub(in crate::social) fn other(
+        name: TaskName,
+        mailbox: MailboxId,
+        op: Op,
+        key: Option<SigningKey>,
+        doubts: u32,
+    ) -> Self {
+        Self { doubts, ..Self::new(name, mailbox, op, key) }
+    }
+}
+
+impl Kept {
+    fn is_administered(&self) -> bool {
+        self.tracker.standing() == Standing::Member
+            && self.tracker.view.as_ref().is_some_and(|view| view.is_admin)
+    }
+}
+
+impl Groups<'_> {
+    /// Sends a notice, as invitations are sent.
+    pub(in crate::social) fn tell(self, to: Address, notice: staff::Notice) -> Result<()> {
+        self.notify(&NO_GROUP, to, Notice::Staff(notice))
+    }
+
+    pub(super) fn unsent_staff_notices(self) -> Result<u64> {
+        Ok(self.0.db.groups().unsent_notices(Some(&NO_GROUP))?)
+    }
+
+    /// The keys of a group's posts, oldest first, while the worker is in it.
+    pub(in crate::social) fn post_keys(self, key: &PublicKey) -> Result<Vec<Secret>> {
+        let tracker = self.get(key)?.map(|kept| kept.tracker).filter(|tracker| tracker.is_in());
+        Ok(tracker.into_iter().flat_map(|tracker| tracker.keys).map(|(_, key)| key).collect())
+    }
+
+    pub(in crate::social) fn is_member(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_in()))
+    }
+
+    pub(in crate::social) fn administers(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.is_administered()))
+    }
+
+    pub(in crate::social) fn is_changing(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_changing()))
+    }
+
+    /// The nonces of the groups that this worker has made.
+    pub(in crate::social) fn founded(self) -> Result<Vec<[u8; 16]>> {
+        let charters = self.all()?.into_iter().map(|kept| kept.tracker.entry.charter);
+        Ok(charters.filter(|one| one.founder == self.0.identity().address()).map(|one| one.nonce).collect())
+    }
+
+    /// The group of this worker's that has `nonce`. It is made if there is none, with a number if its name is taken.
+    pub(in crate::social) fn found_once(
+        self,
+        name: &str,
+        nonce: [u8; 16],
+        announce: bool,
+    ) -> Result<PublicKey> {
+        let (tx, me) = (self.0, self.0.identity().address());
+        let key = GroupId::new(&me, &nonce).conversation();
+        if self.get(&key)?.is_none() {
+            let own = if tx.rivals_for(name, &key).is_ok() {
+                name.to_owned()
+            } else {
+                tx.name_like(name, &key, &me)?
+            };
+            tx.unless_rejected(|| tx.found_group_with(&own, nonce, announce))?;
+        }
+        Ok(key)
+    }
+
+    /// Adds those of `wanted` who are not members, and removes the other members who are `unwanted`. Returns false if that
+    /// must wait for the group's keys.
+    pub(in crate::social) fn set_members(
+        self,
+        key: &PublicKey,
+        wanted: &BTreeSet<Address>,
+        unwanted: impl Fn(&Address) -> bool,
+    ) -> Result<bool> {
+        let (tx, me) = (self.0, self.0.identity().address());
+        match tx.administered(key) {
+            Err(Error::Input(cause)) => return Ok(cause != InputError::KeysLost),
+            kept => drop(kept?),
+        }
+        let members = tx.members_to_be(key)?;
+        let going =
+            Vec::from_iter(members.difference(wanted).copied().filter(|one| *one != me && unwanted(one)));
+        let coming = Vec::from_iter(wanted.difference(&members).copied());
+        if !going.is_empty() {
+            tx.unless_rejected(|| tx.remove_members(key, &going))?;
+        }
+        if !coming.is_empty() {
+            tx.unless_rejected(|| tx.add_members(key, &coming))?;
+        }
+        Ok(true)
+    }
+
+    /// Removes people who have been revoked from every group that the worker administers.
+    pub(in crate::social) fn put_out(self, people: &BTreeSet<Address>) -> Result<()> {
+        for key in self.with_any(people)? {
+            self.set_members(&key, &BTreeSet::new(), |member| people.contains(member))?;
+        }
+        Ok(())
+    }
+
+    /// Has those groups' records fetched that hold people who have moved to new keys. An admin then seals their leaves anew.
+    pub(in crate::social) fn follow_moves(self, people: &BTreeSet<Address>) -> Result<()> {
+        self.with_any(people)?.iter().try_for_each(|key| self.doubt(key).map(drop))
+    }
+
+    /// The groups that the worker has taken up and administers, and that have any of `people`.
+    fn with_any(self, people: &BTreeSet<Address>) -> Result<Vec<PublicKey>> {
+        let mut keys = Vec::new();
+        for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
+            let key = kept.key();
+            if (kept.is_administered() || kept.tracker.is_founding())
+                && !is_request(self.0, &key)?
+                && !self.0.members_to_be(&key)?.is_disjoint(people)
+            {
+                keys.push(key);
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Hears that people have become colleagues, and with that their groups are no requests.
+    pub(in crate::social) fn trust_any(self, people: &BTreeSet<Address>) -> Result<()> {
+        let groups = if people.is_empty() { Vec::new() } else { self.0.group_conversations()? };
+        let inviters =
+            BTreeSet::from_iter(groups.into_iter().filter_map(|(_, about)| Some(about.group?.admin)));
+        inviters.intersection(people).try_for_each(|inviter| self.trust(inviter))
+    }
+
+    /// Has a group get another record, so that its readers look up.
+    pub(in crate::social) fn renew(self, key: &PublicKey) -> Result<()> {
+        let kept = self.get(key)?.filter(Kept::is_administered);
+        kept.map_or(Ok(()), |kept| self.0.queue_change(kept, Wish::Renew))
+    }
+
+    /// Hears that the worker has new keys. They may open leaves that a thief has had sealed anew.
+    pub(in crate::social) fn try_new_keys(self) -> Result<()> {
+        for mut kept in self.all()?.into_iter().filter(|kept| kept.tracker.standing() == Standing::Removed) {
+            if let Some(&membership) = kept.tracker.entry.memberships.last() {
+                kept.tracker.offer(membership);
+                self.put(&mut kept)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The admins of the worker's groups, each with one of those. A stranger's are told nothing.
+    pub(in crate::social) fn trusted_admins(self) -> Result<BTreeMap<Address, Option<PublicKey>>> {
+        let mut admins = BTreeMap::new();
+        for kept in self.all()? {
+            if matches!(kept.tracker.standing(), Standing::Member | Standing::Removed)
+                && !is_request(self.0, &kept.key())?
+            {
+                admins.extend(self.0.admins(&kept.key())?.into_iter().map(|admin| (admin, Some(kept.key()))));
+            }
+        }
+        Ok(admins)
+    }
+}

@@ -1,0 +1,258 @@
+//! The locks that this device keeps in force: its owner's, those of people who have signed a device out, and a registrar's staff's.
+//!
+//! For each, the device offers the swarm what it knows and looks at what came of that, until the swarm lacks nothing.
+//! `docs/protocol/staff.md` explains them.
+
+mod own;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, ShardId};
+use swarmpost_envelope::Address;
+use swarmpost_map::{EpochName, Map};
+use swarmpost_staff::Moves;
+use swarmpost_store::Setting;
+use swarmpost_wire::lock::{Lock, Rank};
+use swarmpost_wire::mail::{Op, Refusal};
+use swarmpost_wire::record::{Known, RecordId, RecordPage};
+
+pub use own::Access;
+
+use super::table::{Kind, Table};
+use super::{Answered, Task, TaskName, Urgency};
+use crate::{Result, Tx};
+
+const LOCKS: Table<Watched> = Table::new(Kind::Lock);
+const ERRANDS: Table<(Address, Errand)> = Table::new(Kind::Errand);
+const MOVES: Table<(Address, Moves)> = Table::new(Kind::Moves);
+/// Each shard's epoch when this device last had its locks there looked at.
+const EPOCHS: Setting<Vec<EpochName>> = Setting::new("epochs of locks");
+/// So many are under way at once. It is far more than one swarm's share, which may be down.
+const ERRANDS_AT_ONCE: u32 = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Watched {
+    person: Address,
+    /// All that this device knows.
+    lock: Lock,
+    /// The swarm's record at the last look, and the key that read under it.
+    seen: (RecordId, PublicKey),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Errand {
+    /// Somebody may have changed it. The number tells an answer to this from one that was asked for before.
+    Look(u32),
+    Offer,
+    /// The look after an offer.
+    Confirm,
+}
+
+/// What the rest of this crate needs of locks.
+#[derive(Clone, Copy)]
+pub(crate) struct Locks<'a>(&'a Tx<'a>);
+
+impl Tx<'_> {
+    pub(crate) fn locks(&self) -> Locks<'_> {
+        Locks(self)
+    }
+}
+
+impl Locks<'_> {
+    pub(super) fn of(self, person: &Address) -> Result<Option<Lock>> {
+        Ok(LOCKS.get(self.0, person.as_bytes())?.map(|watched| watched.lock))
+    }
+
+    /// Has an authentic `lock` brought into force, as far as the swarm's allows.
+    pub(super) fn offer(self, person: Address, lock: Lock) -> Result<()> {
+        let old = LOCKS.get(self.0, person.as_bytes())?;
+        let seen = old.as_ref().map_or((RecordId::default(), person.0), |old| old.seen);
+        let lock = old.map_or(lock.clone(), |old| old.lock.merged(&lock));
+        LOCKS.put(self.0, person.as_bytes(), &Watched { person, lock, seen })?;
+        self.set_errand(person, Some(Errand::Offer))
+    }
+
+    /// Has a lock fetched.
+    pub(super) fn look(self, person: Address) -> Result<()> {
+        match self.errand(&person)? {
+            Some(Errand::Offer) => Ok(()),
+            Some(Errand::Confirm) => self.set_errand(person, Some(Errand::Offer)),
+            _ => self.set_errand(person, Some(Errand::Look(self.0.random(rand::RngExt::random)))),
+        }
+    }
+
+    /// Has a lock fetched, since there is something to offer for it.
+    pub(super) fn look_before_offering(self, person: Address) -> Result<()> {
+        self.set_errand(person, Some(Errand::Confirm))
+    }
+
+    /// Whether the swarm has yet to be heard on it.
+    pub(super) fn is_open(self, person: &Address) -> Result<bool> {
+        Ok(self.errand(person)?.is_some())
+    }
+
+    /// How many offers are not yet in force.
+    pub(super) fn owed(self) -> Result<u64> {
+        Ok(ERRANDS.all(self.0)?.iter().filter(|(_, errand)| !matches!(errand, Errand::Look(_))).count()
+            as u64)
+    }
+
+    /// Whether somebody has said that they have signed a device out, and their lock has yet to be read.
+    pub(super) fn is_looking(self) -> Result<bool> {
+        Ok(ERRANDS.some(self.0, ERRANDS_AT_ONCE)?.iter().any(|(_, errand)| matches!(errand, Errand::Look(_))))
+    }
+
+    pub(super) fn moves(self, person: &Address) -> Result<Moves> {
+        Ok(MOVES.get(self.0, person.as_bytes())?.map(|(_, moves)| moves).unwrap_or_default())
+    }
+
+    /// The key in force of everybody who is known to have moved.
+    pub(super) fn latest_keys(self) -> Result<BTreeMap<Address, (Rank, PublicKey)>> {
+        Ok(MOVES
+            .all(self.0)?
+            .into_iter()
+            .filter_map(|(person, moves)| Some((person, moves.latest()?)))
+            .collect())
+    }
+
+    /// Notes a person's moves. Returns whether any is news.
+    pub(super) fn hear_moves(self, person: Address, moves: &Moves) -> Result<bool> {
+        if moves.latest().is_none() {
+            return Ok(false);
+        }
+        let old = self.moves(&person)?;
+        let new = old.merged(moves);
+        if new != old {
+            MOVES.put(self.0, person.as_bytes(), &(person, new)).map(|()| true)
+        } else {
+            Ok(false)
+        }
+    }
+
+    /// A shard that begins an epoch may have lost a lock. This reads no lock unless one has.
+    pub(crate) fn follow_map(self, map: &Map) -> Result<()> {
+        if LOCKS.is_empty(self.0)? {
+            return Ok(());
+        }
+        let epochs =
+            Vec::from_iter((0..map.shards.len() as u32).map(|shard| map.epochs(ShardId(shard)).current()));
+        let old = self.0.setting(EPOCHS)?.unwrap_or_default();
+        if old == epochs {
+            return Ok(());
+        }
+        self.0.set_setting(EPOCHS, &epochs)?;
+        let shard = |person: &Address| map.shard_of(&person.mailbox()).0 as usize;
+        self.look_at(|person| old.get(shard(person)) != epochs.get(shard(person)))
+    }
+
+    /// Has some people's locks looked at, if they shut anybody out. The worker's own comes with each fetch.
+    pub(super) fn look_at(self, is_in_doubt: impl Fn(&Address) -> bool) -> Result<()> {
+        let me = self.0.identity().address();
+        let mut all = LOCKS.all(self.0)?.into_iter().filter(|one| one.lock.shuts_out() && one.person != me);
+        all.try_for_each(|one| if is_in_doubt(&one.person) { self.look(one.person) } else { Ok(()) })
+    }
+
+    pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
+        self.move_list()?;
+        let me = self.0.identity().address();
+        let mut errands = ERRANDS.some(self.0, ERRANDS_AT_ONCE)?;
+        errands.extend(self.errand(&me)?.map(|errand| (me, errand)));
+        let own = if self.holds_up_reading()? { Urgency::Reading } else { Urgency::Plain };
+        let urgency = |person, errand| match errand {
+            _ if person == me => own,
+            Errand::Look(_) => Urgency::Optional,
+            _ => Urgency::Plain,
+        };
+        Ok(errands
+            .into_iter()
+            .map(|(person, errand)| (TaskName::Lock(person), urgency(person, errand)))
+            .collect())
+    }
+
+    pub(super) fn task(self, person: Address) -> Result<Option<Task>> {
+        let task = |op, doubts| Some(Task::other(TaskName::Lock(person), person.mailbox(), op, None, doubts));
+        Ok(match (self.errand(&person)?, self.of(&person)?) {
+            (None, _) => None,
+            (Some(Errand::Offer), Some(lock)) => task(Op::Lock(lock.into()), 0),
+            (Some(Errand::Look(doubts)), _) => task(Op::GetRecord(Known::default()), doubts),
+            _ => task(Op::GetRecord(Known::default()), 0),
+        })
+    }
+
+    /// Hears that a request has been carried out, or else why it was turned down.
+    pub(super) fn take_reply(self, person: Address, op: &Op, refusal: Option<&Refusal>) -> Result<Answered> {
+        match (op, refusal) {
+            // If there is more to offer by now, the look finds that.
+            (Op::Lock(_), None) => self.set_errand(person, Some(Errand::Confirm))?,
+            // The mailbox has a record of another kind, and will never take a lock.
+            (Op::Lock(_), Some(Refusal::NotOwner)) => {
+                LOCKS.remove(self.0, person.as_bytes())?;
+                self.settle(person, None)?;
+            }
+            // The swarm's release keeps no records.
+            (Op::GetRecord(_), Some(Refusal::Malformed)) => self.settle(person, None)?,
+            _ => return Ok(Answered::Refused),
+        }
+        Ok(Answered::Done)
+    }
+
+    /// Takes the swarm's record. `doubts` is that of the task that asked for it, and absent if a fetch has brought it.
+    pub(super) fn take_record(
+        self,
+        person: Address,
+        doubts: Option<u32>,
+        pages: &[RecordPage],
+    ) -> Result<Answered> {
+        let (tx, mailbox, errand) = (self.0, person.mailbox(), self.errand(&person)?);
+        let record = pages.first().and_then(|page| page.record.as_ref());
+        let theirs = record.and_then(Lock::of).filter(|lock| lock.is_authentic(&mailbox));
+        let lock = match (&theirs, self.of(&person)?) {
+            (Some(theirs), Some(ours)) => Some(theirs.merged(&ours)),
+            (theirs, ours) => ours.or(theirs.clone()),
+        };
+        let Some(lock) = lock else { return self.settle(person, None).map(|()| Answered::Done) };
+        let lock = tx.staff().with_ruling(&person, lock)?;
+        let seen =
+            record.map_or((RecordId::default(), person.0), |signed| (signed.id(), signed.record.reader));
+        LOCKS.put(tx, person.as_bytes(), &Watched { person, lock: lock.clone(), seen })?;
+        tx.changes.borrow_mut().mailboxes |= person == tx.identity().address();
+        if theirs.as_ref() != Some(&lock) {
+            return self.set_errand(person, Some(Errand::Offer)).map(|()| Answered::Done);
+        }
+        // Until a mirror has it, the loss of one swarm would undo it.
+        let awaits_mirror = pages.last().and_then(RecordPage::keeping).is_some_and(|it| it.awaits_mirror);
+        match errand {
+            Some(Errand::Offer | Errand::Confirm) if awaits_mirror => Ok(Answered::Again),
+            Some(Errand::Look(wanted)) if doubts.is_some_and(|asked| asked != wanted) => Ok(Answered::Done),
+            _ => self.settle(person, Some(&lock)).map(|()| Answered::Done),
+        }
+    }
+
+    /// Acts on the lock that is in force.
+    fn settle(self, person: Address, lock: Option<&Lock>) -> Result<()> {
+        let tx = self.0;
+        self.set_errand(person, None)?;
+        if person == tx.identity().address() {
+            self.settle_own(lock)?;
+        }
+        let moves = lock.map(|lock| Moves::of(lock, tx.wall())).unwrap_or_default();
+        if self.hear_moves(person, &moves)? {
+            tx.groups().follow_moves(&BTreeSet::from([person]))?;
+        }
+        tx.staff().hear_lock(&person, lock)
+    }
+
+    fn errand(self, person: &Address) -> Result<Option<Errand>> {
+        Ok(ERRANDS.get(self.0, person.as_bytes())?.map(|(_, errand)| errand))
+    }
+
+    fn set_errand(self, person: Address, errand: Option<Errand>) -> Result<()> {
+        self.0.changes.borrow_mut().groups = true;
+        self.0.changes.borrow_mut().mailboxes |= person == self.0.identity().address();
+        match errand {
+            Some(errand) => ERRANDS.put(self.0, person.as_bytes(), &(person, errand)),
+            None => ERRANDS.remove(self.0, person.as_bytes()),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! An organisation on a device: a worker's colleagues, or the registrar's whole staff.
+//!
+//! `docs/protocol/staff.md` explains the protocol, and `swarmpost-staff` holds its formats.
+
+mod book;
+mod enrolment;
+mod error;
+mod import;
+mod names;
+mod registrar;
+mod teams;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
+use swarmpost_staff::sheet::fold;
+use swarmpost_staff::{Code, Entry};
+use swarmpost_store::Setting;
+use swarmpost_wire::lock::{Lock, Organisation};
+
+pub use enrolment::{Enrolment, Rebuff};
+pub use error::StaffError;
+pub use import::{Difference, DifferenceKind, Import};
+pub use names::{Colleague, ColleagueState, Doubt};
+pub use registrar::Invitation;
+
+use super::table::{Kind, Table};
+use super::{TaskName, Urgency};
+use crate::{Result, Tx};
+
+const ROLE: Setting<Role> = Setting::new("role in the organisation");
+/// By folded ID.
+const PEOPLE: Table<Person> = Table::new(Kind::Person);
+const ID_OF_ADDRESS: Table<String> = Table::new(Kind::IdOfAddress);
+
+#[derive(Serialize, Deserialize)]
+enum Role {
+    Registrar(Organisation),
+    Worker(Organisation),
+}
+
+/// One row.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Person {
+    entry: Entry,
+    /// Only a registrar knows them, and only from the spreadsheet.
+    teams: Option<BTreeSet<String>>,
+    /// Whether a second device has tried their invite.
+    is_contested: bool,
+}
+
+/// What goes between a registrar, its staff and their contacts. New variants go at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// To the registrar. The lock lets it revoke the sender.
+    Enrol(Box<(Code, Lock)>),
+    /// From the registrar, for the invite of that ID and generation.
+    Rebuffed(String, u32, Rebuff),
+    /// The sender has signed devices out. A device that was signed out can say so too, so only the swarm's lock counts.
+    Moved {
+        /// One of the sender's groups of which the recipient is an admin.
+        group: Option<PublicKey>,
+    },
+}
+
+/// What the rest of this crate needs of the organisation.
+#[derive(Clone, Copy)]
+pub(crate) struct Staff<'a>(&'a Tx<'a>);
+
+impl Tx<'_> {
+    pub(crate) fn staff(&self) -> Staff<'_> {
+        Staff(self)
+    }
+
+    /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
+    pub fn is_checking_senders(&self) -> Result<bool> {
+        Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)
+    }
+}
+
+impl Staff<'_> {
+    pub(super) fn organisation(self) -> Result<Option<Organisation>> {
+        Ok(self.0.setting(ROLE)?.map(|(Role::Registrar(by) | Role::Worker(by))| by))
+    }
+
+    pub(super) fn is_registrar(self) -> Result<bool> {
+        Ok(matches!(self.0.setting(ROLE)?, Some(Role::Registrar(_))))
+    }
+
+    /// Does what needs no request, and lists the requests that wait.
+    pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
+        match self.0.setting(ROLE)? {
+            Some(Role::Registrar(_)) => self.admit_applicants().and_then(|()| self.settle_teams())?,
+            Some(Role::Worker(_)) => self.ask_again_to_enrol()?,
+            None => {}
+        }
+        let mut tasks = self.0.locks().tasks()?;
+        tasks.extend(self.book_urgency()?.map(|urgency| (TaskName::Book, urgency)));
+        Ok(tasks)
+    }
+
+    /// How many changes to locks, the book and teams are not yet in force.
+    pub(super) fn owed(self) -> Result<u64> {
+        Ok(self.0.locks().owed()? + book::UNPUBLISHED.count(self.0)? + teams::UNSETTLED.count(self.0)?)
+    }
+
+    /// After a repair that has lost rows. The lock and the book bring back all but a registrar's teams and unused invites.
+    pub(crate) fn mend(self) -> Result<()> {
+        let (tx, people) = (self.0, PEOPLE.all(self.0)?);
+        people.iter().try_for_each(|person| self.put(None, person))?;
+        let has_lock =
+            !people.is_empty() || tx.keys()?.moved().is_some() || tx.identity().account().is_none();
+        if has_lock || self.organisation()?.is_some() {
+            tx.check_lock()?;
+        }
+        self.start_book_again()
+    }
+
+    /// Acts on a notice. Hearing one twice does no harm.
+    pub(super) fn hear(self, from: Address, notice: Notice) -> Result<()> {
+        let tx = self.0;
+        match notice {
+            Notice::Enrol(request) => self.hear_request(from, request.0, request.1),
+            Notice::Rebuffed(id, generation, why) => self.hear_rebuff(from, &id, generation, why),
+            Notice::Moved { group } => {
+                let is_admin = group.map_or(Ok(false), |group| tx.groups().administers(&group))?;
+                let is_heard = is_admin || !super::is_stranger(tx, &from)?;
+                if is_heard { tx.locks().look(from) } else { Ok(()) }
+            }
+        }
+    }
+
+    /// Hears which lock is in force on somebody's mailbox.
+    pub(super) fn hear_lock(self, person: &Address, lock: Option<&Lock>) -> Result<()> {
+        if self.is_registrar()? {
+            return self.publish_moves(person);
+        }
+        // This is how a restored device finds its organisation.
+        match lock.and_then(Lock::employer).filter(|_| *person == self.0.identity().address()) {
+            Some(by) if self.organisation()? != Some(by) => self.take_role(Role::Worker(by)),
+            _ => Ok(()),
+        }
+    }
+
+    fn take_role(self, role: Role) -> Result<()> {
+        self.0.set_setting(ROLE, &role)?;
+        if let Role::Worker(by) = role {
+            self.0.groups().trust(&Address(by.registrar))?;
+        }
+        self.read_book_again()
+    }
+
+    fn person(self, id: &str) -> Result<Option<Person>> {
+        PEOPLE.get(self.0, fold(id).as_bytes())
+    }
+
+    /// The row that an address has, or once had.
+    fn person_at(self, address: &Address) -> Result<Option<Person>> {
+        ID_OF_ADDRESS.get(self.0, address.as_bytes())?.map_or(Ok(None), |id| self.person(&id))
+    }
+
+    /// Stores a row that was `old`.
+    fn put(self, old: Option<&Person>, new: &Person) -> Result<()> {
+        let (tx, entry) = (self.0, &new.entry);
+        PEOPLE.put(tx, fold(&entry.id).as_bytes(), new)?;
+        for address in entry.addresses() {
+            if old.is_none_or(|old| old.entry.addresses().all(|known| known != address)) {
+                ID_OF_ADDRESS.put(tx, address.as_bytes(), &entry.id)?;
+            }
+        }
+        self.index_name(old.map(|old| &old.entry), entry)
+    }
+
+    /// Acts on rows that have changed, each with what it was.
+    fn follow(self, changed: &[(Option<Entry>, Entry)]) -> Result<()> {
+        let (tx, mut gone, mut come, mut moved) = (self.0, BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for (old, new) in changed {
+            let was_out = |address: &Address| {
+                old.as_ref().is_some_and(|old| {
+                    old.active() != Some(*address) && old.addresses().any(|it| it == *address)
+                })
+            };
+            gone.extend(
+                new.addresses().filter(|address| new.active() != Some(*address) && !was_out(address)),
+            );
+            come.extend(new.active().filter(|_| old.as_ref().and_then(Entry::active) != new.active()));
+            if let Some(holder) = &new.holder
+                && tx.locks().hear_moves(holder.address, &holder.moves)?
+            {
+                moved.insert(holder.address);
+            }
+        }
+        tx.groups().put_out(&gone)?;
+        tx.groups().follow_moves(&moved)?;
+        tx.groups().trust_any(&come)
+    }
+}

@@ -1,0 +1,63 @@
+//! The kinds of row in the store's table of people, each with the type of its values.
+
+use std::marker::PhantomData;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Result, Tx};
+
+/// Values of one kind, by subject. Their encoding is a stored format, so another type takes another kind.
+pub(super) struct Table<T>(Kind, PhantomData<T>);
+
+/// New variants go at the end.
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Person,
+    IdOfAddress,
+    IdsOfName,
+    Unpublished,
+    Unsettled,
+    Applicant,
+    Lock,
+    Errand,
+    Moves,
+}
+
+impl<T: Serialize + DeserializeOwned> Table<T> {
+    pub const fn new(kind: Kind) -> Self {
+        Self(kind, PhantomData)
+    }
+
+    pub fn get(&self, tx: &Tx, subject: &[u8]) -> Result<Option<T>> {
+        Ok(tx.db.people().get(&self.key(tx, subject))?)
+    }
+
+    pub fn put(&self, tx: &Tx, subject: &[u8], value: &T) -> Result<()> {
+        Ok(tx.db.people().put(&self.key(tx, subject), value)?)
+    }
+
+    pub fn remove(&self, tx: &Tx, subject: &[u8]) -> Result<()> {
+        Ok(tx.db.people().remove(&self.key(tx, subject))?)
+    }
+
+    /// Up to `limit` of them, in no order that means anything.
+    pub fn some(&self, tx: &Tx, limit: u32) -> Result<Vec<T>> {
+        Ok(tx.db.people().under(&[self.0 as u8], limit)?)
+    }
+
+    pub fn all(&self, tx: &Tx) -> Result<Vec<T>> {
+        self.some(tx, u32::MAX)
+    }
+
+    pub fn is_empty(&self, tx: &Tx) -> Result<bool> {
+        Ok(self.some(tx, 1)?.is_empty())
+    }
+
+    pub fn count(&self, tx: &Tx) -> Result<u64> {
+        Ok(tx.db.people().count_under(&[self.0 as u8])?)
+    }
+
+    fn key(&self, tx: &Tx, subject: &[u8]) -> Vec<u8> {
+        [&[self.0 as u8], &tx.identity().derive_secret("swarmpost 5 people", subject)[..16]].concat()
+    }
+}

@@ -1,0 +1,6 @@
+//! Staff and locks. No earlier store had either.
+
+use super::Step;
+
+pub(super) const STEP: Step =
+    Step { schema: include_str!("people.sql"), tallied: &["people"], convert: |_| Ok(()) };
