@@ -11,6 +11,7 @@ mod ids;
 mod keys;
 pub mod limits;
 pub mod padding;
+pub mod panics;
 pub mod testing;
 mod time;
 

@@ -43,6 +43,15 @@ impl GuardSocket {
         let socket = unsafe { AsyncFd::register_with_interest(socket.into(), Interest::READABLE) }?;
         Ok(Self { socket, state })
     }
+
+    /// Answers a datagram if it is a browser's knock, which then goes no further.
+    fn answer_knock(&self, meta: &mut RecvMeta, bytes: &[u8]) {
+        if let Some(contents) = &crate::rtc::answer_knock(&bytes[..meta.len]) {
+            meta.len = 0;
+            let (destination, src_ip) = (meta.addr, meta.dst_ip);
+            self.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip }).ok();
+        }
+    }
 }
 
 impl AsyncUdpSocket for GuardSocket {
@@ -64,6 +73,11 @@ impl AsyncUdpSocket for GuardSocket {
             let mut readable = ready!(self.socket.poll_read_ready(cx))?;
             // Other errors tell of earlier packets, by ICMP messages that anyone can forge.
             if let Ok(Ok(count)) = readable.try_io(|socket| self.state.recv(socket.into(), buffers, metas)) {
+                metas
+                    .iter_mut()
+                    .zip(buffers)
+                    .take(count)
+                    .for_each(|(meta, bytes)| self.answer_knock(meta, bytes));
                 return Poll::Ready(Ok(count));
             }
         }

@@ -46,6 +46,7 @@ macro_rules! checks {
 
 checks! {
     neither_end_of_a_link_hears_more_than_the_rules_allow: LinkFrames, 3000;
+    no_packet_of_a_browsers_data_channel_panics_a_guard: DataChannels, 1000;
     a_guard_survives_any_order_of_onions_and_frames_and_reaches_only_the_roster: RelayEvents, 1000;
     a_seized_relay_cannot_stop_mail_whatever_it_sends: PeerFrames, 60;
     damaged_replica_and_member_messages_panic_no_node: MemberMessages, 60;

@@ -13,8 +13,6 @@ import { text } from "node:stream/consumers";
 const RIG = process.env.RIG ?? join(import.meta.dirname, "../../../../target/rig");
 const FOLDERS = { rig: RIG, js: join(import.meta.dirname, "../js"), browser: import.meta.dirname };
 const FIREFOX_SETTINGS = {
-  // The nodes are on loopback addresses.
-  "media.peerconnection.ice.loopback": true,
   "network.captive-portal-service.enabled": false,
   "network.connectivity-service.enabled": false,
 };
@@ -44,7 +42,12 @@ const [program, ...args] = [
   ...(kind === "firefox"
     ? ["firefox-esr", "--headless", "--no-remote", "--profile", profile]
     : ["chromium", "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"]
-        .concat("--disable-component-update", "--remote-debugging-port=0", `--user-data-dir=${profile}`)
+        .concat(
+          "--disable-component-update",
+          "--disable-crash-reporter",
+          "--remote-debugging-port=0",
+          `--user-data-dir=${profile}`,
+        )
         .concat(process.getuid?.() === 0 ? "--no-sandbox" : [])),
   `http://127.0.0.1:${Object(server.address()).port}/`,
 ];

@@ -1,5 +1,7 @@
 // The page under test: one engine on the carriers. It asks its server for a call, makes it, and posts the answer.
 
+export {};
+
 const { default: init, Rig } = await import(String("/rig/rig.js"));
 const { serveRtc } = await import(String("/js/rtc.js"));
 await init();
@@ -38,9 +40,8 @@ async function until(isMet, seconds) {
 
 /** @type {Record<string, (...args: any[]) => unknown>} */
 const calls = {
-  /** @param {{invite: string, without?: string[]}} settings */
-  join({ invite, without = [] }) {
-    without.forEach((name) => Reflect.deleteProperty(globalThis, name));
+  /** @param {string} invite */
+  join(invite) {
     const { port1, port2 } = new MessageChannel();
     serveRtc(port1);
     rig = new Rig(invite, port2, wake);
@@ -48,15 +49,31 @@ const calls = {
   },
   online: (/** @type {boolean} */ online) => rig.set_online(performance.now(), online),
   /** @type {(to: string, text: string, bytes?: number) => void} */
-  send: (to, text, bytes = 0) => rig.send(to, text, Uint8Array.from({ length: bytes }, () => Math.random() * 256)),
+  send: (to, text, bytes = 0) =>
+    rig.send(
+      to,
+      text,
+      Uint8Array.from({ length: bytes }, () => Math.random() * 256),
+    ),
   synced: (/** @type {number} */ seconds) => until(() => rig.is_synced(), seconds),
   /** @type {(count: number, seconds: number) => unknown} */
   has: (count, seconds) => until(() => rig.delivered().length >= count, seconds),
   delivered: () => rig.delivered(),
-  state: () => ({ isTcp: rig.used_tcp(), obstacle: rig.obstacle(), bytes: rig.received_bytes() }),
+  state: () => ({ isTcp: rig.used_tcp(), obstacle: rig.obstacle(), bytes: rig.received_bytes(), dials: rig.dials }),
+  /** @type {(way: string, host: string, port: number) => unknown} */
+  knock(way, host, port) {
+    const { port1, port2 } = new MessageChannel();
+    serveRtc(port1);
+    port2.postMessage({ line: 1, order: "connect", way, host, port, hash: new ArrayBuffer(32) });
+    return new Promise((told) => {
+      port2.onmessage = ({ data }) => told(data.what);
+      setTimeout(told, 5000, "nothing");
+    });
+  },
+  date: () => Date.now(),
 };
 
-for (let answer = {}; ; ) {
+for (let answer = {}; ;) {
   const [name, ...args] = await (await fetch("/next", { method: "POST", body: JSON.stringify(answer) })).json();
   try {
     const value = calls[name](...args);
@@ -66,4 +83,3 @@ for (let answer = {}; ; ) {
     answer = { error: String(error) };
   }
 }
-export {};

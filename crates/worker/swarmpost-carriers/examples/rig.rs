@@ -2,7 +2,7 @@
 
 use swarmpost_base::{Moment, Now, WallTime, system_random};
 use swarmpost_carriers::Carriers;
-use swarmpost_engine::{Engine, Receive};
+use swarmpost_engine::{Engine, Output, Receive};
 use swarmpost_envelope::{Identity, Message};
 use swarmpost_mail::{Draft, Event, Store};
 use wasm_bindgen::prelude::*;
@@ -13,6 +13,8 @@ pub struct Rig {
     engine: Engine,
     carriers: Carriers,
     delivered: Vec<String>,
+    /// How often it has dialled.
+    pub dials: u32,
 }
 
 fn now(milliseconds: f64) -> Now {
@@ -34,7 +36,7 @@ impl Rig {
         let mut engine = Engine::new(store, system_random())?;
         engine.set_receive(Receive::Push);
         let carriers = Carriers::new(port, move || drop(wake.call0(&JsValue::NULL)));
-        Ok(Self { engine, carriers, delivered: Vec::new() })
+        Ok(Self { engine, carriers, delivered: Vec::new(), dials: 0 })
     }
 
     /// Where others write to it.
@@ -65,6 +67,7 @@ impl Rig {
             .for_each(|(link, input)| self.engine.handle(now.moment, link, input));
         let next = self.engine.flush(now, &mut outputs);
         for output in outputs {
+            self.dials += u32::from(matches!(output, Output::Dial { .. }));
             if let Some(Event::Delivered { row, .. }) = self.carriers.act(output, &self.engine) {
                 self.delivered.push(self.engine.store().read(wall(), |tx| tx.content(row))?.text);
             }

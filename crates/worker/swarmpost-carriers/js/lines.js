@@ -32,7 +32,7 @@ export class Lines {
 
   /**
    * @param {number} line
-   * @param {"session" | "channel" | "knock"} way
+   * @param {"session" | "channel" | "knock" | "ring"} way
    * @param {string} host
    * @param {number} port
    * @param {Uint8Array<ArrayBuffer>} all The certificates, end to end.
@@ -47,7 +47,7 @@ export class Lines {
       line,
       way === "session"
         ? new Session(url, hashes, this.#teller(line))
-        : new Channel(this.#port, line, { host, port, isKnock: way === "knock" }, hashes),
+        : new Channel(this.#port, line, { host, port, way }, hashes),
     );
   }
 
@@ -125,7 +125,7 @@ class Channel {
   /**
    * @param {MessagePort} port
    * @param {number} line
-   * @param {{host: string, port: number, isKnock: boolean}} guard
+   * @param {{host: string, port: number, way: string}} guard
    * @param {Promise<ArrayBuffer[]>} hashes
    */
   constructor(port, line, guard, hashes) {

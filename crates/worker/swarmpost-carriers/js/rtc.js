@@ -1,4 +1,4 @@
-// Holds WebRTC connections for `lines.js`, since a worker cannot. There is no signalling and no STUN server: the guard's
+// Holds WebRTC connections for `lines.js`, since a worker cannot. There is no signalling and no third party: the guard's
 // answer follows from its address and its certificate.
 
 /** Every guard's. They guard nothing: DTLS proves the guard, and the pass admits the worker. */
@@ -8,7 +8,7 @@ const ICE_PASSWORD = "0000000000000000000000";
 const UNTAKEN_BYTES_MAX = 64 << 20;
 
 /** @typedef {{peer: RTCPeerConnection, channel: RTCDataChannel, untaken: number}} Line */
-/** @typedef {{host: string, port: number, hash: ArrayBuffer, isKnock: boolean}} Guard */
+/** @typedef {{host: string, port: number, hash: ArrayBuffer, way: "channel" | "knock" | "ring"}} Guard */
 
 /**
  * Serves the `Carriers` that has the other end of `port`. Returns what hangs up on all of its lines.
@@ -35,7 +35,8 @@ export function serveRtc(port) {
    * @param {Guard} guard
    */
   async function connect(line, guard) {
-    const peer = new RTCPeerConnection();
+    const urls = `stun:${guard.host.includes(":") ? `[${guard.host}]` : guard.host}:${guard.port}`;
+    const peer = new RTCPeerConnection({ iceServers: guard.way === "knock" ? [{ urls }] : [] });
     const channel = peer.createDataChannel("", { negotiated: true, id: 0 });
     const held = { peer, channel, untaken: 0 };
     lines.set(line, held);
@@ -50,10 +51,12 @@ export function serveRtc(port) {
     peer.oniceconnectionstatechange = () => {
       if (peer.iceConnectionState !== "connected") return;
       tell(line, "heard");
-      if (guard.isKnock) close(line);
+      if (guard.way === "ring") close(line);
     };
     peer.onconnectionstatechange = () => peer.connectionState === "failed" && fail(line);
+    peer.onicecandidate = ({ candidate }) => candidate?.candidate.includes("typ srflx") && tell(line, "heard");
     await peer.setLocalDescription();
+    if (guard.way === "knock") return;
     await peer.setRemoteDescription({ type: "answer", sdp: answer(guard, peer.localDescription?.sdp ?? "") });
   }
 
@@ -75,7 +78,7 @@ export function serveRtc(port) {
  * @param {Guard} guard
  * @param {string} offer
  */
-function answer({ host, port, hash, isKnock }, offer) {
+function answer({ host, port, hash, way }, offer) {
   const fingerprint = Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join(":");
   const mid = /^a=mid:(\S+)/m.exec(offer)?.[1];
   return [
@@ -91,8 +94,8 @@ function answer({ host, port, hash, isKnock }, offer) {
     `a=ice-ufrag:${ICE_NAME}`,
     `a=ice-pwd:${ICE_PASSWORD}`,
     `a=fingerprint:sha-256 ${fingerprint.toUpperCase()}`,
-    // A knock waits for a handshake that no guard begins.
-    `a=setup:${isKnock ? "active" : "passive"}`,
+    // A ring waits for a handshake that no guard begins.
+    `a=setup:${way === "ring" ? "active" : "passive"}`,
     "a=sctp-port:5000",
     `a=candidate:1 1 tcp 2105524479 ${host} ${port} typ host tcptype passive`,
     "a=end-of-candidates",

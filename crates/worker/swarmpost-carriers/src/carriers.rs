@@ -127,8 +127,9 @@ impl Shared {
                     let (host, port) = (address.ip().to_canonical().to_string(), address.port());
                     lines.connect(line, way, host, port, &certificates.concat(), certificates.len());
                 }
-                Order::Knock(at) => {
-                    lines.connect(line, "knock", at.ip().to_canonical().to_string(), at.port(), &[], 1)
+                Order::Knock { address, tcp } => {
+                    let way = if tcp { "ring" } else { "knock" };
+                    lines.connect(line, way, address.ip().to_canonical().to_string(), address.port(), &[], 1);
                 }
                 Order::Write { stream, bytes, last, rank } => {
                     lines.write(line, stream as f64, &bytes, last, rank)

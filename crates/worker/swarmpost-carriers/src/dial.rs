@@ -13,12 +13,12 @@ use swarmpost_wire::link::Hello;
 
 use crate::line::{LineId, Order, Orders, Way};
 
-/// Between a relay's addresses.
-const ADDRESS_GAP: Duration = Duration::from_secs(1);
 /// A page cannot see whether a handshake is being answered. This is longer than most take on a thin link.
 const WEB_RTC_AFTER: Duration = Duration::from_secs(3);
 /// The same, once WebTransport has been seen to work.
 const WEB_RTC_AFTER_SUCCESS: Duration = Duration::from_secs(8);
+const WEB_TRANSPORT_TURN: Duration = Duration::from_secs(2);
+const WEB_RTC_TURN: Duration = Duration::from_secs(3);
 /// Longer than WebRTC's six round trips on the worst link.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
@@ -36,6 +36,18 @@ pub(crate) struct Try {
     pub line: LineId,
     pub way: Way,
     pub began: Moment,
+    pub is_heard: bool,
+}
+
+/// When another handshake may begin, given when those began that are still unanswered.
+///
+/// A page cannot see one being answered, and Chromium sends 2 kB a second on each of WebRTC's until it is. A few at once
+/// fill a thin link, and then none ends.
+pub(crate) fn next_turn(way: Way, unanswered: impl Iterator<Item = Moment>) -> Moment {
+    let gap = if way == Way::WebRtc { WEB_RTC_TURN } else { WEB_TRANSPORT_TURN };
+    let (count, last) =
+        unanswered.fold((0, Moment::default()), |(count, last), began| (count + 1, began.max(last)));
+    last + count * gap
 }
 
 impl Dial {
@@ -49,7 +61,7 @@ impl Dial {
         let key = p256::PublicKey::from_sec1_bytes(&[&[key.tag][..], &key.x].concat()).ok()?;
         let key = key.to_sec1_point(false).as_bytes().try_into().ok()?;
         let ways = |way, first| {
-            let waits = [first].into_iter().chain(std::iter::repeat(ADDRESS_GAP));
+            let waits = [first].into_iter().chain(std::iter::repeat(Duration::ZERO));
             waits.zip(addresses).map(move |(wait, &address)| (wait, way, address))
         };
         let head_start = match last {
@@ -62,30 +74,33 @@ impl Dial {
         Some(Self { hello, map_start, key, waiting, began_last: now, tries: Vec::new() })
     }
 
-    /// Begins the ways that are due, and returns when to look again. `None` once none is left to hope for.
-    pub fn advance(
-        &mut self,
-        now: Moment,
-        wall: WallTime,
-        heard_at: Moment,
-        orders: &mut Orders,
-    ) -> Option<Moment> {
-        while let Some((_, way, address)) =
-            self.waiting.pop_front_if(|(wait, ..)| self.tries.is_empty() || now >= self.began_last + *wait)
-        {
-            let days = match way {
-                Way::WebTransport => days_valid_on(day_at(wall.0 / 1000)),
-                Way::WebRtc => TIMELESS_DAY..=TIMELESS_DAY,
-            };
-            let certificates = days.map(|day| certificate(&self.key, day)).collect();
-            let line = orders.begin(Order::Connect { way, address, certificates });
-            self.tries.push(Try { line, way, began: now });
-            self.began_last = now;
-        }
-        let next = match self.waiting.front() {
-            Some(&(wait, ..)) => self.began_last + wait,
-            None => self.began_last.max(heard_at) + SILENCE_MAX,
+    /// When those of its tries by `way` began that have heard nothing.
+    pub fn unanswered(&self, way: Way) -> impl Iterator<Item = Moment> {
+        self.tries.iter().filter(move |it| it.way == way && !it.is_heard).map(|it| it.began)
+    }
+
+    /// The way that begins next, and when it may as far as this dial goes.
+    pub fn next(&self) -> Option<(Way, Moment)> {
+        let &(wait, way, _) = self.waiting.front()?;
+        Some((way, if self.tries.is_empty() { self.began_last } else { self.began_last + wait }))
+    }
+
+    pub fn begin_next(&mut self, now: Moment, wall: WallTime, orders: &mut Orders) {
+        let Some((_, way, address)) = self.waiting.pop_front() else { return };
+        let days = match way {
+            Way::WebTransport => days_valid_on(day_at(wall.0 / 1000)),
+            Way::WebRtc => TIMELESS_DAY..=TIMELESS_DAY,
         };
-        Some(next).filter(|&next| next > now && !self.tries.is_empty())
+        let certificates = days.map(|day| certificate(&self.key, day)).collect();
+        let line = orders.begin(Order::Connect { way, address, certificates });
+        self.tries.push(Try { line, way, began: now, is_heard: false });
+        self.began_last = now;
+    }
+
+    /// When it is given up, once every way has begun.
+    pub fn ends_at(&self, heard_at: Moment) -> Option<Moment> {
+        let end =
+            if self.tries.is_empty() { self.began_last } else { self.began_last.max(heard_at) + SILENCE_MAX };
+        self.waiting.is_empty().then_some(end)
     }
 }

@@ -5,6 +5,7 @@
 
 mod carriers;
 mod dial;
+mod knocks;
 mod line;
 mod links;
 mod wire;

@@ -28,8 +28,13 @@ pub enum Order {
         /// All of one length, in DER.
         certificates: Vec<Vec<u8>>,
     },
-    /// Begins as WebRTC does, and goes no further than [`News::Heard`].
-    Knock(SocketAddr),
+    /// Asks for a [`News::Heard`]: as of a STUN server by UDP, or by beginning as WebRTC does by TCP.
+    Knock {
+        /// Where.
+        address: SocketAddr,
+        /// How.
+        tcp: bool,
+    },
     /// Writes to a stream, which this opens if it is new.
     Write {
         /// The stream.

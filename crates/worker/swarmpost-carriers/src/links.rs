@@ -10,12 +10,11 @@ use swarmpost_map::WebKey;
 use swarmpost_streams::{Command, GuardEvent, Session};
 use swarmpost_wire::link::{LinkId, Obstacle, Rates, Target};
 
-use crate::dial::{Dial, Try};
+use crate::dial::{Dial, Try, next_turn};
+use crate::knocks::Knocks;
 use crate::line::{LineId, News, Order, Orders, Way};
 use crate::wire::Wire;
 
-/// Two round trips, with their queues.
-const KNOCK_WAIT: Duration = Duration::from_secs(8);
 /// A line that fails sooner than this was refused, and did not time out.
 const REFUSED_WITHIN: Duration = Duration::from_secs(3);
 
@@ -23,8 +22,7 @@ const REFUSED_WITHIN: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Links {
     open: BTreeMap<LinkId, Link>,
-    /// Each with the name of its answer, and when it is given up.
-    knocks: BTreeMap<LineId, (LinkId, Moment)>,
+    knocks: Knocks,
     last_way: Option<Way>,
     orders: Orders,
     inputs: Vec<(LinkId, Input)>,
@@ -78,12 +76,11 @@ impl Links {
             }
             // A browser talks only to a key that it knows beforehand.
             Output::Dial { link, .. } => self.inputs.push((link, Input::Closed(Obstacle::NoRoute))),
-            // A page has no small UDP packet, and Chromium delays WebTransport after each handshake that fails.
-            Output::Knock { link, target: Target::Relay { addresses, .. }, .. }
-            | Output::Ring { link, target: Target::Relay { addresses, .. } } => {
-                for address in addresses {
-                    self.knocks.insert(self.orders.begin(Order::Knock(address)), (link, now + KNOCK_WAIT));
-                }
+            Output::Knock { link, target: Target::Relay { addresses, .. }, tcp } => {
+                addresses.into_iter().for_each(|address| self.knocks.add(now, link, address, tcp));
+            }
+            Output::Ring { link, target: Target::Relay { addresses, .. } } => {
+                addresses.into_iter().for_each(|address| self.knocks.add(now, link, address, true));
             }
             Output::Knock { .. } | Output::Ring { .. } => {}
             Output::Open { link, stream, onion } => self.obey(link, Command::Open(stream, onion)),
@@ -97,7 +94,7 @@ impl Links {
 
     /// Takes what the browser says of a line.
     pub fn hear(&mut self, now: Moment, line: LineId, news: News) {
-        if let Some((id, _)) = self.knocks.remove(&line) {
+        if let Some(id) = self.knocks.take(line) {
             self.inputs.extend((news == News::Heard).then_some((id, Input::Echo)));
             return self.orders.give(line, Order::Close);
         }
@@ -125,7 +122,7 @@ impl Links {
                 link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
                 (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
             }
-            State::Dialling(_) => {}
+            State::Dialling(dial) => dial.tries.iter_mut().for_each(|it| it.is_heard |= it.line == line),
             State::Up(session) => {
                 let (mut events, mut told) = (Vec::new(), Vec::new());
                 let taken = session.wire.take(now, news, &mut events);
@@ -140,14 +137,18 @@ impl Links {
 
     /// Returns all that the browser should do now, and when to call this again.
     pub fn orders(&mut self, now: Moment, wall: WallTime) -> (Vec<(LineId, Order)>, Option<Moment>) {
-        for (line, _) in self.knocks.extract_if(.., |_, (_, until)| now >= *until) {
-            self.orders.give(line, Order::Close);
+        let mut times = Vec::new();
+        for id in Vec::from_iter(self.open.keys().copied()) {
+            times.extend(self.begin_ways(now, wall, id));
         }
-        let mut times = Vec::from_iter(self.knocks.values().map(|&(_, until)| until));
+        let dials = Vec::from_iter(self.dials().flat_map(|dial| dial.unanswered(Way::WebRtc)));
+        times.extend(self.knocks.advance(now, &dials, &mut self.orders));
         let mut failed = Vec::new();
         for (&id, link) in &mut self.open {
             let next = match &mut link.state {
-                State::Dialling(dial) => dial.advance(now, wall, link.heard_at, &mut self.orders).map(Some),
+                State::Dialling(dial) => {
+                    Some(dial.ends_at(link.heard_at)).filter(|end| end.is_none_or(|end| now < end))
+                }
                 State::Up(session) => session.wire.send(now, &mut self.orders).ok(),
             };
             match next {
@@ -190,6 +191,30 @@ impl Links {
     /// Bytes sent and received on streams. A page sees no headers, handshakes or retransmissions.
     pub fn bytes(&self) -> (u64, u64) {
         (self.sent_bytes, self.received_bytes)
+    }
+
+    fn dials(&self) -> impl Iterator<Item = &Dial> {
+        self.open
+            .values()
+            .filter_map(|link| if let State::Dialling(dial) = &link.state { Some(dial) } else { None })
+    }
+
+    /// Begins those of a dial's ways that are due, and returns when the next is.
+    fn begin_ways(&mut self, now: Moment, wall: WallTime, id: LinkId) -> Option<Moment> {
+        while let State::Dialling(dial) = &self.open[&id].state {
+            let (way, due) = dial.next()?;
+            // A text does not wait for a read guard, unless their handshakes would get in each other's way.
+            let rivals =
+                self.dials().filter(|other| way == Way::WebRtc || other.hello.duty == dial.hello.duty);
+            let due = due.max(next_turn(way, rivals.flat_map(|other| other.unanswered(way))));
+            if now < due {
+                return Some(due);
+            }
+            if let State::Dialling(dial) = &mut self.open.get_mut(&id)?.state {
+                dial.begin_next(now, wall, &mut self.orders);
+            }
+        }
+        None
     }
 
     fn obey(&mut self, id: LinkId, command: Command) {

@@ -10,7 +10,6 @@ mod enclosed;
 mod exif_fields;
 mod formats;
 mod former_photo;
-mod guard;
 mod jpeg;
 mod lepton;
 mod location;
@@ -34,3 +33,4 @@ pub use pixels::PhotoError;
 pub use preview::{PREVIEW_BYTES_MAX, is_preview, preview};
 #[cfg(target_family = "wasm")]
 pub use slow::link_slow_codecs;
+use swarmpost_base::panics as guard;

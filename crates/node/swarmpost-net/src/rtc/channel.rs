@@ -21,7 +21,7 @@ use swarmpost_link::WebIdentity;
 use crate::violation;
 
 /// Every guard's, and no secret. ICE demands one.
-const ICE_PASSWORD: &[u8] = b"0000000000000000000000";
+pub const ICE_PASSWORD: &[u8] = b"0000000000000000000000";
 /// No browser sends a longer one.
 const PACKET_BYTES_MAX: usize = 2048;
 const LENGTH_BYTES: usize = 2;
@@ -244,12 +244,12 @@ impl Channel {
     }
 }
 
-fn frame(packet: &[u8], bytes: &mut BytesMut) {
+pub fn frame(packet: &[u8], bytes: &mut BytesMut) {
     bytes.put_u16(packet.len() as u16);
     bytes.put_slice(packet);
 }
 
-fn sha1_hmac(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
+pub fn sha1_hmac(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
     let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, key), &parts.concat());
     tag.as_ref().try_into().expect("SHA-1 gives 20 bytes")
 }

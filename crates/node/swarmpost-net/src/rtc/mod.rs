@@ -1,6 +1,7 @@
 //! A browser's WebRTC data channel over TCP, as a stream of bytes. It then carries slices, as TLS does.
 
 mod channel;
+mod rehearsal;
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::frame;
 use channel::Channel;
 pub use channel::Settings;
+pub use rehearsal::{ChannelStep, rehearse_channel};
 
 /// The high byte of the length of a browser's first packet. TLS begins with 22.
 pub const FIRST_BYTE: u8 = 0;
@@ -24,6 +26,22 @@ const WAITING_BYTES_MAX: usize = 32 * 1024;
 const READ_BYTES: usize = 4096;
 /// The most reads in one pass, so that one link cannot hold up the thread.
 const READS_MAX: usize = 16;
+
+/// A page can send no small UDP packet but a request to a STUN server. The answer names a fixed address, so that it serves
+/// nobody else, and is at most 12 bytes longer.
+pub fn answer_knock(datagram: &[u8]) -> Option<Vec<u8>> {
+    const COOKIE: &[u8] = b"\x21\x12\xa4\x42";
+    // XOR-MAPPED-ADDRESS of 192.0.2.1, port 9.
+    const ADDRESS: &[u8] = b"\x00\x20\x00\x08\x00\x01\x21\x1b\xe1\x12\xa6\x43";
+    let (&[0, 1, 0, length, ref name @ ..], rest) = datagram.split_first_chunk::<20>()? else { return None };
+    (name.starts_with(COOKIE) && rest.len() == usize::from(length))
+        .then(|| [b"\x01\x01\x00\x0c", &name[..], ADDRESS].concat())
+}
+
+/// Anyone can reach these parsers, so a panic in one must cost only its link.
+fn contained(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    swarmpost_base::panics::guarded(work).unwrap_or_else(|| Err(io::ErrorKind::InvalidData.into()))
+}
 
 pub struct RtcStream<S> {
     socket: S,
@@ -42,7 +60,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RtcStream<S> {
     /// Moves packets both ways, since either direction waits for acknowledgments from the other.
     fn advance(&mut self, cx: &mut Context<'_>) {
         if self.failure.is_none() {
-            self.failure = self.try_advance(cx).err().map(|error| error.kind());
+            self.failure = contained(|| self.try_advance(cx)).err().map(|error| error.kind());
         }
     }
 
@@ -112,7 +130,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for RtcStream<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for RtcStream<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.as_mut().poll_flush(cx))?;
-        Poll::Ready(self.channel.write(Instant::now().into_std(), bytes).map(|()| bytes.len()))
+        Poll::Ready(contained(|| self.channel.write(Instant::now().into_std(), bytes)).map(|()| bytes.len()))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -129,5 +147,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for RtcStream<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_binding_request_is_a_knock() {
+        let request = *b"\x00\x01\x00\x00\x21\x12\xa4\x42twelve bytes";
+        let answer = answer_knock(&request).unwrap();
+        assert_eq!((answer.len(), &answer[4..20]), (32, &request[4..]));
+        for place in 0..8 {
+            let mut other = request;
+            other[place] ^= 1;
+            assert_eq!(answer_knock(&other), None);
+        }
+        assert_eq!(
+            [&request[..19], &[&request[..], &[0]].concat(), &answer].map(answer_knock),
+            [None, None, None]
+        );
     }
 }

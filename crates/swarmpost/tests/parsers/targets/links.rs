@@ -7,12 +7,12 @@ use swarmpost_base::{NodeId, codec};
 use swarmpost_link::GuardEvent;
 use swarmpost_link::testing::read_as_worker;
 use swarmpost_map::{Duty, Pass};
-use swarmpost_net::read_as_guard;
+use swarmpost_net::{ChannelStep, read_as_guard, rehearse_channel};
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Down, Hello, Notice, Onion, Priority, Route, StreamId};
 use tokio::runtime::{Builder, Runtime};
 
-use super::Target;
+use super::{Target, script, steps};
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
@@ -64,5 +64,26 @@ impl Target for LinkFrames {
         assert!(at_guard.iter().enumerate().all(|(place, event)| is_hello(event) == (place == 0)));
         assert!(!at_worker.iter().any(|event| matches!(event, GuardEvent::Down(StreamId(1..), _))));
         at_guard.len() > 1 || at_worker.len() > 1
+    }
+}
+
+/// STUN, DTLS and SCTP beneath a browser's slices.
+pub struct DataChannels;
+
+impl Target for DataChannels {
+    fn samples() -> Vec<Vec<u8>> {
+        use ChannelStep::{DamagePacket, DamageSctp, Exchange, Reply, Send, Wait};
+        // Damage by zeros is none, until the sample is itself damaged.
+        let exchange = || [DamagePacket(13, vec![0; 8]), DamageSctp(12, vec![0; 16]), Exchange];
+        let talk = [Send(3000), Reply(4096), Wait(250), Send(10), Reply(4096), Wait(250)];
+        let handshake = std::iter::repeat_with(exchange).take(5).flatten();
+        let steps = handshake.chain(talk.into_iter().flat_map(|step| [step].into_iter().chain(exchange())));
+        let script = script(&Vec::from_iter(steps));
+        [0, 1].map(|version| [&[version][..], &script].concat()).into()
+    }
+
+    fn run(input: &[u8]) -> bool {
+        let Some((version, input)) = input.split_first() else { return false };
+        rehearse_channel(version & 1 == 1, steps(input).0).is_ok_and(|moved| moved == (3010, 8192))
     }
 }

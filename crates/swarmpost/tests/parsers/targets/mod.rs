@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 
 pub use device::{Envelopes, GroupNotices, Identities};
-pub use links::LinkFrames;
+pub use links::{DataChannels, LinkFrames};
 pub use maps::{Invites, MapUpdates, NetworkFiles};
 pub use network::{DirectoryCalls, MemberMessages, PeerFrames, Requests};
 pub use onions::{OnionLayers, ReplyStreams};

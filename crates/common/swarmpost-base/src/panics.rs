@@ -1,4 +1,4 @@
-//! A panic in a codec costs one message. Any other still ends the program.
+//! A panic in a codec costs one message, or one link. Any other still ends the program.
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
@@ -8,7 +8,7 @@ thread_local! {
 }
 
 /// Runs a codec on this thread, and gives `None` if it panics.
-pub(crate) fn guarded<T>(work: impl FnOnce() -> T) -> Option<T> {
+pub fn guarded<T>(work: impl FnOnce() -> T) -> Option<T> {
     let outer = IS_IN_CODEC.replace(true);
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     IS_IN_CODEC.set(outer);

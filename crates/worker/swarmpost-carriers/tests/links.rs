@@ -1,0 +1,150 @@
+//! The links' decisions, with the browser played by hand. `browser/checks.py` has real ones.
+
+use std::time::Duration;
+
+use swarmpost_base::{Moment, SigningKey, WallTime};
+use swarmpost_carriers::{LineId, Links, News, Order, Way};
+use swarmpost_engine::{Input, Output};
+use swarmpost_link::WebIdentity;
+use swarmpost_map::{Duty, Pass};
+use swarmpost_streams::certificate::certificate;
+use swarmpost_wire::link::{Hello, LinkId, Obstacle, Target};
+
+const DAY_MS: u64 = 86_400_000;
+const TODAY: u16 = 21_000;
+
+fn guard(seed: u8) -> WebIdentity {
+    WebIdentity::new(&SigningKey::from_seed([seed; 32]))
+}
+
+fn at(seconds: u64) -> Moment {
+    Moment::default() + Duration::from_secs(seconds)
+}
+
+fn dial(links: &mut Links, now: Moment, seed: u8) {
+    let key = SigningKey::from_seed([seed; 32]).public();
+    let output = Output::Dial {
+        link: LinkId(now.0),
+        target: Target::Relay { key, addresses: vec![([192, 0, 2, 1], 443).into()] },
+        hello: Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: None },
+        twice: false,
+        tcp: false,
+        map_start: Default::default(),
+    };
+    links.act(now, output, |_| Some(guard(seed).public()));
+}
+
+fn orders(links: &mut Links, now: Moment) -> Vec<(LineId, Order)> {
+    links.orders(now, WallTime(u64::from(TODAY) * DAY_MS + 1)).0
+}
+
+fn ways(links: &mut Links, now: Moment) -> Vec<Way> {
+    let way = |(_, order)| if let Order::Connect { way, .. } = order { Some(way) } else { None };
+    orders(links, now).into_iter().filter_map(way).collect()
+}
+
+fn obstacle(links: &mut Links) -> Option<Obstacle> {
+    let closed = |(_, input)| if let Input::Closed(obstacle) = input { Some(obstacle) } else { None };
+    links.inputs(at(0)).into_iter().find_map(closed)
+}
+
+#[test]
+fn the_key_in_the_map_gives_the_certificate_of_a_guard_whose_clock_is_up_to_a_week_off() {
+    // Points of both parities.
+    for seed in 0..8 {
+        let mut links = Links::default();
+        dial(&mut links, at(0), seed);
+        let [(_, Order::Connect { certificates, .. })] = &orders(&mut links, at(0))[..] else { panic!() };
+        assert_eq!(
+            *certificates,
+            Vec::from_iter((TODAY - 7..=TODAY + 6).map(|day| certificate(&guard(seed).point, day)))
+        );
+    }
+}
+
+#[test]
+fn any_date_gives_certificates_of_one_length() {
+    for wall in [0, DAY_MS * 30_000, u64::MAX] {
+        let mut links = Links::default();
+        dial(&mut links, at(0), 1);
+        let [(_, Order::Connect { certificates, .. })] = &links.orders(at(0), WallTime(wall)).0[..] else {
+            panic!()
+        };
+        assert!(certificates.iter().all(|it| it.len() == 3 + usize::from(it[2])));
+    }
+}
+
+#[test]
+fn webrtc_follows_a_silent_or_failed_webtransport_and_next_time_does_not_wait() {
+    let mut links = Links::default();
+    dial(&mut links, at(0), 1);
+    assert_eq!(
+        [0, 2, 3].map(|second| ways(&mut links, at(second))),
+        [vec![Way::WebTransport], vec![], vec![Way::WebRtc]]
+    );
+    links.hear(at(4), 2, News::Up);
+    assert!(matches!(orders(&mut links, at(4))[..], [(1, Order::Close), (2, Order::Write { .. })]));
+    dial(&mut links, at(5), 1);
+    assert_eq!(ways(&mut links, at(5)), [Way::WebTransport, Way::WebRtc]);
+
+    let mut links = Links::default();
+    dial(&mut links, at(0), 1);
+    orders(&mut links, at(0));
+    links.hear(at(0), 1, News::Closed);
+    assert_eq!(ways(&mut links, at(0)), [Way::WebRtc]);
+}
+
+#[test]
+fn a_dial_that_hears_nothing_ends_and_leaves_no_line_open() {
+    let mut links = Links::default();
+    dial(&mut links, at(0), 1);
+    assert_eq!([0, 3, 32].map(|second| orders(&mut links, at(second)).len()), [1, 1, 0]);
+    assert_eq!(obstacle(&mut links), None);
+    assert_eq!(orders(&mut links, at(33)), [(1, Order::Close), (2, Order::Close)]);
+    assert_eq!(obstacle(&mut links), Some(Obstacle::Silence));
+}
+
+#[test]
+fn a_frame_over_its_limit_ends_the_link_by_either_way() {
+    for line in [1, 2] {
+        let mut links = Links::default();
+        dial(&mut links, at(0), 1);
+        [0, 3].iter().for_each(|&second| drop(orders(&mut links, at(second))));
+        links.hear(at(3), line, News::Up);
+        links.hear(at(3), line, News::Data(0, vec![0xff, 0xff, 0xff, 0x7f, 0].into()));
+        assert_eq!(obstacle(&mut links), Some(Obstacle::HungUp));
+        assert!(orders(&mut links, at(3)).contains(&(line, Order::Close)));
+    }
+}
+
+#[test]
+fn unanswered_handshakes_take_ever_longer_turns_and_knocks_by_tcp_wait_for_them() {
+    let mut links = Links::default();
+    for number in 0..6 {
+        dial(&mut links, Moment(number), 1);
+    }
+    let target = Target::Relay {
+        key: SigningKey::from_seed([1; 32]).public(),
+        addresses: vec![([192, 0, 2, 2], 1).into()],
+    };
+    let (mut begun, mut knocked) = (Vec::new(), Vec::new());
+    for second in 1..30 {
+        if second == 5 {
+            for tcp in [false, true, false, true] {
+                links.act(
+                    at(second),
+                    Output::Knock { link: LinkId(99), target: target.clone(), tcp },
+                    |_| None,
+                );
+            }
+        }
+        for (_, order) in orders(&mut links, at(second)) {
+            match order {
+                Order::Connect { way: Way::WebRtc, .. } => begun.push(second),
+                Order::Knock { tcp, .. } => knocked.push(tcp),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!((begun, knocked), (vec![4, 7, 13, 22], vec![false]));
+}
