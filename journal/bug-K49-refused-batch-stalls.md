@@ -11,6 +11,8 @@ Status: fixed
 
 In the simulator, which has no CPU to wait for, 2,585 were still queued after a minute, and 205 unknown.
 
+0.4.0 has the same limit and the same rules, so by its code it has the bug. One run of it at a load average of 40 was too slow to show it: 4,199 were refused in 41 s.
+
 **Fix.** Push-back holds all of the link's work at [one obstacle](obstacles.md), and a head's first three are no repeats. The pushed-back onion is offered again unchanged. A member opens each route only once, so its refusal covers the guard's copy too.
 Keeping under the guard's limit at the worker was not chosen: a guard also pushes back when others have filled it.
 

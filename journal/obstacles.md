@@ -24,6 +24,17 @@ Kilobytes in the hour after the first minute, from `floods.rs` in the simulator.
 The obstacles and the watch were built together, so the obstacles' own gain in bytes is not known. By arithmetic it is none for one follower: a probe every 3.9 s costs what a round did.
 They show in a unit test, where 200 pieces of work cost under 40 more tries in an hour than one does.
 
+The catch-up is as it was. These are p99 in seconds, before and after, from `rehearse` on eight seeds of 25 workers. Each rests on two workers, or on one send in the last three rows.
+
+| | newest 50 | everything | a send meanwhile |
+|---|---|---|---|
+| `geo` | 5.4, 5.5 | 27.4, 27.9 | 5.0, 5.6 |
+| `edge` | 7.6, 6.6 | 52.0, 50.7 | 6.9, 6.6 |
+| `crowded-cell` | 26.7, 25.9 | 79.6, 80.9 | 13.3, 12.8 |
+| `flapping` | 23.8, 21.9 | 91.0, 72.5 | 22.2, 24.1 |
+| `throttled` | 13.4, 12.2 | 66.3, 63.4 | 14.6, 11.8 |
+| `awful` | 27.1, 21.1 | 44.7, 45.5 | 25.5, 18.4 |
+
 ## How a follower learns that an outage is over
 
 | option | outcome |
