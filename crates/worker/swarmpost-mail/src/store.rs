@@ -87,7 +87,16 @@ impl Store {
         random: &mut Random,
     ) -> Result<Self> {
         let store = Self { disk: Some(disk), ..Self::around(connection, identity, random)? };
+        let before = store.own_version();
         store.database.migrate()?;
+        let is_upgraded = |tx: &Tx| {
+            let groups = tx.groups();
+            Ok::<_, Error>(tx.setting(DERIVED)?.is_some() && groups.has_decisions()? && groups.has_account()?)
+        };
+        // Unless an upgrade was cut short, damage has hidden the sign of one, and must not be written over.
+        if store.own_version() == before && !store.read(WallTime(0), is_upgraded)? {
+            store.read(WallTime(0), |tx| tx.check_integrity())?;
+        }
         if store.read(WallTime(0), |tx| tx.setting(DERIVED))?.is_none() {
             store.write(WallTime(0), |tx| tx.derive())?;
         }

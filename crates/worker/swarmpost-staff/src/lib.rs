@@ -13,6 +13,7 @@ pub use book::{BookKey, Registry};
 pub use code::Code;
 pub use entry::{Details, Entry, Holder};
 pub use moves::Moves;
+pub use swarmpost_group::Secret;
 
 /// The most people in one spreadsheet. With the registrar, they fill the all-staff list.
 pub const STAFF_MAX: usize = swarmpost_group::MEMBERS_MAX - 1;

@@ -29,6 +29,8 @@ pub struct Overview {
     pub obstacle: Option<String>,
     /// Whether that is the invite.
     pub needs_invite: bool,
+    /// Where the device stands with its mailbox and its organisation.
+    pub standing: super::Standing,
     /// What is queued, waiting and used.
     pub progress: Progress,
     /// The latest first.
@@ -64,6 +66,7 @@ controls!(
                 online,
                 needs_invite: matches!(health, Some(Error::BadPass)),
                 obstacle: health.map(|error| format!("Mail has stopped: {error}")).or(crowded),
+                standing: super::Standing::of(tx)?,
                 progress: tx.progress()?,
                 conversations: tx.conversations()?,
                 unqueued: tx.unqueued()?.into_iter().map(addressed).collect::<Result<_>>()?,

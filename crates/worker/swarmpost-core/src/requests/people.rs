@@ -49,7 +49,7 @@ pub struct Person {
     pub key: Address,
     /// Their address, as it is shown.
     pub address: String,
-    /// Their name, if they are a contact.
+    /// Their name, if they are a contact or a colleague.
     pub name: Option<String>,
 }
 
@@ -90,6 +90,11 @@ commands!(
     /// Names a person, or renames them.
     fn AddContact(tx: &Tx, name: String, person: String) -> Result<Address> {
         tx.resolve_person(&person).and_then(|key| tx.add_contact(&name, &key).map(|()| key))
+    }
+
+    /// Lists a colleague among the conversations, before anything has been said.
+    fn OpenConversation(tx: &Tx, person: String) -> Result<Address> {
+        tx.resolve_person(&person).and_then(|key| tx.note_written_to(&key).map(|()| key))
     }
 
     /// Forgets a person's name, and keeps their messages.

@@ -22,16 +22,22 @@ pub struct Standing {
     pub holds_phrase: bool,
 }
 
-queries!(
-    /// Where this device stands with its mailbox and its organisation.
-    fn GetStanding(tx: &Tx) -> Result<Standing> {
-        Ok(Standing {
+impl Standing {
+    pub(super) fn of(tx: &Tx) -> Result<Self> {
+        Ok(Self {
             enrolment: tx.enrolment()?,
             access: tx.access()?,
             lock_open: tx.is_lock_open()?,
             phrase_pinned: tx.is_phrase_pinned()?,
             holds_phrase: tx.identity().account().is_some(),
         })
+    }
+}
+
+queries!(
+    /// Where this device stands with its mailbox and its organisation.
+    fn GetStanding(tx: &Tx) -> Result<Standing> {
+        Standing::of(tx)
     }
 
     /// The first `limit` of the organisation's people in whose name, ID or office each word of `search` occurs.

@@ -102,7 +102,7 @@ impl Tx<'_> {
     }
 
     /// Somebody whom the worker has written to is no stranger.
-    pub(crate) fn note_written_to(&self, person: &Address) -> Result<()> {
+    pub fn note_written_to(&self, person: &Address) -> Result<()> {
         match self.about(&person.0)?.unwrap_or_default() {
             about if about.written_to || about.group.is_some() => Ok(()),
             about => self.put_about(&person.0, &About { written_to: true, ..about }),

@@ -5,6 +5,10 @@ use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys,
 use swarmpost_wire::mail::{Item, Op, Request};
 use swarmpost_wire::record::RecordId;
 
+use swarmpost_envelope::Account;
+use swarmpost_staff::{Code, Registry};
+use swarmpost_wire::lock::Lock;
+
 use super::Route;
 use crate::{Result, Tx};
 
@@ -90,4 +94,13 @@ pub fn list_mailbox(me: &swarmpost_envelope::DeviceKeys) -> MailboxId {
 /// Names a person on this device alone.
 pub fn add_unlisted_contact(tx: &Tx, name: String, person: &Address) -> Result<()> {
     tx.set_name(&person.0, Some(name))
+}
+
+/// Has a registrar hear a request to enrol from somebody who has no device, under the first invite of `id`.
+pub fn hear_request(tx: &Tx, from: &Account, id: &str) -> Result<()> {
+    let (keys, rescue) = (from.device_keys(), from.rescue_keys());
+    let code = Code::new(tx.identity(), &Registry::of(tx.identity()), id, 0);
+    let lock = Lock::pinned(keys.signing_key(), rescue.address().0);
+    let lock = lock.employed(&keys.mailbox(), rescue.signing_key(), code.organisation);
+    tx.staff().hear(keys.address(), super::staff::Notice::Enrol((code, lock).into()))
 }
