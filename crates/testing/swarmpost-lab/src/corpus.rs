@@ -101,7 +101,9 @@ impl Corpus {
             Content::Random(bytes) => {
                 (bytes.len(), Packed::new(&Message { data: bytes.into(), ..Message::default() })?)
             }
-            Content::Text(text) => (text.len(), Packed::new(&Message::text(text))?),
+            Content::Text(text) => {
+                (text.len(), Packed::new(&Message { urgent: send.is_urgent, ..Message::text(text) })?)
+            }
             Content::File(file) | Content::Photo(file) => {
                 (file.data.len(), self.prepared[&(send.body == Body::Photo, file.name.clone())].clone())
             }

@@ -21,14 +21,23 @@ pub struct PlannedSend {
     pub bytes: usize,
     /// Unique to the message. Its body is made from it.
     pub tag: [u8; 16],
+    /// Only a text is ever marked so.
+    pub is_urgent: bool,
     /// How long after its acknowledgment it is sent again.
     pub resend_after: Option<f64>,
 }
 
+/// A body, its size, and the share of such messages that is urgent.
+type Kind = (Body, Size, f64);
+
 impl PlannedSend {
-    fn new(due: f64, to: Mailbox, (body, size): (Body, Size), resend: f64, random: &mut Random) -> Self {
+    fn new(due: f64, to: Mailbox, (body, size, urgent): Kind, resend: f64, random: &mut Random) -> Self {
         let resend_after = random.random_bool(resend).then(|| RESEND_SECONDS_MAX * random.random::<f64>());
-        Self { due, to, body, size, bytes: size.draw(random), tag: random.random(), resend_after }
+        let (bytes, tag): (_, [u8; 16]) = (size.draw(random), random.random());
+        // It takes no draw of its own, so that marking some mail changes nothing else in a run.
+        let is_urgent =
+            body == Body::Text && f64::from(u16::from_le_bytes([tag[14], tag[15]])) < urgent * 65536.0;
+        Self { due, to, body, size, bytes, tag, is_urgent, resend_after }
     }
 }
 
@@ -81,7 +90,7 @@ impl Plan {
                 PlannedSend::new(
                     due,
                     Mailbox::Group(group),
-                    (planned.spec.body, planned.spec.bytes),
+                    (planned.spec.body, planned.spec.bytes, planned.spec.urgent),
                     people.class(writer).resend,
                     random,
                 ),
@@ -109,7 +118,7 @@ impl Plan {
                 Mailbox::Worker(_) => draw_size(&self.scenario.traffic.sizes, &mut random),
                 Mailbox::Group(group) => {
                     let spec = self.population.groups[group].spec;
-                    (spec.body, spec.bytes)
+                    (spec.body, spec.bytes, spec.urgent)
                 }
             };
             PlannedSend::new(0.0, mailbox, size, 0.0, &mut random)
@@ -148,7 +157,7 @@ impl Population {
     }
 }
 
-fn draw_size(sizes: &[WeightedSize], random: &mut Random) -> (Body, Size) {
+fn draw_size(sizes: &[WeightedSize], random: &mut Random) -> Kind {
     let size = sizes.choose_weighted(random, |size| size.weight).expect("the weights were validated");
-    (size.body, size.bytes)
+    (size.body, size.bytes, size.urgent)
 }

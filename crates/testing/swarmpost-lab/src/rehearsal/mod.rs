@@ -36,6 +36,15 @@ pub struct Arguments {
     /// Leave out the scenario's faults and hop failures
     #[arg(long)]
     calm: bool,
+    /// Each worker wakes with a text in its outbox
+    #[arg(long)]
+    outbox: bool,
+    /// Once it has caught up, each worker sends this many texts, 8 s apart
+    #[arg(long, default_value_t = 0)]
+    lone_sends: u32,
+    /// Each worker has a second device, and wakes by a `fetch`, which waits for its list
+    #[arg(long)]
+    sibling: bool,
     /// How many networks run at once
     #[arg(long, default_value = "4")]
     jobs: NonZero<usize>,

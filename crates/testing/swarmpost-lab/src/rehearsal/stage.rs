@@ -7,8 +7,8 @@ use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use swarmpost_base::{MessageId, PublicKey, ShardId};
-use swarmpost_client::{Event, Receive, State};
+use swarmpost_base::{MessageId, PublicKey, Random, ShardId};
+use swarmpost_client::{Address, Event, Identity, Message, Receive, State};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_radio::Direction;
 use swarmpost_sim::{Layout, Worker, World};
@@ -16,7 +16,7 @@ use swarmpost_wire::peer::{Forward, PeerFrame};
 
 use super::{
     Arguments,
-    watch::{Figures, Watch},
+    watch::{Backlog, Figure, Figures, Watch},
 };
 use crate::{
     corpus::Corpus,
@@ -44,6 +44,8 @@ pub struct Stage<'a> {
     owner: Worker,
     writer: Worker,
     groups: Vec<(usize, PublicKey)>,
+    /// Apart from the world's, so that two builds meet the same links and faults.
+    fate: Random,
 }
 
 /// Something that is due.
@@ -70,11 +72,12 @@ impl<'a> Stage<'a> {
         let mut world = World::new(plan.seed.0, layout);
         world.allow_groups();
         world.trust_disks();
+        let mut fate = plan.seed.random("rehearsal", class);
         let (model, owner, writer) =
-            (world.random().random_range(peers.clone()), world.add_worker(), world.add_worker());
+            (fate.random_range(peers.clone()), world.add_worker(), world.add_worker());
         world.set_receive(writer, Receive::Manual);
         let mut stage =
-            Self { plan, corpus, arguments, world, peers, model, owner, writer, groups: Vec::new() };
+            Self { plan, corpus, arguments, world, peers, model, owner, writer, groups: Vec::new(), fate };
         stage.found_groups()?;
         Ok(stage)
     }
@@ -90,6 +93,14 @@ impl<'a> Stage<'a> {
         }
         world.sync(&[*writer]);
         world.sync(&[*writer, *owner]);
+        if self.arguments.sibling {
+            let sibling = world.restore_from_phrase(*owner);
+            world.sync(&[sibling]);
+            world.set_online(sibling, false);
+            world.command(*owner, |tx| tx.groups().read_list_again())?;
+            world.sync(&[*owner]);
+            ensure!(world.look(*owner, |tx| tx.has_other_devices()), "the second device went unnoticed");
+        }
         world.run(Duration::from_secs(30));
         world.set_online(*owner, false);
         Ok(())
@@ -100,8 +111,23 @@ impl<'a> Stage<'a> {
         Ok((self.world.command(from, |tx| tx.entry(tx.post_packed(&to, packed, None)?))?.id, bytes))
     }
 
-    /// Returns what waits in the worker's own mailbox, in order, then all that waits, and its size as it was written.
-    fn load_backlog(&mut self) -> Result<(Vec<MessageId>, BTreeSet<MessageId>, usize)> {
+    /// Somebody in another swarm, as nearly everybody is in a real fleet. A send to one's own is put off on waking.
+    fn far_address(&self) -> Address {
+        let (map, mut random) = (&self.world.network().map, Random::seed_from_u64(0));
+        let swarm = |address: &Address| map.placement(map.shard_of(&address.mailbox())).swarm;
+        let own = swarm(&self.world.address(self.owner));
+        let mut all = std::iter::repeat_with(|| Identity::generate(&mut random).address()).take(64);
+        all.find(|address| swarm(address) != own).expect("there are two swarms")
+    }
+
+    fn write_text(&mut self, from: Worker) -> Result<MessageId> {
+        let (to, text) =
+            (self.far_address().0, Message::text("The bridge at the north crossing is open again."));
+        Ok(self.world.command(from, |tx| tx.entry(tx.post(&to, text, None)?))?.id)
+    }
+
+    /// Also returns its size as it was written.
+    fn load_backlog(&mut self) -> Result<(Backlog, usize)> {
         let (plan, own) = (self.plan, self.world.address(self.owner).0);
         let texts =
             plan.backlog(Mailbox::Worker(self.model)).take(self.arguments.backlog.unwrap_or(usize::MAX));
@@ -110,12 +136,14 @@ impl<'a> Stage<'a> {
             .iter()
             .flat_map(|&(group, key)| plan.backlog(Mailbox::Group(group)).map(move |send| (key, send)));
         let mut backlog = Vec::from_iter(texts.map(|send| (own, send)).chain(posts));
-        backlog.shuffle(self.world.random());
-        let (mut waiting, mut bytes) = (BTreeSet::new(), 0);
+        backlog.shuffle(&mut self.fate);
+        let (mut waiting, mut urgent, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
         for batch in backlog.chunks(BATCH_MESSAGES) {
             for (to, send) in batch {
                 let (id, size) = self.write(self.writer, *to, send)?;
                 waiting.insert(id);
+                let figure = if *to == own { Figure::UrgentText } else { Figure::UrgentPost };
+                urgent.extend(send.is_urgent.then_some((id, figure)));
                 bytes += size;
             }
             let deadline = self.world.time() + LOAD_TIME_MAX;
@@ -129,35 +157,36 @@ impl<'a> Stage<'a> {
             Event::Outcome { id, mailbox: to, state: State::Saved, .. } if *to == mailbox => Some(*id),
             _ => None,
         });
-        Ok((saved.filter(|id| waiting.contains(id)).collect(), waiting, bytes))
+        Ok((Backlog { own: saved.filter(|id| waiting.contains(id)).collect(), all: waiting, urgent }, bytes))
     }
 
     pub fn play(mut self) -> Result<Figures> {
-        let (own, waiting, bytes) = self.load_backlog()?;
+        let (backlog, bytes) = self.load_backlog()?;
         let class = self.plan.population.class(self.model);
         let home = self.world.back_up_new_device(self.owner);
         let workers = Vec::from_iter((0..self.arguments.workers).map(|_| self.world.restore_home(&home)));
         let failure = if self.arguments.calm { 0.0 } else { self.plan.scenario.fleet.hop_failure };
-        let mut random = self.world.random().fork();
+        let mut random = self.fate.fork();
         self.world.filter_frames(move |_, _, frame| {
             let is_request =
                 matches!(frame, PeerFrame::Forward(_, Forward::Open { .. } | Forward::OpenSend { .. }));
             !is_request || !random.random_bool(failure)
         });
         for &worker in &workers {
-            let mut random = self.world.random().fork();
+            let mut random = self.fate.fork();
             self.world.set_profile(worker, class.link);
             self.world.link_of(worker).block_udp(Direction::Up, !class.udp);
             self.world.filter_onions(worker, move |_, _| !random.random_bool(failure));
             let receive = match class.receive {
-                scenario::Receive::Poll(gap) => Receive::Poll(seconds(gap.draw(self.world.random()))),
+                scenario::Receive::Poll(gap) => Receive::Poll(seconds(gap.draw(&mut self.fate))),
                 _ => Receive::Push,
             };
             self.world.set_receive(worker, receive);
         }
         let floor = class.link.seconds_to_download(bytes) + 2.0 * class.link.rtt.low + 0.5;
         let is_push = class.receive == scenario::Receive::Push;
-        let mut watch = Watch::new(self.plan.seed.0, &self.world, self.writer, &own, waiting, floor);
+        let mut watch =
+            Watch::new(self.plan.seed.0, &self.world, self.writer, backlog, floor, self.arguments.lone_sends);
         let (mut cues, start, mut woken) = (self.cues(), self.world.time(), 0);
         while (woken < workers.len() || !watch.is_over())
             && self.world.time() < start + seconds(self.arguments.seconds)
@@ -166,8 +195,15 @@ impl<'a> Stage<'a> {
             while let Some((_, cue)) = cues.pop_if(|(due, _)| *due <= now) {
                 match cue {
                     Cue::Wake(place) => {
-                        self.world.set_online(workers[place], true);
                         watch.note_wake(place, workers[place], self.world.time());
+                        if self.arguments.outbox {
+                            let id = self.write_text(workers[place])?;
+                            watch.note_send(place, id, 0, self.world.time(), Figure::FirstSend);
+                        }
+                        self.world.set_online(workers[place], true);
+                        if self.arguments.sibling {
+                            self.world.with_engine(workers[place], |engine, now| engine.fetch(now.moment));
+                        }
                         woken += 1;
                     }
                     Cue::Live(to, send) => {
@@ -175,13 +211,16 @@ impl<'a> Stage<'a> {
                         watch.note_live(id, bytes, is_push);
                     }
                     Cue::Send(place, send) if watch.is_catching_up(place) => {
-                        let (id, bytes) =
-                            self.write(workers[place], self.world.address(self.writer).0, &send)?;
-                        watch.note_send(place, id, bytes, self.world.time());
+                        let (id, bytes) = self.write(workers[place], self.far_address().0, &send)?;
+                        watch.note_send(place, id, bytes, self.world.time(), Figure::SendMeanwhile);
                     }
                     Cue::Send(..) => {}
                     Cue::Strike(strike) => self.strike(strike),
                 }
+            }
+            while let Some(place) = watch.take_lone_turn(self.world.time()) {
+                let id = self.write_text(workers[place])?;
+                watch.note_send(place, id, 0, self.world.time(), Figure::LoneSend);
             }
             self.world.run(LOOK_GAP);
             watch.look(&mut self.world);
@@ -195,7 +234,7 @@ impl<'a> Stage<'a> {
         let wake_at = plan.population.class(self.model).wake_at.map_or(0.0, |at| at.low);
         let mut cues = Vec::new();
         for (place, peer) in (0..self.arguments.workers).zip(self.peers.clone().cycle()) {
-            cues.push((self.world.random().random::<f64>(), Cue::Wake(place)));
+            cues.push((self.fate.random::<f64>(), Cue::Wake(place)));
             cues.extend(
                 plan.sends(peer).into_iter().map(|send| (send.due - wake_at, Cue::Send(place, send))),
             );
@@ -231,7 +270,7 @@ impl<'a> Stage<'a> {
             _ => return,
         };
         let places = Vec::from_iter(0..among.max(nodes.len()));
-        let struck = Vec::from_iter(places.sample(world.random(), strike.count.of(places.len())));
+        let struck = Vec::from_iter(places.sample(&mut self.fate, strike.count.of(places.len())));
         for &node in struck.into_iter().filter_map(|&place| nodes.get(place)) {
             match strike.action {
                 FaultAction::Kill => world.kill(node),

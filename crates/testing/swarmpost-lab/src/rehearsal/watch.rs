@@ -10,20 +10,28 @@ use swarmpost_base::MessageId;
 use swarmpost_client::{Event, State};
 use swarmpost_sim::{Worker, World};
 
+const LONE_SEND_GAP: Duration = Duration::from_secs(8);
 const NEWEST: usize = 50;
 /// Larger messages do not count in the waits.
 const SMALL_BYTES_MAX: usize = 1000;
 
 /// In the order in which they are printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Figure {
+pub enum Figure {
     FirstShown,
     Newest50,
+    /// The last that waits, in groups too.
+    Urgent,
+    /// Each in the worker's own mailbox.
+    UrgentText,
+    UrgentPost,
     Overview,
     Everything,
     TimesFloor,
     LiveWait,
+    FirstSend,
     SendMeanwhile,
+    LoneSend,
     KilobytesDown,
     KilobytesUp,
     Onions,
@@ -34,7 +42,17 @@ enum Figure {
 #[derive(Default)]
 pub struct Figures(BTreeMap<Figure, Vec<(f64, u64, Worker)>>);
 
+/// What waits for each worker.
+pub struct Backlog {
+    /// In its own mailbox, in order.
+    pub own: Vec<MessageId>,
+    pub all: BTreeSet<MessageId>,
+    pub urgent: Vec<(MessageId, Figure)>,
+}
+
 pub struct Watch {
+    urgent: Vec<(MessageId, Figure)>,
+    lone_sends: u32,
     seed: u64,
     floor: f64,
     newest: BTreeSet<MessageId>,
@@ -55,7 +73,8 @@ struct Reader {
     shown: BTreeMap<MessageId, Duration>,
     undelivered: usize,
     /// When each unacknowledged send was written.
-    sends: BTreeMap<MessageId, Duration>,
+    sends: BTreeMap<MessageId, (Duration, Figure)>,
+    lone_sends: u32,
 }
 
 impl Watch {
@@ -63,20 +82,30 @@ impl Watch {
         seed: u64,
         world: &World,
         writer: Worker,
-        own: &[MessageId],
-        waiting: BTreeSet<MessageId>,
+        backlog: Backlog,
         floor: f64,
+        lone_sends: u32,
     ) -> Self {
+        let Backlog { own, all: waiting, urgent } = backlog;
         let newest = own.iter().rev().take(NEWEST).copied().collect();
         let (writer, (live, readers, figures)) = ((writer, world.events(writer).len()), Default::default());
-        Self { seed, floor, newest, waiting, writer, live, readers, figures }
+        Self { urgent, lone_sends, seed, floor, newest, waiting, writer, live, readers, figures }
     }
 
     pub fn note_wake(&mut self, place: usize, worker: Worker, woke: Duration) {
         let (undelivered, (shown, sends)) = (self.waiting.len(), Default::default());
         self.readers.insert(
             place,
-            Reader { worker, events_seen: 0, woke, caught_up: None, shown, undelivered, sends },
+            Reader {
+                worker,
+                events_seen: 0,
+                woke,
+                caught_up: None,
+                shown,
+                undelivered,
+                sends,
+                lone_sends: 0,
+            },
         );
     }
 
@@ -84,10 +113,20 @@ impl Watch {
         self.live.extend((is_pushed && bytes <= SMALL_BYTES_MAX).then_some((id, None)));
     }
 
-    pub fn note_send(&mut self, place: usize, id: MessageId, bytes: usize, now: Duration) {
-        self.readers
-            .entry(place)
-            .and_modify(|reader| reader.sends.extend((bytes <= SMALL_BYTES_MAX).then_some((id, now))));
+    pub fn note_send(&mut self, place: usize, id: MessageId, bytes: usize, now: Duration, figure: Figure) {
+        self.readers.entry(place).and_modify(|reader| {
+            reader.sends.extend((bytes <= SMALL_BYTES_MAX).then_some((id, (now, figure))))
+        });
+    }
+
+    /// A worker that has caught up, and whose next lone text is due.
+    pub fn take_lone_turn(&mut self, now: Duration) -> Option<usize> {
+        let (&place, reader) = self.readers.iter_mut().find(|(_, it)| {
+            let is_due = it.caught_up.is_some_and(|at| now >= at + (it.lone_sends + 1) * LONE_SEND_GAP);
+            is_due && it.lone_sends < self.lone_sends && it.sends.is_empty()
+        })?;
+        reader.lone_sends += 1;
+        Some(place)
     }
 
     pub fn is_catching_up(&self, place: usize) -> bool {
@@ -97,6 +136,7 @@ impl Watch {
     pub fn is_over(&self) -> bool {
         self.readers.values().all(|reader| {
             reader.caught_up.is_some()
+                && reader.lone_sends == self.lone_sends
                 && reader.sends.is_empty()
                 && self.live_waits(reader).all(f64::is_finite)
         })
@@ -119,14 +159,9 @@ impl Watch {
                         reader.undelivered -= usize::from(is_whole && self.waiting.contains(id));
                     }
                     Event::Outcome { id, state: State::Saved, .. }
-                        if let Some(due) = reader.sends.remove(id) =>
+                        if let Some((due, figure)) = reader.sends.remove(id) =>
                     {
-                        self.figures.note(
-                            Figure::SendMeanwhile,
-                            (now - due).as_secs_f64(),
-                            self.seed,
-                            reader.worker,
-                        );
+                        self.figures.note(figure, (now - due).as_secs_f64(), self.seed, reader.worker);
                     }
                     _ => {}
                 }
@@ -163,8 +198,20 @@ impl Watch {
                 (Figure::TimesFloor, everything / self.floor),
             ];
             let live = self.live_waits(reader).map(|wait| (Figure::LiveWait, wait));
-            let unsent = reader.sends.values().map(|_| (Figure::SendMeanwhile, f64::INFINITY));
-            for (figure, value) in samples.into_iter().chain(live).chain(unsent) {
+            let all_urgent =
+                waits(&self.urgent.iter().map(|(id, _)| *id).collect()).into_iter().reduce(f64::max);
+            let unsent = reader.sends.values().map(|&(_, figure)| (figure, f64::INFINITY));
+            let urgent = self
+                .urgent
+                .iter()
+                .map(|(id, figure)| (*figure, wait(reader.woke, reader.shown.get(id).copied())));
+            for (figure, value) in samples
+                .into_iter()
+                .chain(live)
+                .chain(unsent)
+                .chain(urgent)
+                .chain(all_urgent.map(|wait| (Figure::Urgent, wait)))
+            {
                 figures.note(figure, value, self.seed, reader.worker);
             }
             if reader.caught_up.is_none() {

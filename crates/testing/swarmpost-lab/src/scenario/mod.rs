@@ -144,6 +144,9 @@ pub struct WeightedSize {
     pub weight: f64,
     #[serde(default)]
     pub body: Body,
+    /// The share that is marked urgent.
+    #[serde(default)]
+    pub urgent: f64,
 }
 
 /// What a message holds.
@@ -181,7 +184,7 @@ pub struct Traffic {
 
 impl Default for Traffic {
     fn default() -> Self {
-        let sizes = vec![WeightedSize { bytes: text_size(), weight: 1.0, body: Body::Random }];
+        let sizes = vec![WeightedSize { bytes: text_size(), weight: 1.0, body: Body::Random, urgent: 0.0 }];
         Self {
             recipient_zipf: 0.0,
             sender_zipf: 0.0,
@@ -217,6 +220,8 @@ pub struct GroupSpec {
     pub body: Body,
     #[serde(default)]
     pub backlog: usize,
+    #[serde(default)]
+    pub urgent: f64,
 }
 
 fn yes() -> bool {

@@ -43,6 +43,7 @@ impl Scenario {
                 "a group's `members` must be from 1 to {members_max}"
             );
             within("posts_per_second", group.posts_per_second, RATE_MAX)?;
+            within("urgent", group.urgent, 1.0)?;
         }
         for (place, fault) in self.faults.iter().enumerate() {
             fault
@@ -184,6 +185,7 @@ impl Fault {
 
 fn sizes(sizes: &[WeightedSize]) -> Result<()> {
     sizes.iter().try_for_each(|size| within("weight", size.weight, 1e12))?;
+    sizes.iter().try_for_each(|size| within("urgent", size.urgent, 1.0))?;
     ensure!(sizes.iter().any(|size| size.weight > 0.0), "`sizes` needs an entry with a `weight` above 0");
     Ok(())
 }
