@@ -9,6 +9,7 @@ use serde_json::json;
 use swarmpost_base::NetworkId;
 use swarmpost_client::requests as ask;
 use swarmpost_client::{Error, Founder, Home, Identity, Invite, Options};
+use swarmpost_staff::Code;
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
@@ -30,18 +31,19 @@ pub struct Join {
     passphrase: bool,
 }
 
-pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
+pub async fn init(session: &Session, join: Join) -> anyhow::Result<()> {
     if Home::exists(&session.folder) {
         return Err(Error::HomeExists(session.folder.clone()).into());
     }
     let invite = read_invite(&join.invite)?;
     let passphrase = first_passphrase(join.passphrase, || Secrets::open()?.new_passphrase())?;
-    let identity = Identity::generate(&mut swarmpost_base::system_random());
-    print_address(session, &Home::create(&session.folder, identity, &invite, passphrase.as_deref())?, false)?;
+    let identity = Identity::of_new_account(&mut swarmpost_base::system_random());
+    let home = Home::create(&session.folder, identity, &invite, passphrase.as_deref())?;
+    print_address(session, &home, false)?;
     session.output.note(
         "That is your address. Now write down the words from `swarmpost phrase`: only they can restore it.",
     );
-    Ok(())
+    if Code::of(&invite).is_some() { super::devices::ask_to_enrol(session, &home).await } else { Ok(()) }
 }
 
 pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
@@ -123,8 +125,10 @@ fn call<R: swarmpost_client::Request>(
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {
-    let phrase = session.unlock()?.identity().phrase().context("this device has forgotten the phrase")?;
-    session.output.note("Whoever has these words can read your mail and write as you. Keep them on paper.");
+    let phrase = session.unlock()?.identity().phrase().ok_or_else(|| {
+        Exit::BadInput.because("this device has forgotten the phrase; only your paper has it")
+    })?;
+    session.output.note("Whoever has these words can read your mail and write as you. Keep them on paper. `swarmpost phrase --forget` then takes them off this device.");
     session.output.result("phrase", &json!({ "phrase": *phrase }), &*phrase)
 }
 

@@ -178,7 +178,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             count(unqueued, "message")
         ))),
         0 if client.call(ask::TakeLostList { in_fetch: false })? => Err(Exit::Refused.because(NO_GROUPS)),
-        0 => Ok(()),
+        0 => super::devices::report_enrolment(&client, output),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
         }

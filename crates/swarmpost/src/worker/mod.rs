@@ -2,11 +2,13 @@
 
 mod account;
 mod batch;
+mod devices;
 mod disk;
 mod doctor;
 mod fetch;
 mod files;
 mod groups;
+mod invites;
 mod link;
 mod owed;
 mod people;
@@ -16,6 +18,7 @@ mod repair;
 mod secrets;
 mod send;
 mod session;
+mod staff;
 mod status;
 mod unfinished;
 mod vouch;
@@ -28,6 +31,7 @@ use std::path::PathBuf;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
 use swarmpost_client::requests as ask;
+use swarmpost_client::social::{InputError, StaffError};
 use swarmpost_client::{Error, Receive, Row};
 
 use self::{link::Patience, session::Session};
@@ -68,6 +72,9 @@ pub enum Command {
     /// Create, change and leave groups
     #[command(subcommand)]
     Group(groups::GroupCommand),
+    /// List your colleagues; as a registrar, enrol and revoke them
+    #[command(subcommand)]
+    Staff(staff::StaffCommand),
     /// List the messages that are not saved yet
     Outbox,
     /// Take a message out of the outbox
@@ -92,7 +99,15 @@ pub enum Command {
         patience: Patience,
     },
     /// Print the 24 words that restore your identity
-    Phrase,
+    Phrase {
+        /// Take them off this device instead, so that they can overrule a thief. It reads them back first
+        #[arg(long)]
+        forget: bool,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Sign out all your other devices, and any copy of this one
+    SignOut(devices::SignOut),
     /// Bring an identity back from its recovery phrase, read from the terminal or standard input
     Restore(account::Join),
     /// Set or change the passphrase on your key and mail, read from the terminal or standard input
@@ -127,12 +142,19 @@ pub fn run(command: Command, home: Option<PathBuf>, output: Output) -> anyhow::R
     let folder = home.or_else(|| Some(std::env::home_dir()?.join(".swarmpost")));
     let folder = folder.ok_or_else(|| Exit::BadInput.because("this user has no home folder; give --home"))?;
     swarmpost_client::forbid_core_dumps()?;
-    crate::block_on(dispatch(command, &Session::new(folder, output))).map_err(with_exit_code)
+    let session = Session::new(folder, output);
+    let work = async {
+        match dispatch(command, &session).await {
+            Err(error) => Err(devices::explain(&session, error).await),
+            done => done,
+        }
+    };
+    crate::block_on(work).map_err(with_exit_code)
 }
 
 async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
     match command {
-        Command::Init(join) => account::init(session, join),
+        Command::Init(join) => account::init(session, join).await,
         Command::Address { qr } => account::address(session, qr),
         Command::Send(send) => send::send(session, send).await,
         Command::Fetch(fetch) => fetch::fetch(session, fetch).await,
@@ -154,7 +176,10 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
             }
             link::drop_fetched(session, patience).await
         }
-        Command::Phrase => account::phrase(session),
+        Command::Staff(command) => staff::staff(session, command).await,
+        Command::Phrase { forget: false, .. } => account::phrase(session),
+        Command::Phrase { forget: true, patience } => devices::forget_phrase(session, patience).await,
+        Command::SignOut(given) => devices::sign_out(session, given).await,
         Command::Restore(join) => account::restore(session, join),
         Command::Passphrase { remove } => account::passphrase(session, remove),
         Command::Rejoin { invite } => account::rejoin(session, &invite).await,
@@ -180,6 +205,9 @@ async fn ui(session: &Session, port: u16) -> anyhow::Result<()> {
 
 fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
+        Some(Error::Input(InputError::Staff(StaffError::SignedOut | StaffError::YouAreRevoked))) => {
+            Exit::Refused.because(error)
+        }
         Some(
             Error::Input(_)
             | Error::Seal(_)

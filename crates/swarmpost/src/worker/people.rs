@@ -145,6 +145,7 @@ pub fn marks(conversation: &Conversation) -> &'static str {
         Some(Membership::Closed) => " (closed)",
         Some(Membership::Invited) => " (not read until you join it)",
         _ if conversation.blocked => " (blocked)",
+        _ if conversation.revoked.is_some() => " (revoked)",
         _ if conversation.request => " (request)",
         _ => "",
     }

@@ -20,6 +20,8 @@ use crate::output::Output;
 const PAGE_MESSAGES: u32 = 256;
 /// After this, each line of a page is looked up again: it may have been deleted, or printed by another `fetch`.
 const PAGE_LASTS: Duration = Duration::from_millis(100);
+/// The book's swarm may be down, and mail must still be read.
+const SENDERS_WAIT: Duration = Duration::from_secs(4);
 const TURN_RETRY: Duration = Duration::from_millis(20);
 const TURN_RENEWAL: Duration = Duration::from_secs(1);
 /// After a signal, how long a reader has to take the rest of a line that is larger than its pipe.
@@ -31,6 +33,7 @@ pub struct Printer {
     /// How long to wait while another `fetch` is printing.
     turn_wait: Duration,
     under_way: JoinSet<anyhow::Result<bool>>,
+    checking_since: Option<Instant>,
 }
 
 impl Printer {
@@ -51,7 +54,7 @@ impl Printer {
             printed: AtomicUsize::new(0),
             unwritten: AtomicU64::new(0),
         };
-        Ok(Self { writer: Arc::new(writer), turn_wait, under_way: JoinSet::new() })
+        Ok(Self { writer: Arc::new(writer), turn_wait, under_way: JoinSet::new(), checking_since: None })
     }
 
     /// Prints what arrives until `work` ends, and then what is left.
@@ -66,6 +69,14 @@ impl Printer {
             let mut changes = self.writer.client.changes();
             loop {
                 let is_last = *ended.borrow_and_update();
+                if !is_last && let Some(until) = self.held_until()? {
+                    tokio::select! {
+                        _ = ended.changed() => {}
+                        Ok(()) = changes.changed() => {}
+                        () = tokio::time::sleep_until(until) => {}
+                    }
+                    continue;
+                }
                 let printed = self.print_pages().await;
                 self.writer.client.end_turn().ok();
                 if printed.is_err() || is_last {
@@ -92,6 +103,15 @@ impl Printer {
                 words::count(files, "file")
             ),
         }
+    }
+
+    /// A line is printed once, so it waits a little for news that would take its sender's name from it.
+    fn held_until(&mut self) -> Result<Option<Instant>, Error> {
+        // The wait counts from the link's first answers, however long dialling takes.
+        let is_checking =
+            self.writer.client.call(ask::IsCheckingSenders {})? && self.writer.client.link().is_some();
+        self.checking_since = is_checking.then(|| self.checking_since.unwrap_or_else(Instant::now));
+        Ok(self.checking_since.map(|since| since + SENDERS_WAIT).filter(|until| *until > Instant::now()))
     }
 
     async fn print_pages(&mut self) -> anyhow::Result<()> {

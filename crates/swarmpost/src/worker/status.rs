@@ -15,6 +15,8 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         address: String,
         #[serde(flatten)]
         progress: Progress,
+        #[serde(flatten)]
+        standing: ask::Standing,
     }
     let client = session.offline()?;
     let (address, progress) = (client.call(ask::OwnAddress {})?, client.call(ask::GetStatus {})?.progress);
@@ -54,7 +56,9 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     if progress.losses > 0 {
         text += "\nLoss       a swarm has given up some mail, which may have been for you";
     }
-    session.output.result("status", &Status { address, progress }, text)?;
+    let standing = client.call(ask::GetStanding {})?;
+    text += &super::devices::describe(&standing);
+    session.output.result("status", &Status { address, progress, standing }, text)?;
     Ok(Warnings::new(session.output).tell_lasting(&client)?)
 }
 

@@ -4,7 +4,7 @@ use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
 use swarmpost_client::Error;
-use swarmpost_client::social::{FileState, Line, LineState};
+use swarmpost_client::social::{Doubt, FileState, Line, LineState};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
 pub fn message(line: &Line, path: Option<&str>) -> String {
@@ -12,6 +12,12 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     if line.state == LineState::Received {
         heading += line.from_name.as_ref().unwrap_or(&line.from);
         heading.extend(line.group.as_ref().map(|group| format!(" in {group}")));
+        let name = line.doubted_name.as_deref().unwrap_or("its owner");
+        match line.doubt {
+            Some(Doubt::Revoked) => heading += &format!("  (revoked; this address was that of {name})"),
+            Some(Doubt::SignedOut) => heading += &format!("  (from a device that {name} has signed out)"),
+            None => {}
+        }
         heading += if line.request { "  (request)" } else { "" };
     } else {
         let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());

@@ -64,4 +64,8 @@ checks! {
     any_picture_is_refused_or_gets_a_preview: Pictures, 500;
     any_document_is_judged_and_never_rewritten: Documents, 3000;
     no_group_notice_stops_a_mailbox: GroupNotices, 500;
+    a_spreadsheet_is_refused_or_imports_once_and_names_only_plain_files: Sheets, 1000;
+    no_offer_gives_a_mailbox_to_a_key_that_its_owner_did_not_sign_for: Locks, 500;
+    a_book_opens_only_what_its_registrar_sealed_and_forgets_no_ruling: Books, 500;
+    no_request_to_enrol_stops_a_registrar_or_gets_in_unchecked: StaffNotices, 500;
 }

@@ -109,7 +109,9 @@ fn a_senders_text_cannot_steer_the_terminal_or_leave_the_download_folder() {
 fn setting_a_passphrase_overwrites_the_plain_seed_where_it_lay() {
     let world = World::stopped();
     let alice = world.worker("alice");
-    let seed = *Identity::from_phrase(&alice.ok(&["phrase"])).unwrap().signing_key().seed();
+    // A plain key file ends with it.
+    let seed: [u8; 32] = *fs::read(alice.home.join("key")).unwrap().last_chunk().unwrap();
+    assert_eq!(Identity::from_seed(seed).address(), alice.key());
     // A second name keeps the old blocks readable, as a tool that reads the raw disk would find them.
     let old_blocks = ["key", "key.copy"].map(|name| {
         fs::hard_link(alice.home.join(name), world.path(name)).unwrap();

@@ -25,5 +25,6 @@ mod remembering;
 mod resuming;
 mod routes;
 mod sharing;
+mod staff;
 mod telling;
 mod upgrade;

@@ -156,6 +156,11 @@ impl Home {
         &self.identity
     }
 
+    /// The same home without its phrase, unless its key would give that away. [`Home::set_passphrase`] then writes the key anew.
+    pub fn without_phrase(&self) -> Option<Self> {
+        Some(Self { path: self.path.clone(), identity: self.identity.without_phrase()? })
+    }
+
     /// Sets, changes or removes the passphrase.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());

@@ -10,6 +10,7 @@ mod onions;
 mod packing;
 mod relay;
 mod segments;
+mod staff;
 
 use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
@@ -22,6 +23,7 @@ pub use onions::{OnionLayers, ReplyStreams};
 pub use packing::{Documents, PackedBytes, Pictures};
 pub use relay::RelayEvents;
 pub use segments::Segments;
+pub use staff::{Books, Locks, Sheets, StaffNotices};
 
 /// A parser, and the code that acts on what it reads.
 pub trait Target {

@@ -79,14 +79,14 @@ commands!(
         tx.give_up_unopened()
     }
 
-    /// Replaces the invite. It must be for the same network.
+    /// Replaces the invite. It must be for the same network. With a personal one the worker asks to enrol.
     fn SetInvite(tx: &Tx, invite: String) -> Result<()> {
-        tx.set_invite(&parse_invite(&invite)?)
+        parse_invite(&invite).and_then(|invite| tx.set_invite(&invite).and_then(|()| tx.enrol(&invite)))
     }
 
     /// Notes that the key has come from its recovery phrase, into a store that was there before.
     fn NoteRestored(tx: &Tx) -> Result<()> {
-        tx.groups().read_list_again()
+        tx.note_phrase_typed().and_then(|()| tx.groups().read_list_again())
     }
 
     /// Has the worker's list fetched, even if this device has never had anything to put on it.

@@ -17,7 +17,7 @@ impl Groups<'_> {
     /// Hears that this device was made from the recovery phrase.
     pub fn note_restored(self) -> Result<()> {
         self.change_list(|state| state.untold = [true; 2])?;
-        self.0.locks().note_restored()?;
+        self.0.note_phrase_typed()?;
         self.note_other_device().and_then(|()| self.search_for_list())
     }
 

@@ -76,6 +76,12 @@ impl Tx<'_> {
         self.locks().look(self.identity().address())
     }
 
+    /// Hears that the phrase has been typed into this device, which is then signed in if it was not.
+    pub fn note_phrase_typed(&self) -> Result<()> {
+        self.set_setting(OWN, &Own { is_restoring: true, ..self.locks().own()? })?;
+        self.check_lock()
+    }
+
     /// Has the swarm note the phrase's key, so that the phrase can overrule any device from then on.
     pub fn pin_phrase(&self) -> Result<()> {
         let lock = self.locks().pinned(self.identity().account())?;
@@ -131,12 +137,6 @@ impl Tx<'_> {
 }
 
 impl Locks<'_> {
-    /// Hears that the phrase has been typed into this device.
-    pub(crate) fn note_restored(self) -> Result<()> {
-        self.0.set_setting(OWN, &Own { is_restoring: true, ..self.own()? })?;
-        self.0.check_lock()
-    }
-
     /// Gives an organisation the right to revoke the mailbox. Returns the lock that says so.
     pub(in crate::social) fn employ(self, by: Organisation) -> Result<Lock> {
         let (me, phrase) = (self.0.identity().address(), self.0.identity().account());

@@ -1,0 +1,246 @@
+//! `staff`: a worker's colleagues, and all that a registrar does.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use encoding_rs::Encoding;
+use serde_json::json;
+use swarmpost_client::requests as ask;
+use swarmpost_client::social::{Colleague, ColleagueState, DifferenceKind, Enrolment, OwedKind};
+use swarmpost_client::{Error, Handle};
+
+use super::link::{self, Patience};
+use super::{invites, owed, send::BRIEF_WAIT, session::Session, words::count};
+use crate::{exit::Exit, output::Output};
+
+const SHEET_BYTES_MAX: u64 = 32 << 20;
+/// A first import adds everybody, and a person is shown only so many.
+const ADDITIONS_SHOWN: usize = 20;
+
+#[derive(Subcommand)]
+pub enum StaffCommand {
+    /// List your colleagues, or as the registrar all the staff
+    List {
+        /// Only those with each of these words in their name, ID or office
+        search: Vec<String>,
+    },
+    /// Become the registrar of the people in a spreadsheet, or apply its changes
+    #[command(after_help = "Example:\n  swarmpost --home registrar staff import staff.csv --invites invites")]
+    Import(Import),
+    /// End a person's mailbox, groups and name, or their unused invite
+    Revoke(One),
+    /// Let a revoked person back in, at the same address
+    Reinstate(One),
+    /// Revoke a person's address for good, and write an invite whose user takes over their name and teams
+    Replace {
+        #[command(flatten)]
+        one: One,
+        /// Where to write it
+        #[arg(long, value_name = "FOLDER")]
+        invites: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Import {
+    /// A CSV file with the columns id, name, office and teams. Teams are separated by `;`. `-` is standard input
+    file: PathBuf,
+    /// Where to write each unused invite under its ID, and sheet.html with a code for each
+    #[arg(long, value_name = "FOLDER", required_unless_present = "dry_run")]
+    invites: Option<PathBuf>,
+    /// Show the differences, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Agree to revoke so many people whom the file lacks
+    #[arg(long, value_name = "COUNT")]
+    revoke: Option<usize>,
+    /// The file's encoding, such as windows-1252, unless it starts with a byte order mark
+    #[arg(long, value_name = "NAME", default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static Encoding,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+#[derive(Args)]
+pub struct One {
+    /// From the spreadsheet
+    id: String,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+#[derive(Args, Clone, Copy)]
+struct Waiting {
+    /// Wait until it is in force
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<()> {
+    let (client, output) = (session.offline()?, session.output);
+    let (done, person, waiting) = match command {
+        StaffCommand::List { search } => return list(&client, output, search.join(" ")),
+        StaffCommand::Import(given) => return import(&client, output, given).await,
+        StaffCommand::Revoke(One { id, waiting }) => {
+            ("Revoked", client.call(ask::RevokeStaff { id })?, waiting)
+        }
+        StaffCommand::Reinstate(One { id, waiting }) => {
+            ("Reinstated", client.call(ask::ReinstateStaff { id })?, waiting)
+        }
+        StaffCommand::Replace { one: One { id, waiting }, invites } => {
+            invites::make_folder(&invites)?;
+            let person = client.call(ask::ReplaceStaff { id })?;
+            invites::write(&client, &invites, &person.id, std::slice::from_ref(&person.id))?;
+            output.note(format!("The new invite is {}.", invites.join(&person.id).display()));
+            ("Replaced", person, waiting)
+        }
+    };
+    let is_in_force = waiting.see_through(&client, output).await?;
+    let text =
+        format!("{done} {} ({}){}", person.name, person.id, if is_in_force { "." } else { ": queued." });
+    let fields = json!({ "change": done.to_lowercase(), "person": person, "in_force": is_in_force });
+    output.result("staff_changed", &fields, text)
+}
+
+fn list(client: &Handle, output: Output, search: String) -> anyhow::Result<()> {
+    let (enrolment, people) = (
+        client.call(ask::GetStanding {})?.enrolment,
+        client.call(ask::ListStaff { search, limit: u32::MAX })?,
+    );
+    let is_registrar = enrolment == Enrolment::Registrar;
+    let people =
+        Vec::from_iter(people.iter().filter(|one| is_registrar || one.state == ColleagueState::Enrolled));
+    if people.is_empty() && !output.is_json() {
+        output.note(match enrolment {
+            Enrolment::None => {
+                "This home has no organisation. A personal invite from a registrar gives it one."
+            }
+            Enrolment::Waiting => "The registrar has yet to answer. `swarmpost sync` looks again.",
+            _ => "Nobody.",
+        });
+    }
+    people.into_iter().try_for_each(|one| output.result("colleague", one, describe(one)))
+}
+
+fn describe(one: &Colleague) -> String {
+    let teams = one.teams.as_ref().map(|teams| teams.join("; ")).unwrap_or_default();
+    let state = match one.state {
+        ColleagueState::Invited => "(invited)",
+        ColleagueState::Revoked => "(revoked)",
+        ColleagueState::Enrolled if one.contested => {
+            "(a second device has tried this invite: ask them, or `staff replace`)"
+        }
+        ColleagueState::Enrolled => "",
+    };
+    let cells = [&one.id, &one.called, &one.office, &teams, state];
+    Vec::from_iter(cells.into_iter().filter(|cell| !cell.is_empty())).join("  ")
+}
+
+async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Result<()> {
+    let sheet = read_sheet(&given.file, given.encoding)
+        .map_err(|error| Exit::BadInput.because(format!("{error:#}")))?;
+    let folder = given.invites.filter(|_| !given.dry_run);
+    let import = match folder {
+        None => client.call(ask::CompareStaff { sheet })?,
+        Some(_) => client.call(ask::ImportStaff { sheet, revoking: given.revoke })?,
+    };
+    let total = |kind| import.differences.iter().filter(|one| one.change == kind).count();
+    let [added, changed, revoked] =
+        [DifferenceKind::Added, DifferenceKind::Changed, DifferenceKind::Revoked].map(total);
+    for one in &import.differences {
+        let (mark, what) = match one.change {
+            DifferenceKind::Added if added > ADDITIONS_SHOWN && !output.is_json() => continue,
+            DifferenceKind::Added => ('+', "added".to_owned()),
+            DifferenceKind::Changed => ('~', one.details.join("; ")),
+            DifferenceKind::Revoked => ('-', "revoked, since the file lacks them".to_owned()),
+            DifferenceKind::StillRevoked => {
+                ('!', "stays revoked, until `swarmpost staff reinstate`".to_owned())
+            }
+        };
+        output.result("staff_difference", one, format!("{mark} {}  {}: {what}", one.id, one.name))?;
+    }
+    let mut text =
+        format!("{added} added, {changed} changed, {revoked} revoked and {} unchanged.", import.unchanged);
+    let mut is_in_force = false;
+    if let Some(folder) = &folder {
+        invites::make_folder(folder)
+            .and_then(|()| invites::write(client, folder, "sheet", &import.invited))
+            .context("the staff is imported, but its invites are not written; import it again")?;
+        text += &format!(" {} in {}.", count(import.invited.len() as u64, "unused invite"), folder.display());
+        is_in_force = given.waiting.see_through(client, output).await?;
+    } else {
+        text += " That is what an import would do; nothing has changed.";
+    }
+    let fields = json!({
+        "added": added, "changed": changed, "revoked": revoked, "unchanged": import.unchanged,
+        "invites": import.invited.len(), "applied": folder.is_some(), "in_force": is_in_force,
+    });
+    output.result("staff_imported", &fields, text)
+}
+
+fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label(name.as_bytes()).ok_or("give a name such as utf-8, windows-1252 or windows-1256")
+}
+
+fn read_sheet(path: &Path, encoding: &'static Encoding) -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    let mut read = || {
+        let source: Box<dyn Read> =
+            if path == "-" { Box::new(std::io::stdin()) } else { Box::new(std::fs::File::open(path)?) };
+        source.take(SHEET_BYTES_MAX + 1).read_to_end(&mut bytes)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() as u64 <= SHEET_BYTES_MAX, "the file is longer than 32 MiB");
+    let (text, used, has_errors) = encoding.decode(&bytes);
+    ensure!(
+        !has_errors,
+        "line {} of the file is not {} text. Save it as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252",
+        text.split('\u{fffd}').next().unwrap_or_default().matches('\n').count() + 1,
+        used.name()
+    );
+    Ok(text.into_owned())
+}
+
+impl Waiting {
+    /// Connects, and returns whether all changes are in force. With `--wait` it fails if not.
+    async fn see_through(self, client: &Handle, output: Output) -> anyhow::Result<bool> {
+        // Invitations may be thousands, and shut nobody out.
+        let left = || {
+            let owed = client.call(ask::ListOwed { group: None })?;
+            Ok::<_, Error>(
+                owed.into_iter().find(|one| matches!(one.kind, OwedKind::Change | OwedKind::Staff)),
+            )
+        };
+        if left()?.is_none() {
+            return Ok(true);
+        }
+        client.set_online(true);
+        let work = async {
+            tokio::select! {
+                flushed = client.flush() => flushed,
+                done = client.until(|| Ok(left()?.is_none().then_some(()))) => done,
+            }
+            .map_err(anyhow::Error::from)
+        };
+        if self.wait {
+            self.patience.run(client, None, work).await?;
+        } else {
+            link::until_interrupted(client, async { Ok(tokio::time::timeout(BRIEF_WAIT, work).await) })
+                .await?;
+        }
+        match left()? {
+            Some(left) if self.wait => {
+                Err(Exit::Refused.because(format!("not in force: {}", owed::describe(&left))))
+            }
+            Some(_) => {
+                output.note("The changes are queued. `swarmpost sync` brings them into force.");
+                Ok(false)
+            }
+            None => Ok(true),
+        }
+    }
+}

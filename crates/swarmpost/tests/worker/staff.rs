@@ -1,0 +1,314 @@
+//! An organisation: enrolling from a spreadsheet, revoking, signing devices out, and successors.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Worker, World, texts};
+
+const SHEET: &str = "id,name,office,teams\r\n\
+    E1,Amina Yusuf,Goma,Water;Logistics\r\nE2,\"Dupré, Zoé\",Goma,Water\r\n\
+    E3,John Smith,Bukavu,Logistics\r\nE4,John Smith,Goma,\r\n";
+
+struct Office {
+    world: World,
+    registrar: Worker,
+}
+
+impl Office {
+    fn new(world: World) -> Self {
+        Self { registrar: world.worker("registrar"), world }
+    }
+
+    /// With the first `N` rows of the sheet enrolled.
+    fn running<const N: usize>() -> (Self, [Worker; N]) {
+        let office = Self::new(World::running());
+        assert_eq!(office.import(SHEET, &[]).code, 0);
+        let workers =
+            std::array::from_fn(|place| office.join(&format!("E{}", place + 1), &place.to_string()));
+        office.registrar.ok(&["sync"]);
+        workers.iter().for_each(|worker| _ = worker.ok(&["sync"]));
+        (office, workers)
+    }
+
+    fn import(&self, sheet: impl AsRef<[u8]>, more: &[&str]) -> crate::harness::Ran {
+        let [file, invites] = ["staff.csv", "invites"].map(|name| self.world.path(name));
+        fs::write(&file, sheet).unwrap();
+        self.registrar.run(&[&["--json", "staff", "import", &file, "--invites", &invites], more].concat())
+    }
+
+    fn join(&self, id: &str, home: &str) -> Worker {
+        let mut worker = self.world.newcomer(home);
+        worker.address =
+            worker.ok(&["init", "--invite", &self.world.path(&format!("invites/{id}"))]).trim().into();
+        worker
+    }
+
+    fn copy(&self, worker: &Worker, name: &str) -> Worker {
+        let copy = Worker { address: worker.address.clone(), ..self.world.newcomer(name) };
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-a")
+                .args([&worker.home, &copy.home])
+                .status()
+                .unwrap()
+                .success()
+        );
+        copy
+    }
+
+    fn restore(&self, phrase: &str, name: &str) -> Worker {
+        let worker = self.world.newcomer(name);
+        assert_eq!(
+            worker.run_with_input(&["restore", "--invite", &self.world.invite_file()], phrase).code,
+            0
+        );
+        worker
+    }
+}
+
+fn column(lines: &[Value], name: &str) -> Vec<String> {
+    let mut cells = Vec::from_iter(lines.iter().filter_map(|line| line[name].as_str().map(str::to_owned)));
+    cells.sort();
+    cells
+}
+
+fn groups(worker: &Worker) -> Vec<String> {
+    let all = worker.json(&["group", "list"]);
+    column(&Vec::from_iter(all.into_iter().filter(|one| one["group"]["state"] == "active")), "name")
+}
+
+#[test]
+fn a_sync_on_each_side_gives_names_teams_and_the_all_staff_list() {
+    let (office, [amina, zoe, john]) = Office::running();
+    assert_eq!(groups(&amina), ["Logistics", "Water", "all-staff"]);
+    assert_eq!(groups(&zoe), ["Water", "all-staff"]);
+    assert_eq!(
+        column(&zoe.json(&["staff", "list"]), "called"),
+        ["Amina Yusuf", "Dupré, Zoé", "John Smith (E3)"]
+    );
+    assert_eq!(zoe.status()["enrolment"]["you"]["id"], "E2");
+
+    amina.send("dupré, zoé", "direct");
+    amina.send("water", "to the team");
+    office.registrar.send("all-staff", "to everybody");
+    let lines = zoe.json(&["fetch"]);
+    assert_eq!(column(&lines, "from_name"), ["Amina Yusuf", "Amina Yusuf", "registrar"]);
+    assert!(lines.iter().all(|line| line["request"] == false));
+    zoe.fails(&["send", "all-staff", "me too"], 2, "admins");
+
+    // The other John Smith has yet to enrol, and may still be the one who is meant.
+    zoe.fails(&["send", "John Smith", "which?"], 2, "John Smith (E3)");
+    zoe.send("John Smith (E3)", "by name and ID");
+    zoe.send("e3", "by ID");
+    assert_eq!(column(&john.json(&["fetch"]), "text"), ["by ID", "by name and ID", "to everybody"]);
+
+    let second = office.join("E1", "second");
+    office.registrar.ok(&["sync"]);
+    second.fails(&["sync"], 3, "another device has used that invite");
+    assert_eq!(office.registrar.json(&["staff", "list", "amina"])[0]["contested"], true);
+    zoe.ok(&["sync"]);
+    assert_eq!(zoe.json(&["staff", "list", "amina"])[0]["address"], amina.address);
+
+    let restored = office.restore(&zoe.ok(&["phrase"]), "restored");
+    restored.ok(&["sync"]);
+    assert_eq!(
+        (groups(&restored), restored.json(&["staff", "list"])),
+        (groups(&zoe), zoe.json(&["staff", "list"]))
+    );
+    for node in fs::read_dir(office.world.path("network")).unwrap() {
+        let search = std::process::Command::new("grep")
+            .args(["-rqE", "Amina|Bukavu|Logistics"])
+            .arg(node.unwrap().path())
+            .status();
+        assert_eq!(search.unwrap().code(), Some(1));
+    }
+}
+
+#[test]
+fn importing_again_shows_the_differences_and_applies_them() {
+    let (office, [amina, zoe, john]) = Office::running();
+    let next = "id,name,office,teams\nE1,Amina Kasongo,Goma,Water\nE2,\"Dupré, Zoé\",Goma,Water;Health\nE4,John Smith,Goma,\nE5,Li Wei,Goma,\n";
+    let differences = |more| {
+        let lines = office.import(next, more).lines();
+        Vec::from_iter(
+            lines
+                .iter()
+                .filter(|line| line["type"] == "staff_difference")
+                .map(|line| json!([line["change"], line["id"]])),
+        )
+    };
+    let expected = json!([["changed", "E1"], ["changed", "E2"], ["added", "E5"], ["revoked", "E3"]]);
+    assert_eq!(
+        (json!(differences(&["--dry-run"])), json!(differences(&["--wait"]))),
+        (expected.clone(), expected)
+    );
+    assert!(differences(&[]).is_empty());
+    office.registrar.ok(&["sync"]);
+    [&amina, &zoe].into_iter().for_each(|worker| _ = worker.ok(&["sync"]));
+    assert_eq!(
+        [groups(&amina), groups(&zoe)],
+        [vec!["Water", "all-staff"], vec!["Health", "Water", "all-staff"]]
+    );
+    assert_eq!(column(&zoe.json(&["staff", "list"]), "name"), ["Amina Kasongo", "Dupré, Zoé"]);
+    john.fails(&["fetch"], 3, "revoked");
+
+    // An old file lets nobody back in.
+    assert!(
+        office
+            .import(SHEET, &["--wait"])
+            .lines()
+            .iter()
+            .any(|line| line["change"] == "still_revoked" && line["id"] == "E3")
+    );
+    john.fails(&["fetch"], 3, "revoked");
+}
+
+#[test]
+fn a_bad_or_short_file_changes_nothing() {
+    let office = Office::new(World::stopped());
+    let rows = |count| {
+        format!(
+            "id,name,office,teams\n{}",
+            String::from_iter((0..count).map(|id| format!("{id:03},Zoé <b>{id},,\n")))
+        )
+    };
+    let refused = |sheet: &[u8], more: &[&str], words: &str| {
+        let (before, ran) = (office.registrar.json(&["staff", "list"]), office.import(sheet, more));
+        assert!(ran.code == 2 && ran.stderr.contains(words), "{ran:?}");
+        assert_eq!(before, office.registrar.json(&["staff", "list"]));
+    };
+    refused((rows(30) + "031,,,\n").as_bytes(), &[], "line 32: the name is empty");
+    assert!(!fs::exists(office.world.path("invites")).unwrap());
+    let windows = Vec::from_iter(rows(30).chars().map(|letter| letter as u8));
+    refused(&windows, &[], "--encoding windows-1252");
+    assert_eq!(office.import(&windows, &["--encoding", "windows-1252"]).code, 0);
+    let page = fs::read_to_string(office.world.path("invites/sheet.html")).unwrap();
+    let invite = fs::read_to_string(office.world.path("invites/007")).unwrap();
+    assert!(
+        page.contains("Zoé &lt;b&gt;7") && page.contains(invite.trim()) && page.matches("<img").count() == 30
+    );
+
+    refused(rows(30).replace("\n007", "\n7").as_bytes(), &[], r#"the id \"7\" was \"007\""#);
+    refused(rows(12).as_bytes(), &[], "--revoke 18");
+    refused(rows(12).as_bytes(), &["--revoke", "17"], "--revoke 18");
+    assert_eq!(office.import(rows(12), &["--revoke", "18"]).lines().last().unwrap()["revoked"], 18);
+    assert_eq!(fs::read_to_string(office.world.path("invites/007")).unwrap(), invite);
+    office.registrar.fails(&["staff", "revoke", "nobody"], 2, "nobody has the ID");
+    office.world.worker("other").fails(&["staff", "revoke", "007"], 2, "not a registrar");
+}
+
+#[test]
+fn a_revoked_person_loses_their_mail_groups_and_name_and_senders_keep_theirs() {
+    let (office, [amina, zoe, john]) = Office::running();
+    let phrase = amina.ok(&["phrase"]);
+    zoe.send("Amina Yusuf", "before");
+    assert_eq!(office.registrar.json(&["staff", "revoke", "E1", "--wait"])[0]["in_force"], true);
+
+    // Neither Amina's device nor Zoé's has heard.
+    assert_eq!(amina.run(&["send", "John Smith (E3)", "evacuate", "--urgent", "--wait"]).code, 0);
+    zoe.fails(&["send", "Amina Yusuf", "after", "--wait", "--timeout", "2"], 3, "revoked");
+    assert_eq!(column(&zoe.json(&["outbox"]), "text"), ["after"]);
+    let line = john.json(&["fetch"]).remove(0);
+    let shown = ["from_name", "urgent", "request", "doubt", "doubted_name"].map(|field| line[field].clone());
+    assert_eq!(json!(shown), json!([null, false, true, "revoked", "Amina Yusuf"]));
+    john.fails(&["send", "Amina Yusuf", "hello?"], 2, "has been revoked");
+    john.send("Logistics", "without her");
+    let ran = amina.run(&["--json", "fetch"]);
+    assert!(ran.code == 3 && ran.stdout.is_empty() && ran.stderr.contains("revoked"), "{ran:?}");
+    assert!(groups(&amina).is_empty());
+
+    let restored = office.restore(&phrase, "restored");
+    assert_eq!(restored.fetch(), ["before"]);
+    restored.fails(&["send", &john.address, "I am back"], 3, "revoked");
+
+    office.registrar.ok(&["staff", "reinstate", "E1", "--wait"]);
+    [&office.registrar, &zoe].into_iter().for_each(|worker| _ = worker.ok(&["sync"]));
+    assert!(amina.fetch().contains(&"after".to_owned()));
+    assert_eq!(groups(&amina), ["Logistics", "Water", "all-staff"]);
+}
+
+#[test]
+fn the_phrase_signs_out_a_thief_who_was_first() {
+    let (office, [amina, zoe]) = Office::running();
+    let phrase = amina.ok(&["phrase"]);
+    amina.ok(&["contact", "add", "Boss", &zoe.address]);
+    assert_eq!(amina.run_with_input(&["phrase", "--forget"], zoe.ok(&["phrase"])).code, 2);
+    assert_eq!(amina.run_with_input(&["phrase", "--forget"], &phrase).code, 0);
+    let thief = office.copy(&amina, "thief");
+    thief.fails(&["phrase"], 2, "forgotten");
+    zoe.send("Amina Yusuf", "before");
+    thief.ok(&["sign-out"]);
+    thief.fails(&["drop"], 3, "takes the recovery phrase");
+    office.registrar.ok(&["sync"]);
+    amina.fails(&["fetch"], 3, "signed this one out");
+    amina.fails(&["sign-out"], 3, "--phrase");
+    zoe.send("Amina Yusuf", "meanwhile");
+
+    let laptop = office.restore(&phrase, "laptop");
+    assert_eq!(laptop.run_with_input(&["sign-out", "--phrase"], &phrase).code, 0);
+    office.registrar.ok(&["sync"]);
+    thief.send("Boss", "forged");
+    laptop.send("Boss", "real");
+    let lines = zoe.json(&["fetch"]);
+    assert_eq!(
+        json!([&lines[0]["doubt"], &lines[0]["from_name"], &lines[1]["from_name"]]),
+        json!(["signed_out", null, "Amina Yusuf"])
+    );
+    zoe.send(&amina.address, "after");
+    zoe.send("Water", "to the team");
+    assert_eq!(column(&laptop.json(&["fetch"]), "text"), ["after", "before", "meanwhile", "to the team"]);
+    let ran = thief.run(&["--json", "fetch"]);
+    assert!(ran.code == 3 && !ran.stdout.contains("after") && !ran.stdout.contains("to the team"), "{ran:?}");
+    thief.fails(&["sign-out"], 3, "signed this one out");
+    laptop.ok(&["drop"]);
+}
+
+#[test]
+fn a_worker_with_no_organisation_signs_a_copy_out_and_the_phrase_signs_a_device_in_again() {
+    let office = Office::new(World::running());
+    let [ann, bob] = ["ann", "bob"].map(|name| office.world.worker(name));
+    bob.ok(&["contact", "add", "Ann", &ann.address]);
+    ann.ok(&["contact", "add", "Bob", &bob.address]);
+    bob.ok(&["group", "create", "friends", "Ann", "--wait"]);
+    ann.ok(&["sync"]);
+    let copy = office.copy(&ann, "copy");
+    ann.ok(&["sign-out"]);
+    bob.ok(&["sync"]);
+    bob.send("Ann", "direct");
+    bob.send("friends", "post");
+    assert_eq!(column(&ann.json(&["fetch"]), "text"), ["direct", "post"]);
+    let ran = copy.run(&["--json", "fetch"]);
+    assert!(ran.code == 3 && ran.stdout.is_empty() && ran.stderr.contains("signed this one out"), "{ran:?}");
+
+    office.restore(&ann.ok(&["phrase"]), "copy");
+    assert_eq!(column(&copy.json(&["fetch"]), "text"), ["direct", "post"]);
+}
+
+#[test]
+fn a_successor_takes_over_the_name_and_teams_and_nothing_else() {
+    let (office, [amina, zoe]) = Office::running();
+    zoe.ok(&["group", "create", "friends", "Amina Yusuf", "--wait"]);
+    fs::copy(office.world.path("invites/E1"), office.world.path("invites/old")).unwrap();
+    office.registrar.ok(&["staff", "replace", "E1", "--invites", &office.world.path("invites"), "--wait"]);
+    zoe.fails(&["send", "Amina Yusuf", "for the old key", "--wait", "--timeout", "2"], 3, "revoked");
+    let [stale, successor] = [("old", "stale"), ("E1", "successor")].map(|(id, home)| office.join(id, home));
+    office.registrar.ok(&["sync"]);
+    stale.fails(&["sync"], 3, "revoked or replaced");
+    assert_eq!(zoe.run(&["sync"]).code, 3);
+    zoe.send("Amina Yusuf", "for the new key");
+    assert_eq!(texts(&successor.json(&["fetch"])), ["for the new key"]);
+    assert_eq!(groups(&successor), ["Logistics", "Water", "all-staff"]);
+    amina.fails(&["fetch"], 3, "revoked");
+    assert!(groups(&amina).is_empty());
+}
+
+#[test]
+fn somebody_who_has_an_address_enrols_with_it() {
+    let (office, [amina]) = Office::running();
+    let zoe = office.world.worker("zoe");
+    zoe.ok(&["rejoin", "--invite", &office.world.path("invites/E2")]);
+    [&zoe, &office.registrar, &zoe, &amina].into_iter().for_each(|worker| _ = worker.ok(&["sync"]));
+    assert_eq!(amina.json(&["staff", "list", "E2"])[0]["address"], zoe.address);
+    assert_eq!(groups(&zoe), ["Water", "all-staff"]);
+}
