@@ -1,6 +1,6 @@
 # A swarm's restore quietly undid a removal
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an earlier issue and the documents' caveats. After a restore, a removed person read a post by a member who had not seen the removal, and
 a removed admin could oust the real one.
@@ -30,8 +30,6 @@ But an admin whose phone is lost or stolen never vouches, and could then never b
 No rule on today's records can do both. Ann, whose removal of Max was lost, holds a record that removes him, signed with the old admin key. A thief with Ann's phone and an altered program can
 sign the same bytes after Max has rightly removed her. Whatever puts Ann back puts the thief back. Receipts that a swarm signs for each record would tell them apart; that new protocol was not tried.
 
-`losses::open_k35_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
-
 The fix at first took `Lost` for a failure, so a new group's first record rested for 2 to 4 s on any shard that had ever had a loss. The clumsy worker found that,
 and `losses::a_loss_long_ago_does_not_slow_the_making_of_a_group` shows it.
 
@@ -47,7 +45,28 @@ The plan was "of two rivals, the earlier receipt wins". Working through it showe
 | A sound admin's removal in the replaced records would be undone, after they had vouched | The same claim |
 | Posts that were saved under the replaced records would open for nobody who had yet to fetch them | The swarm refuses once there is one |
 
-**Left.** So the former admin still wins by posting first, which `losses::open_k35_…` shows. Losing a saved post is worse than making a new group. To close it, a record must carry two lines' keys, and a member who has both must hand them to an admin.
+**Left.** So the former admin still wins by posting first. Losing a saved post is worse than making a new group. To close it, a record must carry two lines' keys, and a member who has both must hand them to an admin.
 
 Two cheaper ways were weighed. The swarm could refuse posts under a disputed record, but the admin of a group with a stolen phone in it could then never post again. Or it could take the rival regardless, and have
 authors resend, but the former admin is out by then, so their saved post would be lost. Nothing leaks meanwhile: each other member's posts wait until they choose.
+
+## Carrying the disputed record
+Two ways were left for the former admin to win: a post, or a record by any other admin, even one of their own making.
+
+| how saved posts stay readable | verdict |
+|---|---|
+| The claim seals the disputed key to the ousted admin | A stolen phone would get it too |
+| The swarm keeps the disputed record beside the rival | It needs a new command, a new request and a place in mirrors. Worse, a member who saw the lost record is current, and so would fetch nothing before the posts |
+| A member hands the key over before the swarm takes the rival | The real admin waits for a member, who needs her whole record first |
+| **The rival is a new record, which carries the disputed one in its own slots** | Every reader fetches it unasked, and mirrors copy it. The swarm only checks that it is there |
+
+A record that follows the receipt's could name any admin keys, so it also carries that record's two shelves which prove them. Its number must pass the disputed one's, since posts are stored under numbers; empty steps make up the difference.
+**Cost:** the record is up to twice as large until those posts expire and 64 more changes are made. The real admin cannot read the posts of the dispute, which their authors chose to seal without her. Handing her the key was not built.
+
+The claim was a signature that one admin had made every record since. It now lists who put out or promoted whom. The real admin's device voids the former admin and their appointees, stays out if anybody else put her out, and repeats everybody else's removals.
+Leaving those to each sound admin's own merge was the first thought, but one who had vouched already would not have been waited for. **Cost:** a sound admin's additions and renames in the disputed line are undone, and they are told.
+Whoever once had the charter can test addresses against a disputed record's claim. Since a post no longer ends the time for overruling, an altered program that holds a lost change of admins has longer to try it; members who saw the dispute refuse.
+
+Reading the old rule showed another fault: a device that had seen the former admin's changes, but not yet the dispute, took them for lost steps and merged them back. It now finds its record among the carried one's ancestors, and lets it go.
+
+**Tests.** Six in `losses`, from `posts_under_an_overruled_record_…` on, and the one that had been expected to fail.

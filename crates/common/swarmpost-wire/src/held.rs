@@ -10,6 +10,7 @@ use swarmpost_base::{MailboxId, PublicKey, codec};
 use crate::keeping::Keeping;
 use crate::lock::{LOCK_EXTRA, Lock};
 use crate::mail::Era;
+use crate::overruled::CARRIED;
 use crate::record::{
     HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
     SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, TURNS, Turn,
@@ -82,6 +83,17 @@ impl Slots {
         })
     }
 
+    /// Those of them that hold [other records](crate::overruled).
+    pub fn carried(&self, shelf: u8) -> impl Iterator<Item = Slot> + '_ {
+        self.on(shelf).rev().take_while(|slot| slot.index >= CARRIED).collect::<Vec<_>>().into_iter().rev()
+    }
+
+    /// Whether they are within [`RECORD_BYTES_MAX`].
+    pub fn fit(&self) -> bool {
+        let slots = self.0.values().flat_map(|slots| slots.iter());
+        fit(slots.map(|(index, (_, data))| (*index, data)))
+    }
+
     /// The slots on `shelves` that records after `number` wrote, in order.
     pub fn since(&self, number: u32, shelves: Shelves) -> impl Iterator<Item = Slot> + '_ {
         let shelves = self.0.keys().filter(move |&&shelf| shelves.contains(shelf));
@@ -119,6 +131,12 @@ impl Slots {
             .map(|(_, data)| data.len() + SLOT_OVERHEAD_BYTES)
             .sum()
     }
+}
+
+fn fit<'a>(slots: impl Iterator<Item = (u32, &'a Bytes)>) -> bool {
+    let mut bytes = [0; 2];
+    slots.for_each(|(index, data)| bytes[usize::from(index >= CARRIED)] += data.len() + SLOT_OVERHEAD_BYTES);
+    bytes.iter().all(|&bytes| bytes <= RECORD_BYTES_MAX)
 }
 
 /// The pages of one answer. Each is made when it is asked for, so a slow reader holds no copy of the slots.
@@ -380,7 +398,7 @@ impl Held {
             Err(RecordError::SlotsMissing)
         } else if !self.slots.on(SUCCESSIONS).all(keeps_successions) || !next.is_authentic(mailbox) {
             Err(RecordError::Forged)
-        } else if next.slots.bytes() > RECORD_BYTES_MAX {
+        } else if !next.slots.fit() {
             Err(RecordError::Full)
         } else {
             Ok(next)
@@ -482,7 +500,7 @@ impl Held {
             upload.pieces.push(Arc::new(put.slots.clone()));
         }
         let slots = upload.pieces.iter().flat_map(|piece| piece.iter());
-        if slots.clone().map(Slot::bytes).sum::<usize>() > RECORD_BYTES_MAX {
+        if !fit(slots.clone().map(|slot| (slot.index, &slot.data))) {
             return Err(RecordError::Full);
         }
         if put.last {

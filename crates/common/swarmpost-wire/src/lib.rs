@@ -15,6 +15,7 @@ pub mod link;
 pub mod lock;
 pub mod machine;
 pub mod mail;
+pub mod overruled;
 pub mod peer;
 pub mod record;
 pub mod report;

@@ -30,7 +30,7 @@ pub const TURNS_MAX: usize = 64;
 pub const SLOT_BYTES_MAX: usize = 8 * 1024;
 /// What a slot counts for beyond its data.
 pub const SLOT_OVERHEAD_BYTES: usize = 12;
-/// The most that one mailbox's slots count for, and likewise one upload's.
+/// The most that one mailbox's slots count for, and likewise one upload's. A [carried](crate::overruled) record counts apart.
 pub const RECORD_BYTES_MAX: usize = 16 * 1024 * 1024;
 /// The most that the slots of one [`Put`] count for.
 pub const PUT_BYTES_MAX: usize = 32 * 1024;

@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use swarmpost_base::{SigningKey, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
+use swarmpost_wire::overruled::Overruled;
 use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession, TAKES_LEAVE_NOTES};
 
 use crate::bridge::STOPGAP;
@@ -55,13 +56,24 @@ pub(crate) struct Plan<'a> {
     /// Lost steps that the author knew, and so is not overtaken by.
     pub known: Vec<IntentId>,
     pub keys: &'a LatestKeys,
+    /// The dispute that it ends.
+    pub overruled: Option<Overruled>,
 }
 
 impl<'a> Plan<'a> {
     /// A record that keeps the mark of `group`.
     pub fn after(group: &Group, me: &'a DeviceKeys, oldest: u32) -> Self {
         static NONE: LatestKeys = LatestKeys::new();
-        Self { me, mark: group.mark(), oldest, start: None, nonce: None, known: Vec::new(), keys: &NONE }
+        Self {
+            me,
+            mark: group.mark(),
+            oldest,
+            start: None,
+            nonce: None,
+            known: Vec::new(),
+            keys: &NONE,
+            overruled: None,
+        }
     }
 }
 
@@ -80,6 +92,7 @@ impl Group {
             signed_key: Secret([0; 32]),
             notes: Vec::new(),
             admin_secret: Some(first_admin_secret(founder, &nonce)),
+            overruled: Vec::new(),
         }
     }
 
@@ -192,6 +205,18 @@ impl Group {
         // A former admin may have forged the mark.
         let plan = Plan { mark: self.mark().filter(|_| trusted.is_none()), ..Plan::after(self, me, oldest) };
         work.finish(self, &plan, trusted, merge.listed, random)
+    }
+
+    /// The next record, with a new key and the changes of `merge`.
+    pub(crate) fn rekeyed(
+        &self,
+        plan: &Plan,
+        merge: &Merge,
+        random: &mut impl CryptoRng,
+    ) -> Option<(Held, SigningKey)> {
+        let mut work = Work { new_key: true, ..Work::on(self, plan.me.address())? };
+        work.merge(merge);
+        work.finish(self, plan, None, Vec::new(), random)
     }
 }
 
@@ -432,6 +457,7 @@ impl Work {
     ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
         draft.put_mark(plan.mark);
+        draft.carry(plan)?;
         // A lost record may have given the key to somebody whom no admin remembers.
         self.new_key |= plan.mark != group.mark();
         let mut admin_secret = group.admin_secret.clone()?;
@@ -470,7 +496,7 @@ impl Work {
         draft.put_history(&step.seal(&key.1), plan.oldest);
         group.sign_step(&mut draft, &step, &key.1, plan.me);
         if let (Some(Mark::Disputed(_)), Some(nonce)) = (plan.mark, plan.nonce) {
-            group.claim(&mut draft, nonce, plan.me);
+            group.claim(&mut draft, nonce, &step);
         }
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 

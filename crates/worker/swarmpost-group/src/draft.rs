@@ -8,7 +8,7 @@ use swarmpost_wire::record::{
 };
 
 /// A record lists at least this many ancestors, so it can be put back over any of them.
-const ANCESTORS_MIN: u32 = 64;
+pub(crate) const ANCESTORS_MIN: u32 = 64;
 
 /// Written slot by slot, and then signed.
 pub struct Draft<'a> {

@@ -1,5 +1,7 @@
 //! A record, as one member reads it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
@@ -73,6 +75,8 @@ pub struct Group {
     pub(crate) signed_key: Secret,
     pub(crate) notes: Vec<Noted>,
     pub(crate) admin_secret: Option<Secret>,
+    /// The disputed records under which posts may have been saved, each with the record that overruled it.
+    pub(crate) overruled: Vec<(u32, Self)>,
 }
 
 impl Group {
@@ -110,7 +114,9 @@ impl Group {
             signed_key,
             notes: Vec::new(),
             admin_secret,
+            overruled: Vec::new(),
         };
+        group.overruled = group.open_overruled(me);
         notes.iter().try_for_each(|(parent, note)| group.take_note(me, *parent, note))?;
         Ok(group)
     }
@@ -141,7 +147,9 @@ impl Group {
     pub fn seal_keys(&self) -> Vec<(u32, [u8; 32])> {
         let old = self.steps().into_iter().filter_map(|step| step.old_key);
         let keys = old.chain([self.key.clone()]);
-        keys.map(|(number, key)| (number, key.derive("swarmpost 2 group posts", &()).0)).collect()
+        let own = keys.map(|(number, key)| (number, key.derive("swarmpost 2 group posts", &()).0));
+        let disputed = self.overruled.iter().flat_map(|(_, disputed)| disputed.seal_keys());
+        BTreeSet::from_iter(own.chain(disputed)).into_iter().collect()
     }
 
     /// The changes that the record still lists, oldest first.

@@ -107,6 +107,15 @@ impl Group {
         } else if !names_everyone_since(&roll, &steps) {
             known_from = u32::MAX;
         }
+        for (number, disputed) in &self.overruled {
+            // Its members could post until it was overruled.
+            for (end, prints) in disputed.authors().by_end {
+                for print in prints {
+                    let own = ends.entry(print).or_default();
+                    *own = end.min(*number).max(*own);
+                }
+            }
+        }
         Authors { mailbox: self.mailbox, known_from, by_end: by_end(ends) }
     }
 

@@ -321,8 +321,7 @@ fn an_admin_whom_a_sound_one_has_put_out_stays_out_whatever_they_know() {
 }
 
 #[test]
-#[should_panic(expected = "the real admin is shut out")]
-fn open_k35_the_real_admin_overrules_a_former_one_under_whom_somebody_has_posted() {
+fn the_real_admin_overrules_a_former_one_under_whom_somebody_has_posted() {
     let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
     world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
     post(&mut world, max, group, "saved");
@@ -332,6 +331,159 @@ fn open_k35_the_real_admin_overrules_a_former_one_under_whom_somebody_has_posted
         world.look(ann, |tx| tx.admins(&group)) == world.look(bob, |tx| tx.admins(&group)),
         "the real admin is shut out"
     );
+}
+
+#[test]
+fn posts_under_an_overruled_record_reach_members_who_never_saw_it() {
+    for (loss, crowd) in [(Loss::Restored, 0), (Loss::Accepted, 0), (Loss::Restored, 1100)] {
+        let mut world = network(158);
+        let (group, [ann, max, bob, away, knew]) = team(&mut world, crowd);
+        make(&mut world, ann, PROMOTE, group, &[max]);
+        world.sync(&[max, bob, away, knew]);
+        lose(&mut world, loss, |world| {
+            remove(world, ann, group, max);
+            world.sync(&[knew]);
+        });
+        queue(&mut world, max, REMOVE, group, &[ann]);
+        connect(&mut world, max);
+        world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+        post(&mut world, max, group, "first");
+        world.sync(&[max]);
+        // The disputed line grows longer than the real one, and has a second key and an author of its own.
+        let [eve, passing] = [(); 2].map(|()| world.add_worker());
+        make(&mut world, max, ADD, group, &[eve, passing]);
+        make(&mut world, max, REMOVE, group, &[passing]);
+        for (author, text) in [(eve, "second"), (bob, "third")] {
+            world.sync(&[author]);
+            world.command(author, |tx| tx.join_group(&group)).unwrap();
+            world.sync(&[author]);
+            let row = post(&mut world, author, group, text);
+            world.sync(&[author]);
+            world.command(author, |tx| tx.join_group(&group)).unwrap();
+            await_saved(&mut world, author, row);
+        }
+        world.disconnect_workers();
+
+        attend(&mut world, &[ann]);
+        post(&mut world, ann, group, "back");
+        post(&mut world, max, group, "too late");
+        let restored = world.restore_from_phrase(away);
+        [ann, max, eve, bob, away, knew, restored].into_iter().for_each(|worker| world.sync(&[worker]));
+        for reader in [away, knew, restored] {
+            assert_eq!(
+                texts(&world, reader, group),
+                ["first", "second", "third", "back"],
+                "{loss:?} {crowd}"
+            );
+        }
+        for (worker, reads) in [(bob, true), (max, false), (eve, false)] {
+            assert_eq!(texts(&world, worker, group).contains(&"back".into()), reads, "{loss:?} {crowd}");
+        }
+        assert_eq!(summaries(&world, max)[0].state, Membership::Removed);
+    }
+}
+
+#[test]
+fn the_real_admin_overrules_after_a_second_loss_and_is_told_of_posts_that_she_cannot_read() {
+    let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
+    world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+    post(&mut world, max, group, "saved");
+    world.sync(&[max]);
+    lose(&mut world, Loss::Restored, |_| {});
+    [ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert_eq!(world.look(bob, |tx| tx.admins(&group)), [world.address(ann)]);
+    assert_eq!(texts(&world, bob, group), ["saved"]);
+    assert_eq!(world.look(ann, |tx| tx.summary()).unreadable, 1);
+}
+
+/// Has `admin` put `ousted` out, who has not vouched.
+fn insist(world: &mut World, admin: Worker, group: PublicKey, ousted: &[Worker]) {
+    make(world, admin, REMOVE, group, ousted);
+    world.command(admin, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[admin]);
+}
+
+#[test]
+fn the_real_admin_overrules_a_former_ones_appointee() {
+    let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
+    world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+    let eve = world.add_worker();
+    [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, max, change, group, &[eve]));
+    world.sync(&[eve]);
+    make(&mut world, eve, REMOVE, group, &[bob]);
+    assert_eq!(summaries(&world, eve)[0].member_count, 2);
+    [bob, ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    post(&mut world, ann, group, "back");
+    [ann, bob, max, eve].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!([bob, max, eve].map(|worker| texts(&world, worker, group).len()), [1, 0, 0]);
+}
+
+#[test]
+fn overruling_keeps_a_sound_admins_removal_and_no_former_ones_addition() {
+    for is_cat_ousted in [false, true] {
+        let mut world = network(159);
+        let (group, [ann, max, cat, bob, carol]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[max, cat]);
+        world.sync(&[max, cat]);
+        lose(&mut world, Loss::Restored, |world| remove(world, ann, group, max));
+        let eve = world.add_worker();
+        make(&mut world, max, ADD, group, &[eve]);
+        remove(&mut world, cat, group, carol);
+        attend(&mut world, &[cat]);
+        world.disconnect_workers();
+        insist(&mut world, max, group, &[ann, cat][..1 + usize::from(is_cat_ousted)]);
+        post(&mut world, max, group, "saved");
+        world.sync(&[max]);
+
+        [ann, cat, ann, cat].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+        post(&mut world, ann, group, "back");
+        [ann, cat, bob, carol, max, eve].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!(texts(&world, bob, group), ["saved", "back"], "{is_cat_ousted}");
+        let reads = |worker| texts(&world, worker, group).contains(&"back".into());
+        assert_eq!([cat, carol, max, eve].map(reads), [true, false, false, false], "{is_cat_ousted}");
+        assert_eq!(summaries(&world, cat)[0].member_count, 3, "{is_cat_ousted}");
+    }
+}
+
+#[test]
+fn a_stolen_phones_removal_holds_whatever_a_former_admin_has_done() {
+    for is_by_appointee in [false, true] {
+        let mut world = network(160);
+        let (group, [stolen, cat, max, dan, bob, carol]) = team(&mut world, 0);
+        make(&mut world, stolen, PROMOTE, group, &[cat, max]);
+        world.sync(&[cat, max]);
+        lose(&mut world, Loss::Restored, |world| remove(world, stolen, group, max));
+        remove(&mut world, max, group, carol);
+        make(&mut world, cat, PROMOTE, group, &[dan]);
+        let admin = if is_by_appointee { dan } else { cat };
+        world.sync(&[admin]);
+        insist(&mut world, admin, group, &[stolen]);
+        post(&mut world, admin, group, "before");
+        [admin, stolen, stolen].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+        post(&mut world, admin, group, "after");
+        [admin, bob, stolen].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!([bob, stolen].map(|worker| texts(&world, worker, group).len()), [2, 0]);
+    }
+}
+
+#[test]
+fn a_member_whom_both_lines_added_reads_the_overruled_ones_posts() {
+    let mut world = network(161);
+    let (group, [ann, max]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[max]);
+    world.sync(&[max]);
+    let new = world.add_worker();
+    go_offline(&mut world, &[new]);
+    lose(&mut world, Loss::Restored, |world| {
+        remove(world, ann, group, max);
+        make(world, ann, ADD, group, &[new]);
+    });
+    make(&mut world, max, ADD, group, &[new]);
+    insist(&mut world, max, group, &[ann]);
+    post(&mut world, max, group, "saved");
+    [max, ann, new].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert_eq!(world.look(new, |tx| tx.admins(&group)), [world.address(ann)]);
+    assert_eq!(texts(&world, new, group), ["saved"]);
 }
 
 #[test]

@@ -113,9 +113,12 @@ impl Tracker {
     pub fn put_answered(&mut self, cx: &mut Context<impl CryptoRng>, put: &Put, is_taken: bool) {
         let Some(upload) = self.upload.as_ref().filter(|upload| upload.awaits(put)) else { return };
         if !is_taken {
-            // The swarm would say the same again.
-            cx.archive.receipt.take_if(|_| matches!(upload.of, Uploaded::Rival(_)));
-            return self.give_up_upload();
+            // A rival is tried again at the pace of a group that is stuck: the swarm may well say the same.
+            return if matches!(upload.of, Uploaded::Rival(_)) {
+                self.upload = None
+            } else {
+                self.give_up_upload()
+            };
         }
         if !put.last {
             return self.piece_taken(put);
@@ -216,6 +219,7 @@ impl Tracker {
             oldest: self.oldest,
             known: cx.archive.lost.ids().collect(),
             keys: cx.keys,
+            overruled: None,
         };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {
             self.fetch.whole = Some(group.shelves());

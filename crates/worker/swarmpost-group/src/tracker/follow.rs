@@ -66,8 +66,8 @@ impl Tracker {
         }
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
         let opened = self.open(cx.me, &next);
-        let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next)
-            && !self.yield_to_rival(cx, &next, opened.as_ref());
+        let is_usurped = !self.yield_to_rival(cx, &next, opened.as_ref())
+            && !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match opened {
             Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx, 0),
             // Somebody who is out takes a new membership as any newcomer does.

@@ -2,11 +2,13 @@
 
 use rand::CryptoRng;
 use swarmpost_wire::held::Held;
+use swarmpost_wire::overruled::Overruled;
 use swarmpost_wire::record::Shelves;
 
 use super::{Archive, Context, Effect, Tracker, Trouble, Uploaded};
+use crate::bridge::may_follow;
 use crate::merge::lineage;
-use crate::{Cause, EventKind, Group, Lost, Question, Shut};
+use crate::{Cause, Charter, EventKind, Group, Lost, Question, Shut};
 
 impl Tracker {
     /// Keeps what the record that is held has, and `group` lacks. Returns whether any step is yet to be merged.
@@ -55,14 +57,7 @@ impl Tracker {
         let own = self.group(cx.archive, cx.me).filter(|own| own.admin_secret.is_some());
         let Some(own) = own else { return };
         let Some(fork) = fork.filter(Group::is_admin) else {
-            if let Some(receipt) = cx.archive.receipt
-                && own.is_usurped_by(swarms, self.entry.charter.nonce)
-            {
-                self.send_again(0, Shelves::default());
-                self.upload.iter_mut().for_each(|upload| upload.of = Uploaded::Rival(receipt));
-                self.doubt();
-            }
-            return;
+            return self.overrule(cx, &own, swarms, lacking);
         };
         let mut lost = cx.archive.lost.clone();
         lost.gather(&own, &fork);
@@ -74,7 +69,23 @@ impl Tracker {
         self.doubt();
     }
 
-    /// Forgets a disputed record, if the swarm has replaced it by the `rival` that shows its author to be a former admin.
+    fn overrule(&mut self, cx: &mut Context<impl CryptoRng>, own: &Group, swarms: &Held, lacking: Shelves) {
+        let ruling = own.rule_on(swarms, own.held.id().number, &cx.me.address(), self.entry.charter.nonce);
+        let Some((receipt, ruling)) = cx.archive.receipt.zip(ruling) else { return };
+        if swarms.lacking().0 & own.shelves().0 & !lacking.0 != 0 {
+            self.fetch.whole = Some(own.shelves());
+        } else if let Some((next, reader)) = own.overruling(cx.me, swarms, &ruling, cx.random) {
+            self.attempt(cx.archive, own, next, &reader, Vec::new());
+            self.upload
+                .iter_mut()
+                .for_each(|upload| (upload.base, upload.of) = (0, Uploaded::Rival(receipt)));
+        } else {
+            return;
+        }
+        self.doubt();
+    }
+
+    /// Forgets a record of a disputed line, if the swarm has replaced that by a `rival` which was right to overrule it.
     /// Returns whether it has.
     pub(super) fn yield_to_rival<R>(
         &mut self,
@@ -82,12 +93,19 @@ impl Tracker {
         rival: &Held,
         opened: Result<&Group, &Shut>,
     ) -> bool {
-        let yields = self.is_disputed()
-            && match opened {
-                Ok(group) => group.is_usurped_by(&cx.archive.held, self.entry.charter.nonce),
-                // Whoever is out can check nothing, and risks nothing.
-                Err(shut) => *shut == Shut::NotMember && rival.mark() != cx.archive.held.mark(),
-            };
+        let (held, Charter { mailbox, nonce, .. }) = (&cx.archive.held, &self.entry.charter);
+        let is_rival = lineage(rival).any(|id| id.number == held.id().number && id != held.id());
+        let is_of_line = |(_, Overruled { disputed, .. }): &(u32, Overruled)| {
+            disputed.descends_from(held.id())
+                && disputed.is_authentic(mailbox)
+                && may_follow(mailbox, held, disputed)
+        };
+        let carried = is_rival.then(|| Overruled::all_in(rival).into_iter().find(is_of_line)).flatten();
+        let yields = carried.is_some_and(|(number, overruled)| match opened {
+            Ok(group) => group.upholds(number, &overruled, *nonce),
+            // Whoever is out can check nothing, and risks nothing.
+            Err(shut) => *shut == Shut::NotMember,
+        });
         if yields {
             let shared =
                 lineage(&std::mem::take(&mut cx.archive.held)).filter(|id| rival.descends_from(*id)).last();

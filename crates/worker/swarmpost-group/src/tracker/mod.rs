@@ -180,7 +180,7 @@ enum Uploaded {
     Held,
     /// The archive's attempt, which ends these intents.
     Attempt(Vec<Outcome>),
-    /// The record that is held, in place of those of a former admin.
+    /// The archive's attempt, in place of the records of a former admin.
     Rival(Receipt),
 }
 
@@ -190,11 +190,15 @@ impl Upload {
     }
 
     fn is_attempt(&self) -> bool {
-        matches!(self.of, Uploaded::Attempt(_))
+        self.of != Uploaded::Held
     }
 
     fn carried(&self) -> Option<Vec<Outcome>> {
-        if let Uploaded::Attempt(carried) = &self.of { Some(carried.clone()) } else { None }
+        match &self.of {
+            Uploaded::Held => None,
+            Uploaded::Attempt(carried) => Some(carried.clone()),
+            Uploaded::Rival(_) => Some(Vec::new()),
+        }
     }
 }
 
