@@ -169,7 +169,8 @@ fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail()
     for worker in [admin, carol, far] {
         world.set_online(worker, false);
         world.run(Duration::from_secs(1));
-        world.set_profile(worker, Profile::GEO);
+        // One lost packet would be most of a limit below.
+        world.set_profile(worker, Profile { loss: 0.0, ..Profile::GEO });
         world.sync(&[worker]);
     }
     world.run(Duration::from_secs(10));
@@ -186,7 +187,7 @@ fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail()
     println!("up and down: the admin {admins:?}, a reader in the leaver's run {near:?}, another {others:?}");
     assert!(admins[0] + admins[1] < 20_000 && others[1] < 2000, "{admins:?} {others:?}");
     // This reader misses the 2 kB, since an answer of over 1 KiB is padded to 2 KiB. Nothing else may put them over.
-    assert!(near[1] < 2000 + 1024, "{near:?}");
+    assert!(near[1] < 2600, "{near:?}");
     assert_eq!(unfinished(&world), [0; 3]);
 
     // Demoting an admin writes the whole tree again.

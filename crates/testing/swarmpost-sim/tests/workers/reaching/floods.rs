@@ -122,6 +122,28 @@ fn a_sender_on_tcp_resumes_within_fifteen_seconds_of_frozen_relays_waking() {
 }
 
 #[test]
+fn a_sync_ends_within_fifteen_seconds_of_frozen_relays_waking() {
+    let late = (1000..1060).filter(|&seed| {
+        let (mut world, alice, bob) = scene(seed, 6);
+        world.set_online(alice, false);
+        world.set_receive(alice, Receive::Manual);
+        world.set_profile(alice, LAN);
+        world.crash_worker(alice);
+        let relays = world.nodes(NodeRole::Relay);
+        relays.iter().for_each(|&relay| world.set_paused(relay, true));
+        let id = text(&mut world, alice, bob);
+        world.set_online(alice, true);
+        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+        world.run(Duration::from_millis(10_000 + 1370 * (seed - 1000)));
+        tracing::debug!("WAKE {seed}");
+        relays.iter().for_each(|&relay| world.set_paused(relay, false));
+        world.run(15 * SECOND);
+        !(is_saved(&world, alice, id) && world.engine(alice).is_fetched().unwrap())
+    });
+    assert_eq!(Vec::from_iter(late), [0; 0]);
+}
+
+#[test]
 fn a_swarm_without_a_quorum() {
     outage(905, |world| world.nodes(NodeRole::Storage)[..3].to_vec(), false, 90 * SECOND);
 }
