@@ -32,6 +32,8 @@ pub(crate) struct Retry {
     wait: Wait,
     /// Whether the next attempt repeats one that came to nothing, and so must be paid for.
     is_repeat: bool,
+    /// Whether the like of it has worked since its last attempt, so that a large try may overdraw the budget.
+    is_proved: bool,
     attempt: Attempt,
     failures: u32,
     silences: u32,
@@ -60,8 +62,6 @@ enum Wait {
     Budget,
     /// What it was waiting for is over, so a small try goes whatever is left in the budget.
     Released,
-    /// The like of it has just worked, so a large try may go too.
-    Proved,
 }
 
 /// The last attempt.
@@ -93,7 +93,7 @@ impl Retry {
 
     /// The like of it has just worked.
     pub(crate) fn hurry(&mut self, now: Moment) {
-        (self.due_at, self.wait) = (self.due_at.min(now), Wait::Proved);
+        (self.due_at, self.wait, self.is_proved) = (self.due_at.min(now), Wait::Released, true);
     }
 
     /// A person asks for it, and is owed a fresh verdict unless one is on its way. That is a first try again.

@@ -79,6 +79,7 @@ impl Obstacles {
             }
         }
         self.has_changed |= probes.contains(&true);
+        retry.is_proved = false;
         (retry.attempt, retry.wait) =
             (Attempt { started: now, paid, answered_at: None, probes }, Wait::Nothing);
         true
@@ -87,12 +88,12 @@ impl Obstacles {
     /// The obstacles on its way that are down, and hold it.
     fn holding(&self, way: Way, retry: &Retry) -> [Option<&Obstacle>; 3] {
         let mut all = way.keys().map(|key| self.all.get(&key).filter(|it| it.down().is_some()));
-        all[MAILBOX].take_if(|_| !retry.is_turned_down || retry.wait == Wait::Proved);
+        all[MAILBOX].take_if(|_| !retry.is_turned_down || retry.is_proved);
         all
     }
 
     fn turn_at(&self, way: Way, retry: &Retry) -> Option<Moment> {
-        let is_newcomer = !retry.is_persistent() || retry.wait == Wait::Proved;
+        let is_newcomer = !retry.is_persistent() || retry.is_proved;
         let holding = self.holding(way, retry).into_iter().enumerate();
         holding.filter_map(|(place, obstacle)| obstacle?.turn_at(is_newcomer && place != MAILBOX)).max()
     }
@@ -131,7 +132,7 @@ impl Obstacles {
     }
 
     fn pay(&self, means: &mut Means, way: Way, bytes: usize, retry: &Retry) -> Result<Paid, Moment> {
-        let (is_small, is_proved) = (bytes <= SMALL_BYTES, retry.wait == Wait::Proved);
+        let (is_small, is_proved) = (bytes <= SMALL_BYTES, retry.is_proved);
         let claim = match () {
             () if retry.is_short_of_room() => Claim::Refused,
             () if !is_proved && (retry.is_persistent() || self.failures_ahead(way).is_some()) => Claim::Stale,
@@ -148,7 +149,7 @@ impl Obstacles {
 
     /// When a small try goes whatever is left in the budget, to keep a promised time.
     fn promised_at(&self, way: Way, retry: &Retry) -> Option<Moment> {
-        if matches!(retry.wait, Wait::Released | Wait::Proved) && !retry.is_short_of_room() {
+        if retry.wait == Wait::Released && !retry.is_short_of_room() {
             return Some(Moment::default());
         }
         let keys = way.keys();
@@ -335,6 +336,7 @@ impl Obstacles {
             return;
         };
         retry.count(now, failure);
+        retry.is_proved = false;
         self.pass(now, way, if *failure == Failure::Silence { 0 } else { place });
         let was_down = self.down(keys[place]).is_some();
         if place != MAILBOX {

@@ -123,3 +123,22 @@ fn a_full_mailbox_holds_up_no_other() {
     let waits = bench.waits(&Failure::Declined(Refusal::MailboxFull), 3);
     assert!(waits[1].is_zero() && waits[2] >= 2 * SECOND, "{waits:?}");
 }
+
+#[test]
+fn a_part_whose_probe_was_answered_waits_at_most_a_minute_for_an_empty_budget() {
+    let Bench { now, mut obstacles, mut budget, mut random, .. } = Bench::new(1, 0, Errand::Parts);
+    let mailbox = MailboxId(PublicKey([0; 32]));
+    let way = Way { duty: Duty::Send, swarm: SwarmId(1), mailbox, errand: Errand::Parts };
+    budget.lose(now, 10_000_000);
+    let means = &mut Means { now, budget: &mut budget, random: &mut random };
+    let mut retry = Retry { is_repeat: true, ..Retry::default() };
+    for _ in 0..3 {
+        let from = means.now;
+        obstacles.prove(from, &mut retry);
+        while !obstacles.admit(means, way, 33_000, &mut retry) {
+            means.now = retry.due_at();
+        }
+        assert!(means.now - from < TRY_GAP_MAX + SECOND);
+        obstacles.fail(means, &mut retry, &Failure::LinkLost, None);
+    }
+}
