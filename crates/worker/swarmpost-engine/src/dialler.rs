@@ -252,7 +252,8 @@ impl Dialler {
             Some((at, _)) if !is_promising => at + DOUBTFUL_GAP,
             Some((at, duty)) => at + TRY_GAP_MAX + if duty == hello.duty { PATIENCE } else { Duration::ZERO },
         };
-        let claim = if is_sure || self.is_hurried { Claim::Fresh } else { claim };
+        let has_woken = self.is_wary() && self.is_there(inquiry, key);
+        let claim = if is_sure || has_woken || self.is_hurried { Claim::Fresh } else { claim };
         if let Err(at) = cx.budget.pay_dial(cx.now, claim, promised_at) {
             self.affordable_at = at;
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));

@@ -12,7 +12,7 @@ use swarmpost_wire::mail::Refusal;
 use super::obstacle::{Down, Key, MAILBOX, MIDDLES, Obstacle, Pace, SWARM, State};
 use super::{Attempt, Errand, Failure, QUICK_RETRIES, Retry, Wait, Way};
 use crate::budget::{Budget, Claim, Paid, SMALL_BYTES};
-use crate::timing::{FOLLOWER_GAP_MAX, MEMORY, PROBE_GAP};
+use crate::timing::{FOLLOWER_GAP_MAX, MEMORY, PATIENCE, PROBE_GAP};
 
 /// So many misses in a row put an obstacle down, though no one piece of work has had many.
 const MISSES_OF_A_CROWD: u32 = 2 * SWARM_MEMBERS_MAX as u32;
@@ -135,6 +135,8 @@ impl Obstacles {
         let (is_small, is_proved) = (bytes <= SMALL_BYTES, retry.is_proved);
         let claim = match () {
             () if retry.is_short_of_room() => Claim::Refused,
+            // Four failures can take a moment, such as that in which relays that have woken find each other.
+            () if means.now < retry.first_failure_at + PATIENCE => Claim::Fresh,
             () if !is_proved && (retry.is_persistent() || self.failures_ahead(way).is_some()) => Claim::Stale,
             () => Claim::Fresh,
         };
