@@ -1,29 +1,24 @@
 //! The worker's end.
 
-use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::Random;
-use swarmpost_streams::{Command, GuardEvent, Session};
-use swarmpost_wire::link::{Hello, LinkId, Obstacle, Onion, Rates, StreamId, Target};
+use swarmpost_streams::{Command, GuardEvent};
+use swarmpost_wire::link::{Hello, Interference, LinkId, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
 
 use crate::gauge::Gauge;
 use crate::knock::{Rings, knock};
-use crate::meter::{Meter, Readings};
+use crate::meter::Meter;
 use crate::proxy::ProxySockets;
-use crate::transport::Wire;
+use crate::running::{Running, note_end};
 use crate::udp_record::UdpRecord;
-use crate::ways::{Connected, Dial, obstacle};
+use crate::ways::Dial;
 use crate::{Sockets, SystemSockets, lock};
-
-/// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
-const CHANCE: Duration = Duration::from_millis(500);
 
 /// Opens one worker's links. Clones share their byte counts.
 #[derive(Clone)]
@@ -40,6 +35,7 @@ pub struct Dialer {
 pub struct GuardLink {
     commands: mpsc::UnboundedSender<Command>,
     meter: Arc<Meter>,
+    udp: Arc<Mutex<UdpRecord>>,
     task: AbortHandle,
 }
 
@@ -115,7 +111,7 @@ impl Dialer {
         &self,
         id: LinkId,
         target: Target,
-        mut hello: Hello,
+        hello: Hello,
         twice: bool,
         events: mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> GuardLink {
@@ -129,37 +125,17 @@ impl Dialer {
             random: self.random.clone(),
             udp: self.udp.clone(),
         };
-        let (udp, map_start) = (self.udp.clone(), self.map_start.clone());
-        let task = tokio::spawn(async move {
-            let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
-            let mut trial =
-                Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()), asked_at: None };
-            let obstacle = match Box::pin(dial.run(target)).await {
-                Ok(Connected { wire, key, is_tcp }) => {
-                    if is_stranger {
-                        hello.pass = hello.pass.for_relay(key);
-                    } else {
-                        lock(&udp).expects_tcp = is_tcp;
-                    }
-                    (lock(&meter.link).is_tcp, trial.since) = (is_tcp, (!is_tcp).then(Instant::now));
-                    let obstacle = obstacle(
-                        run_link(Session::new(wire, hello, map_start), inbox, &mut trial, id, &events).await,
-                    );
-                    if obstacle == Obstacle::Stalled {
-                        lock(&udp).shun();
-                    }
-                    obstacle
-                }
-                Err(obstacle) => obstacle,
-            };
-            events.send((id, GuardEvent::Closed(obstacle))).await.ok();
-        });
-        GuardLink { commands, meter, task: task.abort_handle() }
+        let task =
+            tokio::spawn(Running { dial, inbox, id, events }.run(target, hello, self.map_start.clone()));
+        GuardLink { commands, meter, udp: self.udp.clone(), task: task.abort_handle() }
     }
 
     /// Asks whether a relay is there, by one small packet of UDP or by opening a TCP connection and closing it again.
     /// An answer is a [`GuardEvent::Echo`] tagged with `id`, and silence is no event.
     pub fn knock(&self, id: LinkId, target: Target, tcp: bool, events: mpsc::Sender<(LinkId, GuardEvent)>) {
+        if !tcp && lock(&self.udp).is_tcp_only {
+            return;
+        }
         let packet = (!tcp).then(|| lock(&self.random).random());
         let answer = knock(self.sockets.clone(), Arc::new(Meter::new(self.device.clone())), target, packet);
         echo(id, answer, events);
@@ -168,9 +144,11 @@ impl Dialer {
     /// A knock by TCP that a frozen relay's host cannot answer for it. It takes one more round trip.
     pub fn ring(&self, id: LinkId, target: Target, events: mpsc::Sender<(LinkId, GuardEvent)>) {
         match target {
-            Target::Relay { addresses, .. } => {
-                echo(id, self.rings.clone().ring(self.sockets.clone(), addresses), events)
-            }
+            Target::Relay { addresses, .. } => echo(
+                id,
+                self.rings.clone().ring(self.sockets.clone(), self.device.clone(), addresses),
+                events,
+            ),
             Target::Name(_) => self.knock(id, target, true, events),
         }
     }
@@ -178,6 +156,19 @@ impl Dialer {
     /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.
     pub fn expect_tcp(&self) {
         lock(&self.udp).expects_tcp = true;
+    }
+
+    /// Has no UDP sent from now on, or lets it be again.
+    pub fn set_tcp_only(&self, is_tcp_only: bool) {
+        let mut udp = lock(&self.udp);
+        if !std::mem::replace(&mut udp.is_tcp_only, is_tcp_only) && is_tcp_only {
+            udp.leaving.send_replace(());
+        }
+    }
+
+    /// What the network has been found to do since this was last called.
+    pub fn take_interference(&self) -> Interference {
+        std::mem::take(&mut lock(&self.udp).seen)
     }
 
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].
@@ -231,76 +222,7 @@ impl GuardLink {
 
 impl Drop for GuardLink {
     fn drop(&mut self) {
+        note_end(&self.meter, &self.udp);
         self.task.abort();
-    }
-}
-
-/// Tells the dialler's record what became of a dial, also when its owner hangs up.
-struct Trial {
-    udp: Arc<Mutex<UdpRecord>>,
-    meter: Arc<Meter>,
-    /// When the dial began, or the link came up, until the guard speaks or the link proves to be TCP.
-    since: Option<Instant>,
-    /// When the hello or the first probe left, of those that the guard has not spoken since.
-    asked_at: Option<Instant>,
-}
-
-impl Drop for Trial {
-    fn drop(&mut self) {
-        let Readings { rtt, is_tcp, .. } = *lock(&self.meter.link);
-        let heard_at = lock(&self.meter.device).udp_heard_at;
-        let had_chance = |since: &Instant| since.elapsed() > CHANCE + 2 * rtt.unwrap_or(CHANCE);
-        if is_tcp && self.asked_at.zip(rtt).is_some_and(|(at, rtt)| at.elapsed() > rtt) {
-            lock(&self.udp).note_mute_tcp();
-        }
-        // In an outage nothing else is heard either.
-        if self.since.filter(had_chance).is_some_and(|since| heard_at > Some(since + CHANCE / 2)) {
-            let mut udp = lock(&self.udp);
-            if rtt.is_some() { udp.note_mute_link() } else { udp.note_vain_handshake() }
-        }
-    }
-}
-
-async fn run_link(
-    mut session: Session<Wire>,
-    mut inbox: mpsc::UnboundedReceiver<Command>,
-    trial: &mut Trial,
-    id: LinkId,
-    events: &mpsc::Sender<(LinkId, GuardEvent)>,
-) -> io::Error {
-    let mut news = vec![GuardEvent::Up { rtt: session.wire.mux.rtt() }];
-    let mut outcome = Ok(());
-    let meter = trial.meter.clone();
-    trial.asked_at = Some(Instant::now());
-    session.wire.mux.share(meter.device.clone());
-    loop {
-        lock(&meter.link).rtt = Some(session.wire.mux.rtt());
-        let has_spoken =
-            news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)));
-        if trial.since.take_if(|_| has_spoken).is_some() {
-            lock(&trial.udp).note_word_over_quic();
-        }
-        if has_spoken || news.iter().any(|event| matches!(event, GuardEvent::Echo)) {
-            trial.asked_at = None;
-        }
-        for event in std::mem::take(&mut news) {
-            session.wire.meanwhile(events.send((id, event))).await.ok();
-        }
-        if let Err(error) = outcome {
-            return error;
-        }
-        outcome = tokio::select! {
-            biased;
-            Some(command) = inbox.recv() => {
-                if matches!(command, Command::Probe) {
-                    trial.asked_at.get_or_insert_with(Instant::now);
-                }
-                session.obey(command);
-                Ok(())
-            }
-            happened = session.wire.next_events() => {
-                happened.and_then(|all| all.into_iter().try_for_each(|event| session.handle(event, &mut news)))
-            }
-        };
     }
 }

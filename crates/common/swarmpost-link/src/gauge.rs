@@ -6,8 +6,11 @@ use std::time::Duration;
 use swarmpost_wire::link::Rates;
 use tokio::time::Instant;
 
+use crate::caps::Caps;
+use crate::patience::Patience;
+
 /// Smaller packets come from a sender that has run out of data, and say nothing of the link.
-const FULL_PACKET_BYTES: usize = 1000;
+pub const FULL_PACKET_BYTES: usize = 1000;
 /// A sample is at least this many bytes, over this long, so that packets which come in bunches even out.
 const SAMPLE_BYTES_MIN: usize = 10_000;
 const SAMPLE_TIME_MIN: Duration = Duration::from_millis(250);
@@ -19,6 +22,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const DOWNLOAD_LINGERS: Duration = Duration::from_secs(4);
 /// Handshakes that end closer together than this have shared the link.
 const HANDSHAKES_APART: Duration = Duration::from_secs(10);
+const UDP_REMEMBERED: Duration = Duration::from_secs(60);
 const WAKING: Duration = Duration::from_secs(5);
 /// Below this rate up, a few packets are a long queue, and the device's connections must take turns.
 const THIN_RATE: u64 = 16_000;
@@ -41,6 +45,8 @@ pub struct Gauge {
     pub downloaded_bytes: u64,
     /// When a UDP packet last came.
     pub udp_heard_at: Option<Instant>,
+    pub caps: Caps,
+    pub patience: Patience,
     /// That of the last handshake which had the link to itself.
     idle_rtt: Option<Duration>,
     /// What a connection has measured, or its handshake has shown.
@@ -75,6 +81,16 @@ impl Gauge {
         if before.is_none() && self.handshake.is_none_or(|(at, _)| now >= at + HANDSHAKES_APART) {
             (self.told, self.handshake) = (rates, Some((now, rates.up)));
             self.samples.clear();
+        }
+    }
+
+    /// For a knock that leaves now. While UDP passes, the late answers that it brings are cheaper to wait for.
+    pub fn knock_wait(&mut self, now: Instant, is_tcp: bool) -> Duration {
+        let is_udp_heard = self.udp_heard_at.is_some_and(|at| now < at + UDP_REMEMBERED);
+        if is_tcp && is_udp_heard {
+            self.patience.usual_knock_wait()
+        } else {
+            self.patience.knock_wait(now, is_tcp)
         }
     }
 

@@ -15,14 +15,14 @@ use swarmpost_wire::link::Target;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
+use crate::gauge::Gauge;
 use crate::meter::{Meter, Metered};
 use crate::{Sockets, lock};
 
 /// The least packet that QUIC answers with a stateless reset of full size.
 pub const KNOCK_BYTES: usize = 43;
-/// Longer than any round trip with its queues.
-const KNOCK_WAIT: Duration = Duration::from_secs(5);
 /// A host that loses power cannot end a ring's connection, and is not back sooner than this.
 const RING_WAIT: Duration = Duration::from_secs(20);
 /// A TLS alert, on which a relay hangs up at once.
@@ -43,15 +43,25 @@ struct Ring {
 
 impl Rings {
     /// Whether the process at any of `addresses` answers.
-    pub async fn ring(self, sockets: Arc<dyn Sockets>, addresses: Vec<SocketAddr>) -> bool {
+    pub async fn ring(
+        self,
+        sockets: Arc<dyn Sockets>,
+        device: Arc<Mutex<Gauge>>,
+        addresses: Vec<SocketAddr>,
+    ) -> bool {
         let mut tries = JoinSet::new();
         for address in addresses {
-            tries.spawn(self.clone().ring_at(sockets.clone(), address));
+            tries.spawn(self.clone().ring_at(sockets.clone(), device.clone(), address));
         }
         any(tries).await
     }
 
-    async fn ring_at(self, sockets: Arc<dyn Sockets>, address: SocketAddr) -> io::Result<()> {
+    async fn ring_at(
+        self,
+        sockets: Arc<dyn Sockets>,
+        device: Arc<Mutex<Gauge>>,
+        address: SocketAddr,
+    ) -> io::Result<()> {
         let open = {
             let mut all = lock(&self.0);
             all.retain(|_, ring| ring.is_answered.has_changed().is_ok());
@@ -61,7 +71,11 @@ impl Rings {
             again.notify_one();
             return is_answered.wait_for(|&it| it).await.map(drop).map_err(io::Error::other);
         }
-        let mut stream = tokio::time::timeout(KNOCK_WAIT, sockets.connect(address)).await??;
+        let start = Instant::now();
+        let wait = lock(&device).knock_wait(start, true);
+        let mut stream = tokio::time::timeout(wait, sockets.connect(address)).await??;
+        lock(&device).patience.note_answer(start.elapsed());
+        let wait = lock(&device).patience.stretch(RING_WAIT, 2);
         let ((answer, is_answered), again) = (watch::channel(false), Arc::new(Notify::new()));
         lock(&self.0).insert(address, Ring { again: again.clone(), is_answered });
         // Any end is worth a dial. Writing again makes a host that has restarted end it.
@@ -74,7 +88,7 @@ impl Rings {
                 }
             }
         };
-        tokio::time::timeout(RING_WAIT, end).await?;
+        tokio::time::timeout(wait, end).await?;
         answer.send_replace(true);
         Ok(())
     }
@@ -89,6 +103,11 @@ pub async fn knock(
 ) -> bool {
     let mut tries = JoinSet::new();
     let mut connections = Vec::new();
+    let start = Instant::now();
+    if !lock(&meter.device).patience.admits_knock(start) {
+        return false;
+    }
+    let wait = lock(&meter.device).knock_wait(start, packet.is_none());
     match (target, packet) {
         (Target::Name(name), _) => connections.push(sockets.connect_by_name(&name)),
         (Target::Relay { addresses, .. }, None) => {
@@ -104,7 +123,11 @@ pub async fn knock(
     for connection in connections {
         tries.spawn(async { connection.await.map(drop) });
     }
-    tokio::time::timeout(KNOCK_WAIT, any(tries)).await.unwrap_or(false)
+    let is_answered = tokio::time::timeout(wait, any(tries)).await.unwrap_or(false);
+    if is_answered {
+        lock(&meter.device).patience.note_answer(start.elapsed());
+    }
+    is_answered
 }
 
 async fn any(mut tries: JoinSet<io::Result<()>>) -> bool {

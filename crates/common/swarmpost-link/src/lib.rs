@@ -3,11 +3,16 @@
 //! A worker has a [`Dialer`], which opens a [`GuardLink`]. Nodes build on [`frame`], [`tls`] and [`transport`]. This crate
 //! moves frames and does not know what they mean, and it depends on no node's crate.
 
+mod caps;
 mod dialer;
 mod gauge;
+mod hopping;
 mod knock;
 mod meter;
+mod patience;
 mod proxy;
+mod race;
+mod running;
 mod sockets;
 pub mod testing;
 pub mod tls;

@@ -12,8 +12,13 @@ use quinn::{AsyncUdpSocket, UdpPoller};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use crate::gauge::Gauge;
+use crate::gauge::{FULL_PACKET_BYTES, Gauge};
 use crate::lock;
+
+/// A link was in a transfer if full packets crossed it within this long, and a round trip, of its last word.
+const TRANSFER_LINGERS: Duration = Duration::from_secs(1);
+/// A link that has carried less has done little more than its handshake.
+const TRANSFER_BYTES_MIN: u64 = 6_000;
 
 /// One link's readings. Its bytes also count towards its dialler's.
 #[derive(Debug)]
@@ -29,6 +34,49 @@ pub struct Readings {
     pub heard: Instant,
     pub rtt: Option<Duration>,
     pub is_tcp: bool,
+    /// When the link ended by itself.
+    pub failed_at: Option<Instant>,
+    /// Whether its end has been put down to a cap.
+    pub was_cut: bool,
+    /// Since it was last heard.
+    pub unanswered_probes: u32,
+    /// Whether its guard has answered a knock meanwhile.
+    is_guard_there: bool,
+    sent_when_heard: u64,
+    /// When a full packet last crossed, since the handshake.
+    transferred_at: Option<Instant>,
+}
+
+impl Readings {
+    pub fn note_up(&mut self, is_tcp: bool) {
+        (self.is_tcp, self.transferred_at) = (is_tcp, None);
+    }
+
+    pub fn note_knock(&mut self, is_answered: bool) {
+        self.is_guard_there = is_answered && self.unanswered_probes > 0;
+    }
+
+    pub fn was_in_transfer(&self) -> bool {
+        let (Some(at), Some(rtt)) = (self.transferred_at, self.rtt) else { return false };
+        self.failed_at.unwrap_or(self.heard) < at + TRANSFER_LINGERS + rtt
+            && self.sent + self.received >= TRANSFER_BYTES_MIN
+    }
+
+    /// What the flow had carried, if it died as one does that the network cuts. It errs low: much of what had been sent
+    /// may never have got through.
+    pub fn bytes_before_death(&self) -> Option<u64> {
+        let is_dead = match self.is_tcp {
+            true => self.unanswered_probes > 1 || self.failed_at.is_some(),
+            false => self.is_guard_there,
+        };
+        (is_dead && self.was_in_transfer()).then_some(self.received + self.sent_when_heard / 2)
+    }
+
+    fn note_bytes(&mut self, bytes: usize) {
+        if bytes >= FULL_PACKET_BYTES {
+            self.transferred_at = Some(Instant::now());
+        }
+    }
 }
 
 impl Meter {
@@ -40,20 +88,30 @@ impl Meter {
                 heard: Instant::now(),
                 rtt: None,
                 is_tcp: false,
+                failed_at: None,
+                was_cut: false,
+                unanswered_probes: 0,
+                is_guard_there: false,
+                sent_when_heard: 0,
+                transferred_at: None,
             }),
             device,
         }
     }
 
     fn sent(&self, bytes: usize) {
-        lock(&self.link).sent += bytes as u64;
+        let mut link = lock(&self.link);
+        link.sent += bytes as u64;
+        link.note_bytes(bytes);
         lock(&self.device).note_departure(Instant::now(), bytes);
     }
 
     fn received(&self, bytes: usize) {
         let mut link = lock(&self.link);
         link.received += bytes as u64;
+        link.note_bytes(bytes);
         link.heard = Instant::now();
+        (link.sent_when_heard, link.unanswered_probes, link.is_guard_there) = (link.sent, 0, false);
         lock(&self.device).note_arrival(link.heard, bytes);
     }
 }

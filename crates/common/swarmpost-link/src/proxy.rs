@@ -4,14 +4,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use http::Uri;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::proxy::{SocksV5, Tunnel};
+use hyper::client::conn::http1;
+use hyper::header::{HOST, HeaderValue, PROXY_AUTHORIZATION};
+use hyper::{Request, StatusCode, Uri};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::rt::TokioIo;
 use quinn::AsyncUdpSocket;
 use swarmpost_wire::link::Obstacle;
 use tokio::net::TcpStream;
-use tower_service::Service;
+use tokio_socks::tcp::Socks5Stream;
 
 use crate::{ByteStream, Connecting, Sockets, SystemSockets, tune_for_bad_links};
 
@@ -19,6 +20,9 @@ use crate::{ByteStream, Connecting, Sockets, SystemSockets, tune_for_bad_links};
 const VARIABLES: [&str; 6] =
     ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "http_proxy", "HTTP_PROXY"];
 const SOCKS_PORT: u16 = 1080;
+const HTTP_PORT: u16 = 80;
+
+type Why = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct ProxySockets {
     variable: &'static str,
@@ -54,24 +58,22 @@ impl ProxySockets {
         Some(Self { variable, matcher: Matcher::builder().all(proxy).no(exempt).build_strict().ok() })
     }
 
-    /// The proxy for `guard`, and `guard` as the proxy is to be told it. `None` if `NO_PROXY` exempts it.
-    fn route(&self, guard: &str) -> io::Result<Option<(Intercept, Uri)>> {
+    /// The proxy for `guard`. `None` if `NO_PROXY` exempts it.
+    fn route(&self, guard: &str) -> io::Result<Option<Intercept>> {
         let matcher =
             self.matcher.as_ref().ok_or_else(|| failure(self.variable, "it is not a proxy's address"))?;
         let guard: Uri = format!("https://{guard}").parse().map_err(io::Error::other)?;
-        Ok(matcher.intercept(&guard).map(|proxy| (proxy, guard)))
+        Ok(matcher.intercept(&guard))
     }
 
     fn connect_or(&self, guard: &str, directly: impl FnOnce() -> Connecting) -> Connecting {
         let variable = self.variable;
         match self.route(guard).transpose() {
             None => directly(),
-            Some(route) => Box::pin(async move {
-                let (proxy, guard) = route?;
-                let stream = tunnel(proxy, guard).await.map_err(|why| failure(variable, why))?;
-                tune_for_bad_links(&stream)?;
-                Ok(Box::new(stream) as Box<dyn ByteStream>)
-            }),
+            Some(proxy) => {
+                let guard = guard.to_owned();
+                Box::pin(async move { tunnel(proxy?, &guard).await.map_err(|why| failure(variable, why)) })
+            }
         }
     }
 }
@@ -109,26 +111,49 @@ fn usual_form(proxy: &str) -> String {
 }
 
 /// The proxy looks up any name, so that this device's resolver never hears of it.
-async fn tunnel(proxy: Intercept, guard: Uri) -> Result<TcpStream, Box<dyn std::error::Error + Send + Sync>> {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
+async fn tunnel(proxy: Intercept, guard: &str) -> Result<Box<dyn ByteStream>, Why> {
     let address = proxy.uri();
-    let stream = match address.scheme_str() {
-        Some("http") => {
-            let tunnel = Tunnel::new(address.clone(), tcp);
-            proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth).call(guard).await?
-        }
-        Some("socks5" | "socks5h") => {
-            let (host, port) = (address.host().unwrap_or_default(), address.port_u16().unwrap_or(SOCKS_PORT));
-            let mut socks = SocksV5::new(format!("socks5://{host}:{port}").parse()?, tcp);
-            if let Some((user, password)) = proxy.raw_auth() {
-                socks = socks.with_auth(user.into(), password.into());
-            }
-            socks.call(guard).await?
-        }
+    let (is_socks, usual_port) = match address.scheme_str() {
+        Some("http") => (false, HTTP_PORT),
+        Some("socks5" | "socks5h") => (true, SOCKS_PORT),
         _ => return Err("only http:// and socks5:// proxies are supported".into()),
     };
-    Ok(stream.into_inner())
+    let (host, port) = (address.host().unwrap_or_default(), address.port_u16().unwrap_or(usual_port));
+    let stream = TcpStream::connect(format!("{host}:{port}"))
+        .await
+        .map_err(|why| format!("it cannot be reached: {why}"))?;
+    tune_for_bad_links(&stream)?;
+    let socks = match proxy.raw_auth() {
+        _ if !is_socks => return ask_by_http(stream, guard, proxy.basic_auth()).await,
+        // This offers to go without the login too.
+        Some((user, password)) => {
+            Socks5Stream::connect_with_password_and_socket(stream, guard, user, password).await
+        }
+        None => Socks5Stream::connect_with_socket(stream, guard).await,
+    };
+    Ok(Box::new(socks?.into_inner()))
+}
+
+async fn ask_by_http(
+    stream: TcpStream,
+    guard: &str,
+    login: Option<&HeaderValue>,
+) -> Result<Box<dyn ByteStream>, Why> {
+    let mut request = Request::connect(guard).header(HOST, guard).body(String::new())?;
+    request.headers_mut().extend(login.map(|login| (PROXY_AUTHORIZATION, login.clone())));
+    let (mut sender, connection) =
+        http1::Builder::new().title_case_headers(true).handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection.with_upgrades());
+    let answer = sender.send_request(request).await?;
+    let advice = match answer.status() {
+        status if status.is_success() => {
+            return Ok(Box::new(TokioIo::new(hyper::upgrade::on(answer).await?)));
+        }
+        StatusCode::PROXY_AUTHENTICATION_REQUIRED => "; give it the right user and password",
+        StatusCode::FORBIDDEN => "; ask its owner to allow that address and port",
+        _ => "",
+    };
+    Err(format!("it answers {} for {guard}{advice}", answer.status()).into())
 }
 
 /// Names the variable and not its value, which may hold a password.

@@ -30,6 +30,8 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
 pub(crate) const HTTP_3: &[u8] = b"h3";
+/// What a browser offers over TCP.
+const HTTPS: [&[u8]; 2] = [b"h2", b"http/1.1"];
 
 pub(crate) const ANOTHER_KEY: &str = "another key answers at this address";
 
@@ -72,9 +74,9 @@ impl Purpose {
         format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
     }
 
-    /// All that a node answers to. A worker may use the web's names, which say nothing to a filter.
+    /// All that a node answers to. A worker uses the web's names, which say nothing to a filter, unless it is of 0.4.0.
     pub fn names(self) -> Vec<Vec<u8>> {
-        let common: &[&[u8]] = if self == Self::Worker { &[HTTP_3, b"h2", b"http/1.1"] } else { &[] };
+        let common: &[&[u8]] = if self == Self::Worker { &[HTTP_3, HTTPS[0], HTTPS[1]] } else { &[] };
         [self.alpn()].into_iter().chain(common.iter().map(|name| name.to_vec())).collect()
     }
 }
@@ -128,7 +130,10 @@ pub fn client_config(
         }
         None => builder.with_no_client_auth(),
     };
-    config.alpn_protocols = vec![purpose.alpn()];
+    config.alpn_protocols = match purpose {
+        Purpose::Worker => HTTPS.map(<[u8]>::to_vec).into(),
+        _ => vec![purpose.alpn()],
+    };
     config.resumption = Resumption::disabled();
     Arc::new(config)
 }

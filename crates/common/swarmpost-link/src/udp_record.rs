@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
+use swarmpost_wire::link::Interference;
+use tokio::sync::watch;
 use tokio::time::Instant;
+
+use crate::race::Outcome;
+use crate::transport::Strain;
 
 /// One may be the relay's fault, or an outage's.
 const FAILURES_BY_CHANCE: u32 = 1;
@@ -10,6 +15,17 @@ const FAILURES_BY_CHANCE: u32 = 1;
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
 /// After so many dials in a row to hosts that connect and say nothing, only one in as many tries QUIC too.
 const FROZEN_DIALS: u32 = 8;
+/// TCP is first timed after a second of slow transfer for each so many bytes a second, so that its filler is a small part.
+/// Against a policer it takes more filler.
+const RACE_RATE_STEPS: [f64; 2] = [8000.0, 1500.0];
+/// The gaps before the next race: after one that cost only a few packets, after one that TCP lost though it had a queue
+/// of its own, and after one against a policer. Each doubles.
+const RACE_GAPS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(2), Duration::from_secs(60)];
+/// TCP may beat a policer only because that has just let go, so UDP must be seen to be dropped still.
+const CONFIRMATIONS: u32 = 2;
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+/// A path that drops packets takes a while to show its rate.
+const DROPPING_MIN: Duration = Duration::from_secs(3);
 
 /// How soon a dial tries TCP.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +52,17 @@ pub struct UdpRecord {
     /// Whether the last dial's TCP has connected, and no handshake has finished since.
     pub has_host_answered: bool,
     frozen_dials: u32,
+    /// No race begins before this.
+    race_at: Option<Instant>,
+    lost_races: [u32; 3],
+    /// When TCP beat a policer, and how often UDP has been dropped since.
+    won: Option<(Instant, u32)>,
+    /// Changes when the links over QUIC are to make way.
+    pub leaving: watch::Sender<()>,
+    /// The worker's own choice.
+    pub is_tcp_only: bool,
+    /// What has been found since this was last taken.
+    pub seen: Interference,
 }
 
 impl UdpRecord {
@@ -44,6 +71,7 @@ impl UdpRecord {
         let is_frozen = std::mem::take(&mut self.has_host_answered) && self.expects_tcp && !is_udp_heard;
         self.frozen_dials = if is_frozen { self.frozen_dials + 1 } else { 0 };
         match () {
+            () if self.is_tcp_only => Tcp::Alone,
             () if self.frozen_dials > FROZEN_DIALS && !self.frozen_dials.is_multiple_of(FROZEN_DIALS) => {
                 Tcp::Alone
             }
@@ -71,6 +99,51 @@ impl UdpRecord {
     /// A TCP link was left with a question unanswered, so TCP is no better, and QUIC gets its turn again.
     pub fn note_mute_tcp(&mut self) {
         self.shunned_until = None;
+    }
+
+    /// Returns whether TCP is to be timed now.
+    pub fn note_strain(&mut self, strain: Strain) -> bool {
+        if let Some((_, times)) = self.won.as_mut().filter(|(at, _)| at.elapsed() < CONFIRMED_WITHIN) {
+            *times += u32::from(strain.shared_rtt.is_none());
+            if *times == CONFIRMATIONS {
+                self.turn_to_tcp(strain);
+            }
+            return false;
+        }
+        let is_due = strain.lasted.as_secs_f64()
+            >= f64::from(strain.rate) / RACE_RATE_STEPS[usize::from(strain.shared_rtt.is_none())]
+            && strain.shared_rtt.map_or(strain.lasted >= DROPPING_MIN, |rtt| !rtt.is_zero())
+            && self.race_at.is_none_or(|at| at <= Instant::now());
+        if is_due {
+            self.race_at = Some(Instant::now() + RACE_GAPS[2]);
+        }
+        is_due
+    }
+
+    pub fn end_race(&mut self, strain: Strain, outcome: Outcome) {
+        tracing::debug!(?strain, ?outcome, "TCP has been timed");
+        let cost =
+            if outcome == Outcome::Unconnected { 0 } else { 1 + usize::from(strain.shared_rtt.is_none()) };
+        let gap = RACE_GAPS[cost] * (1 << self.lost_races[cost].min(6));
+        self.race_at = Some(Instant::now() + gap.min(SHUNNED_FOR));
+        self.lost_races[cost] += 1;
+        match outcome {
+            Outcome::Won if strain.shared_rtt.is_none() => self.won = Some((Instant::now(), 0)),
+            Outcome::Won => self.turn_to_tcp(strain),
+            Outcome::Lost if strain.shared_rtt.is_none() => self.seen.policed_rate = Some(strain.rate),
+            _ => {}
+        }
+    }
+
+    fn turn_to_tcp(&mut self, strain: Strain) {
+        (self.seen.udp_rate, self.won) = (Some(strain.rate), None);
+        self.leave();
+    }
+
+    /// Ends every link over QUIC, and has TCP dialled first.
+    pub fn leave(&mut self) {
+        self.leaving.send_replace(());
+        self.shun();
     }
 
     pub fn shun(&mut self) {

@@ -4,21 +4,26 @@
 //! is the engine's business.
 
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rand::SeedableRng;
+use quinn::AsyncUdpSocket;
+use rand::{RngExt, SeedableRng};
 use swarmpost_base::{PublicKey, Random};
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Obstacle, Target};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
+use tokio_rustls::client::TlsStream;
 
+use crate::hopping::Hopping;
 use crate::meter::{Meter, Metered};
 use crate::tls::{self, Purpose};
+use crate::transport::chain::{Chain, Connection, Spares};
 use crate::transport::{End, TcpMux, Wire, quic};
 use crate::udp_record::{Tcp, UdpRecord};
-use crate::{Connecting, Sockets, lock};
+use crate::{ByteStream, Connecting, Sockets, lock};
 
 /// The head start of one address over the next.
 const ADDRESS_GAP: Duration = Duration::from_secs(1);
@@ -30,13 +35,16 @@ const STALLED_AFTER: Duration = Duration::from_secs(8);
 /// Each repeat of a handshake's first flight costs 2.5 kB, so one that meets silence is soon given up.
 const SILENCE_MAX: Duration = Duration::from_secs(12);
 const DIAL_WAIT: Duration = Duration::from_secs(40);
+/// On a link so slow that these are longer, the first two waits are so many round trips, and the last twice as many.
+const ROUND_TRIPS: u32 = 4;
 
 /// A finished handshake.
 pub struct Connected {
     pub wire: Wire,
     /// The key that answered.
     pub key: PublicKey,
-    pub is_tcp: bool,
+    /// Where it answered, unless that was by TCP.
+    pub by_quic: Option<Contact>,
 }
 
 enum Way {
@@ -64,18 +72,22 @@ impl Dial {
         let (began, mut started) = (Instant::now(), Instant::now());
         loop {
             let readings = *lock(&self.meter.link);
+            let [stalled_after, silence_max, dial_wait] =
+                [(STALLED_AFTER, 1), (SILENCE_MAX, 1), (DIAL_WAIT, 2)].map(|(usual, times)| {
+                    lock(&self.meter.device).patience.stretch(usual, times * ROUND_TRIPS)
+                });
             let wait = match ways.peek() {
                 None if running.is_empty() => return Err(obstacle.unwrap_or(Obstacle::NoRoute)),
                 Some(_) if running.is_empty() => Duration::ZERO,
-                Some(_) if readings.received > 0 => STALLED_AFTER,
+                Some(_) if readings.received > 0 => stalled_after,
                 Some((gap, _)) => *gap,
-                None if readings.received > 0 => DIAL_WAIT,
-                None => SILENCE_MAX.saturating_sub(started - began).max(STALLED_AFTER),
+                None if readings.received > 0 => dial_wait,
+                None => silence_max.saturating_sub(started - began).max(stalled_after),
             };
             // While UDP is heard it is not blocked, and TCP would only win a place in a full queue and keep it full.
             let wait = match (ways.peek(), lock(&self.meter.device).udp_heard_at) {
                 (Some((_, Way::Tcp(_))), Some(heard)) if tcp == Tcp::Last && !running.is_empty() => {
-                    if began.elapsed() >= if readings.received > 0 { DIAL_WAIT } else { SILENCE_MAX } {
+                    if began.elapsed() >= if readings.received > 0 { dial_wait } else { silence_max } {
                         return Err(Obstacle::Silence);
                     }
                     wait.max(heard + TCP_AFTER - started)
@@ -101,10 +113,16 @@ impl Dial {
         }
     }
 
+    /// The same, for what is not to count as this link's own traffic.
+    pub fn aside(&self) -> Self {
+        Self { meter: Arc::new(Meter::new(self.meter.device.clone())), ..self.clone() }
+    }
+
     async fn connect(self, way: Way) -> Result<Connected, Obstacle> {
         match way {
             Way::Quic(guard) => {
-                let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
+                let socket = Hopping::new(self.sockets.clone(), guard.address, self.meter.clone());
+                let socket: Arc<dyn AsyncUdpSocket> = Arc::new(socket.map_err(|_| Obstacle::NoRoute)?);
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
                 let random = lock(&self.random).fork();
                 let (wire, rates) =
@@ -112,21 +130,47 @@ impl Dial {
                         .await
                         .map_err(obstacle)?;
                 lock(&self.meter.device).note_handshake(rates, wire.mux.rtt());
-                Ok(Connected { wire, key: guard.key, is_tcp: false })
+                Ok(Connected { wire, key: guard.key, by_quic: Some(guard) })
             }
-            Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await,
-            Way::Name(name) => self.tls(self.sockets.connect_by_name(&name), None).await,
+            Way::Tcp(guard) => {
+                self.chain(Some(guard.key), move |sockets| sockets.connect(guard.address)).await
+            }
+            Way::Name(name) => self.chain(None, move |sockets| sockets.connect_by_name(&name)).await,
         }
     }
 
-    async fn tls(&self, stream: Connecting, key: Option<PublicKey>) -> Result<Connected, Obstacle> {
-        let stream = Metered(stream.await.map_err(obstacle)?, self.meter.clone());
+    async fn chain(
+        self,
+        key: Option<PublicKey>,
+        connect: impl Fn(&dyn Sockets) -> Connecting + Send + 'static,
+    ) -> Result<Connected, Obstacle> {
+        let dialled_at = Instant::now();
+        let stream = connect(&*self.sockets).await.map_err(obstacle)?;
         lock(&self.udp).has_host_answered = true;
-        let (start, config) = (Instant::now(), tls::client_config(Purpose::Worker, None, key));
-        let stream = tls::connect(config, stream).await.map_err(obstacle)?;
-        let key = tls::proven_key(stream.get_ref().1).map_err(obstacle)?;
-        let wire = Wire::new(TcpMux::new(stream, End::Worker, start.elapsed()));
-        Ok(Connected { wire, key, is_tcp: true })
+        lock(&self.meter.device).patience.note_answer(dialled_at.elapsed());
+        let start = Instant::now();
+        let stream = self.secure(stream, key).await.map_err(obstacle)?;
+        let (key, rtt) = (tls::proven_key(stream.get_ref().1).map_err(obstacle)?, start.elapsed());
+        let (token, duty, device) = (lock(&self.random).random(), self.duty, self.meter.device.clone());
+        let redial = move || -> Pin<Box<dyn Future<Output = _> + Send>> {
+            let (dial, connecting) = (self.clone(), connect(&*self.sockets));
+            Box::pin(async move {
+                Ok(Box::new(dial.secure(connecting.await?, Some(key)).await?) as Box<dyn Connection>)
+            })
+        };
+        let chain =
+            Chain::at_worker(Box::new(stream), rtt, Spares::new(token, duty, device, Box::new(redial)));
+        Ok(Connected { wire: Wire::new(TcpMux::new(chain, End::Worker, rtt)), key, by_quic: None })
+    }
+
+    /// Makes TLS's handshake.
+    pub async fn secure(
+        &self,
+        stream: Box<dyn ByteStream>,
+        key: Option<PublicKey>,
+    ) -> std::io::Result<TlsStream<Metered<Box<dyn ByteStream>>>> {
+        tls::connect(tls::client_config(Purpose::Worker, None, key), Metered(stream, self.meter.clone()))
+            .await
     }
 }
 
@@ -152,6 +196,15 @@ fn ways(target: Target, tcp: Tcp) -> Vec<(Duration, Way)> {
     ways
 }
 
+/// Whether the answer was not TLS at all, or was that of a server with a certificate. A relay would have a raw key.
+fn is_web_server(error: &rustls::Error) -> bool {
+    use rustls::{AlertDescription::*, Error::*};
+    matches!(
+        error,
+        InvalidMessage(_) | PeerIncompatible(_) | AlertReceived(HandshakeFailure | ProtocolVersion)
+    )
+}
+
 /// What an error says of the way to a relay.
 pub fn obstacle(error: std::io::Error) -> Obstacle {
     use std::io::ErrorKind::*;
@@ -159,6 +212,9 @@ pub fn obstacle(error: std::io::Error) -> Obstacle {
         Ok(obstacle) => obstacle,
         // quinn keeps only the text of TLS's errors.
         Err(error) if error.to_string().contains(tls::ANOTHER_KEY) => Obstacle::AnotherKey,
+        Err(error) if error.get_ref().and_then(|it| it.downcast_ref()).is_some_and(is_web_server) => {
+            Obstacle::Portal
+        }
         Err(error) => match error.kind() {
             NetworkUnreachable | NetworkDown | AddrNotAvailable => Obstacle::NoRoute,
             TimedOut | HostUnreachable => Obstacle::Silence,

@@ -77,7 +77,7 @@ pub enum Obstacle {
     )]
     NoRoute,
     /// Packets left, and none came back.
-    #[error("no relay answers by UDP or TCP")]
+    #[error("no relay answers by UDP or TCP: the network blocks them, or this link is down or very slow")]
     Silence,
     /// The connection was refused or closed.
     #[error("the relays refuse or close the connection")]
@@ -85,6 +85,14 @@ pub enum Obstacle {
     /// A link came up, and then passed small packets alone.
     #[error("the network passes only small packets")]
     Stalled,
+    /// A link over QUIC was given up for one over TCP.
+    #[error("TCP is to be used in place of UDP")]
+    LeftForTcp,
+    /// Something answered that does not speak TLS, or wants a certificate.
+    #[error(
+        "a web server answers at a relay's address: sign in to this network in a browser, if it has a portal"
+    )]
+    Portal,
     /// The key was not the pinned one.
     #[error("another key answers at a relay's address: the link is intercepted, or the relay has moved")]
     AnotherKey,
@@ -310,6 +318,31 @@ pub struct Rates {
     pub up: Option<u64>,
     /// From them.
     pub down: Option<u64>,
+}
+
+/// What a network has been found to do to a device's links, short of blocking them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interference {
+    /// The bytes a second that UDP got, while TCP was far faster.
+    pub udp_rate: Option<u32>,
+    /// The same where many packets were dropped, and TCP was no faster.
+    pub policed_rate: Option<u32>,
+    /// About how many bytes a UDP flow carries before it is cut.
+    pub udp_flow_bytes: Option<u64>,
+    /// The same for a TCP connection.
+    pub tcp_flow_bytes: Option<u64>,
+}
+
+impl Interference {
+    /// With what `earlier` has and this lacks.
+    pub fn or(self, earlier: Self) -> Self {
+        Self {
+            udp_rate: self.udp_rate.or(earlier.udp_rate),
+            policed_rate: self.policed_rate.or(earlier.policed_rate),
+            udp_flow_bytes: self.udp_flow_bytes.or(earlier.udp_flow_bytes),
+            tcp_flow_bytes: self.tcp_flow_bytes.or(earlier.tcp_flow_bytes),
+        }
+    }
 }
 
 /// One way to a swarm member.

@@ -13,7 +13,7 @@ use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
 use swarmpost_link::frame::{self, Deframer};
-use swarmpost_link::transport::{CONTROL_STREAM, Class, End, MuxEvent, TcpMux, Wire, quic::Port};
+use swarmpost_link::transport::{CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire, quic::Port};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX};
 use tokio::io::{AsyncBufRead, AsyncWrite};
@@ -55,6 +55,7 @@ pub struct WorkerLinks {
     table: Arc<Mutex<Table>>,
     /// Each link over TCP takes a file handle.
     tcp_handles: Arc<Semaphore>,
+    chains: Chains,
     lingering_strangers: Arc<Semaphore>,
     partials: Arc<Partials>,
     stalls: Arc<Stalls>,
@@ -110,6 +111,7 @@ impl WorkerLinks {
             closing: Arc::default(),
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
+            chains: Chains::default(),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
@@ -162,8 +164,10 @@ impl WorkerLinks {
         from: IpAddr,
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
-        self.greet(from, Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles))
-            .await
+        match self.chains.receive(stream, &self.tcp_handles).await? {
+            Some(wire) => self.greet(from, wire, Some(&self.tcp_handles)).await,
+            None => Ok(()),
+        }
     }
 
     pub(crate) async fn greet(

@@ -63,6 +63,9 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         if report.add("link", link(&client, patience).await)? {
             report.add("mailbox", mailbox(&client, patience).await)?;
         }
+        for finding in interference(&client)? {
+            report.add("network", finding)?;
+        }
         report.add("outbox", outbox(&client)?)?;
         client.close().await;
     }
@@ -123,13 +126,41 @@ async fn link(client: &Handle, patience: Patience) -> Finding {
                 link.map_version
             );
             match link.tcp {
+                true if client.call(ask::IsTcpOnly {}).is_ok_and(|is_chosen| is_chosen) => {
+                    Finding::Ok(format!("{text}, by TCP as you chose"))
+                }
                 true => Finding::Note(format!(
-                    "{text}; UDP is blocked or a proxy is in use, and TCP is slower on a lossy link"
+                    "{text}; UDP is blocked or hampered, or a proxy is in use, and TCP is slower on a lossy link"
                 )),
                 false => Finding::Ok(text),
             }
         }
     }
+}
+
+/// What this device's own transfers have met. A trial would cost more bytes than most checks are worth.
+fn interference(client: &Handle) -> anyhow::Result<Vec<Finding>> {
+    let Some((at, seen)) = client.call(ask::GetInterference {})? else { return Ok(Vec::new()) };
+    let (kbit, size) = (|rate: u32| rate.div_ceil(125), |bytes: u64| format!("{} kB or more", bytes / 1000));
+    let texts = [
+        seen.udp_rate.map(|rate| {
+            format!("it throttles UDP to about {} kbit/s, so large transfers turn to TCP", kbit(rate))
+        }),
+        seen.policed_rate.map(|rate| {
+            format!("it is throttled or weak: it carries about {} kbit/s, and drops the rest", kbit(rate))
+        }),
+        seen.udp_flow_bytes.map(|bytes| {
+            format!("it cuts each UDP flow after {}, so large transfers turn to TCP", size(bytes))
+        }),
+        seen.tcp_flow_bytes.map(|bytes| {
+            format!("it cuts each TCP connection after {}, so mail goes in pieces", size(bytes))
+        }),
+    ];
+    Ok(texts
+        .into_iter()
+        .flatten()
+        .map(|text| Finding::Note(format!("{text}; seen by {}", time(at))))
+        .collect())
 }
 
 /// Ends at the first page, so that a check does not cost a whole backlog.

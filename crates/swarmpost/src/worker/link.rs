@@ -191,6 +191,15 @@ async fn outcomes(client: &Handle) -> anyhow::Result<Progress> {
     Ok(client.until(settled).await?)
 }
 
+pub fn tcp_only(session: &Session, on: bool) -> anyhow::Result<()> {
+    session.offline()?.call(ask::SetTcpOnly { on })?;
+    let text = match on {
+        true => "Every link now goes by TCP.",
+        false => "New links go by UDP, and by TCP where that does better.",
+    };
+    session.output.result("tcp_only", &json!({ "on": on }), text)
+}
+
 pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let client = session.online(Receive::Manual)?;
     let Dropped { kept, stopped_at } =

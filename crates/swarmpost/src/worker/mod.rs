@@ -86,6 +86,8 @@ pub enum Command {
     Save(files::Save),
     /// Fetch photos and files only on request
     LowData { mode: Switch },
+    /// Send no UDP. It is for a network that punishes UDP; on most, TCP is slower
+    TcpOnly { mode: Switch },
     /// Delete a message, its file or a conversation from this device
     Delete(disk::Delete),
     /// Show or set how much room received files may take
@@ -167,6 +169,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Outbox => send::outbox(session),
         Command::Cancel { row } => send::cancel(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,
+        Command::TcpOnly { mode } => link::tcp_only(session, mode == Switch::On),
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),
         Command::Delete(delete) => disk::delete(session, delete),
         Command::DiskBudget(budget) => disk::budget(session, budget),

@@ -62,7 +62,11 @@ fn read_request(mut worker: &TcpStream) -> io::Result<(String, &'static [u8])> {
         let mut bytes = vec![0; count.into()];
         reader.read_exact(&mut bytes).map(|()| bytes)
     };
-    take(3)?;
+    let count = take(2)?[1];
+    if !take(count)?.contains(&0) {
+        worker.write_all(&[5, 0xff])?;
+        return Err(io::ErrorKind::Unsupported.into());
+    }
     worker.write_all(&[5, 0])?;
     let host = match take(4)?[3] {
         1 => Ipv4Addr::from(<[u8; 4]>::try_from(take(4)?).unwrap()).to_string(),
@@ -191,4 +195,61 @@ fn an_idle_follower_rests_and_still_sends_what_another_process_queues() {
     assert!((1..=50).contains(&sleeps), "{sleeps} wake-ups in 10 s");
     alice.ok(&["send", &bob.address, "two", "--wait", "--timeout", "2"]);
     assert_eq!(bob.fetch(), ["two"]);
+}
+
+/// Answers whatever comes first with `answer`, and passes on what that was.
+fn answerer(answer: &'static [u8]) -> (SocketAddr, std::sync::mpsc::Receiver<Vec<u8>>) {
+    let (listener, (heard, hearing)) =
+        (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), std::sync::mpsc::channel());
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut worker in listener.incoming().flatten() {
+            let heard = heard.clone();
+            thread::spawn(move || {
+                let mut bytes = vec![0; 4096];
+                let count = worker.read(&mut bytes)?;
+                heard.send(bytes[..count].to_vec()).ok();
+                worker.write_all(answer)?;
+                io::copy(&mut worker, &mut io::sink())
+            });
+        }
+    });
+    (address, hearing)
+}
+
+#[test]
+fn a_socks_login_is_left_out_where_none_is_wanted_and_a_proxys_refusal_is_told_as_it_came() {
+    let (world, (nowhere, _kept)) = (World::running(), closed_address());
+    let (mut alice, proxy) = (world.worker("alice"), Proxy::start(nowhere));
+    use_proxy(&mut alice, "ALL_PROXY", format!("socks5://ann:secret@{}", proxy.address));
+    assert!(alice.fetch().is_empty() && !proxy.asked().is_empty());
+
+    let (refusing, _) = answerer(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
+    use_proxy(&mut alice, "ALL_PROXY", format!("http://ann:secret@{refusing}"));
+    let finding = link_finding(&alice);
+    assert!(finding.contains("403 Forbidden") && !finding.contains("secret"), "{finding}");
+}
+
+#[test]
+fn a_worker_who_chooses_tcp_sends_no_udp_and_doctor_knows_a_portal() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    alice.ok(&["tcp-only", "on"]);
+    alice.send(&bob.address, "by TCP");
+    assert_eq!(bob.fetch(), ["by TCP"]);
+    assert!(link_finding(&alice).contains("by TCP as you chose"), "{}", link_finding(&alice));
+    alice.ok(&["tcp-only", "off"]);
+    assert!(!link_finding(&alice).contains("as you chose"));
+
+    let (portal, hearing) = answerer(b"HTTP/1.1 302 Found\r\nLocation: http://login.invalid/\r\n\r\n");
+    let (datagrams, mut invite) = (std::net::UdpSocket::bind(portal).unwrap(), invite(&world));
+    invite.relays.iter_mut().for_each(|relay| relay.contact.address = portal);
+    let guest = joined(&world, "guest", &invite);
+    guest.ok(&["tcp-only", "on"]);
+    assert!(link_finding(&guest).contains("sign in to this network"), "{}", link_finding(&guest));
+    datagrams.set_nonblocking(true).unwrap();
+    assert!(datagrams.recv(&mut [0; 2000]).is_err());
+    let hello = hearing.iter().find(|first| first.len() > 100).unwrap();
+    let has = |name: &[u8]| hello.windows(name.len()).any(|window| window == name);
+    assert!(has(b"\x02h2\x08http/1.1") && !has(b"worker"));
 }

@@ -91,6 +91,7 @@ impl Driver {
             changes,
             revision: 0,
         };
+        driver.follow_choice_of_tcp();
         driver.follow_callers();
         if !driver.online {
             // That settles the attempts which a dead owner left open.
@@ -139,8 +140,27 @@ impl Driver {
         if self.callers.is_barred(caller) {
             return Err(Error::RoundProxy);
         }
-        let may_queue = call.is_query() || self.callers.may_queue(caller);
-        self.with_core(|core, now| core.call(now, may_queue, call))
+        let is_query = call.is_query();
+        let may_queue = is_query || self.callers.may_queue(caller);
+        let value = self.with_core(|core, now| core.call(now, may_queue, call));
+        if !is_query {
+            self.follow_choice_of_tcp();
+        }
+        value
+    }
+
+    fn follow_choice_of_tcp(&self) {
+        if let Ok(is_tcp_only) = self.core.engine.store().read(self.now().wall, |tx| tx.tcp_only()) {
+            self.links.dialer().set_tcp_only(is_tcp_only);
+        }
+    }
+
+    /// It serves only `doctor`, so a failed write is let go.
+    fn record_interference(&mut self, now: Now) {
+        let seen = self.links.dialer().take_interference();
+        if seen != Default::default() {
+            self.core.engine.write(now.wall, |tx| tx.note_interference(seen)).ok();
+        }
     }
 
     /// Fails if there is no room for the marks of what would be printed.
@@ -172,6 +192,7 @@ impl Driver {
         let mut outputs = Vec::new();
         self.core.engine.tick(now.moment, &mut outputs);
         outputs.drain(..).for_each(|output| self.act(output));
+        self.record_interference(now);
         self.usage.record(&mut self.core, now, self.links.bytes(), self.online);
         let next = self.core.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));

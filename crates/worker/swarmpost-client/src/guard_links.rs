@@ -27,6 +27,10 @@ impl GuardLinks {
         self.dialer.bytes()
     }
 
+    pub(crate) fn dialer(&self) -> &Dialer {
+        &self.dialer
+    }
+
     /// Carries out one of the engine's outputs, or gives it back if it is an event.
     pub fn act(&mut self, output: Output) -> Option<Event> {
         match output {

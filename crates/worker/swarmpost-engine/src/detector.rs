@@ -13,7 +13,7 @@ use swarmpost_wire::link::{LinkId, PULSE_GAP, Target};
 use crate::Output;
 use crate::context::{Context, RelayKey, key_of};
 use crate::link::Link;
-use crate::timing::{self, FOLLOWER_GAP_MAX, HOLD, PATIENCE, PAUSE, PROBE_GAP, SMALL_TRY_GAP_MAX};
+use crate::timing::{self, FOLLOWER_GAP_MAX, HOLD, PAUSE, PROBE_GAP, SMALL_TRY_GAP_MAX, TRY_GAP_MAX};
 
 /// One witness's answers that convict a guard. On the worst link, chance loses three probes in a row less than once in 100.
 const ANSWERS_TO_CONVICT: u32 = 3;
@@ -42,6 +42,14 @@ struct Answers {
     count: u32,
     first_at: Moment,
     last_at: Moment,
+}
+
+struct Knock {
+    witness: Witness,
+    at: Moment,
+    target: Target,
+    /// A ring's answer may wait for a frozen relay, and says nothing of the link.
+    is_ring: bool,
 }
 
 /// Whom a round may ask.
@@ -73,7 +81,9 @@ pub(crate) struct Inquiry {
     vain_rounds: usize,
     turns: usize,
     has_knocked_by_tcp: bool,
-    knocks: BTreeMap<LinkId, (Witness, Moment, Target)>,
+    knocks: BTreeMap<LinkId, Knock>,
+    /// How many answers to knocks have been timed, and the least that one took.
+    timed: (u32, Duration),
     /// Where each relay answered. The invite may know other addresses for it than the map does.
     doors: BTreeMap<RelayKey, Target>,
     answers: BTreeMap<Witness, Answers>,
@@ -97,6 +107,7 @@ impl Inquiry {
             turns: 0,
             has_knocked_by_tcp: false,
             knocks: BTreeMap::new(),
+            timed: (0, Duration::MAX),
             doors: BTreeMap::new(),
             answers: BTreeMap::new(),
             unanswered_since: None,
@@ -188,6 +199,12 @@ impl Inquiry {
         relays.map(|(_, answers)| answers.count).max() > Some(1) && !self.has_udp_answer()
     }
 
+    /// The round trip: the `last` that a link had, unless the knocks show it to be far longer now. One answer may only
+    /// have sat through an outage.
+    pub(crate) fn round_trip(&self, last: Duration) -> Duration {
+        if self.timed.0 > 1 && self.timed.1 > last + PAUSE { self.timed.1 } else { last }
+    }
+
     /// From when no relay can be said to be in reach.
     pub(crate) fn cut_off_at(&self, rtt: Duration) -> Option<Moment> {
         self.unanswered_since.map(|since| since + timing::outage(rtt))
@@ -239,7 +256,7 @@ impl Inquiry {
         }
         self.rounds_before_knocks += u32::from(relays.is_empty() && self.rounds_before_knocks == self.rounds);
         suspect.into_iter().for_each(|link| probe(cx, link.id));
-        self.knocks.retain(|_, (_, at, _)| now < *at + if is_wary { HOLD } else { PATIENCE });
+        self.knocks.retain(|_, knock| now < knock.at + TRY_GAP_MAX);
         for (witness, target) in asked {
             match (witness, target) {
                 (Witness::Relay { tcp, .. }, Some(target)) => {
@@ -270,8 +287,13 @@ impl Inquiry {
     pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId, tcp: Option<bool>) {
         let witness = tcp.map(|tcp| Witness::Link { id, tcp });
         let knock = self.knocks.remove(&id);
-        let Some(witness) = witness.or(knock.as_ref().map(|knock| knock.0)) else { return };
-        self.doors.extend(knock.map(|(.., target)| (key_of(&target), target)));
+        let Some(witness) = witness.or(knock.as_ref().map(|knock| knock.witness)) else { return };
+        if let Some(Knock { at, target, is_ring, .. }) = knock {
+            self.doors.insert(key_of(&target), target);
+            if !is_ring {
+                self.timed = (self.timed.0 + 1, self.timed.1.min(now - at));
+            }
+        }
         if self.answers.is_empty() {
             self.quick_rounds = ANSWERS_TO_CONVICT - 1;
         }
@@ -303,9 +325,10 @@ impl Inquiry {
         let addresses = if let Target::Relay { addresses, .. } = &target { addresses.len() } else { 1 };
         cx.budget.pay_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
         let link = cx.new_link_id();
-        self.knocks.insert(link, (witness, cx.now, target.clone()));
+        let is_ring = tcp && is_wary;
+        self.knocks.insert(link, Knock { witness, at: cx.now, target: target.clone(), is_ring });
         self.has_knocked_by_tcp |= tcp && key_of(&target).is_some();
-        cx.out.push(if tcp && is_wary {
+        cx.out.push(if is_ring {
             Output::Ring { link, target }
         } else {
             Output::Knock { link, target, tcp }

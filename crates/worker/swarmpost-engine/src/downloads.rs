@@ -2,10 +2,8 @@
 //!
 //! Several requests are open at once, and the guard serves them in turn, so the link stays full while one of them is
 //! lost, answered slowly or replaced. Asking ahead costs nothing on the link, since only what is sent can be wasted.
-//! But a proxy may take all that is asked for, and new mail then waits behind it. So over TCP only seconds of it are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, MessageId, Moment};
@@ -28,8 +26,6 @@ const STREAM_RATE: u64 = 400_000;
 const FAILING_JOBS_MAX: usize = 12;
 /// Each job costs a request and some padding. One that is cut short loses nothing, so slow links need no smaller ones.
 const JOB_BYTES: usize = 16 * PART_BYTES_MAX;
-/// Over TCP, as much is asked for ahead as has come in this long and a round trip. That doubles until the link is full.
-pub(crate) const TCP_LEAD_TIME: Duration = Duration::from_millis(1500);
 /// A file of up to this size is most likely read as a message is, and goes next after the backlog.
 const SMALL_FILE_BYTES: u64 = 16 * 1024;
 /// On a link that brings more bytes a second, half a part is sooner fetched again than stored.
@@ -42,8 +38,6 @@ pub(crate) struct Downloads {
     has_more: bool,
     jobs: BTreeMap<u64, Job>,
     jobs_made: u64,
-    /// When the latest parts came, and their sizes.
-    arrivals: VecDeque<(Moment, usize)>,
 }
 
 struct Job {
@@ -66,7 +60,7 @@ struct Wanted {
 
 impl Downloads {
     pub(crate) fn new() -> Self {
-        Self { stale: true, has_more: false, jobs: BTreeMap::new(), jobs_made: 0, arrivals: VecDeque::new() }
+        Self { stale: true, has_more: false, jobs: BTreeMap::new(), jobs_made: 0 }
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -81,7 +75,7 @@ impl Downloads {
         if network.link().is_none() {
             return Ok(());
         }
-        let (is_stale, lead) = (std::mem::take(&mut self.stale), self.lead_bytes(network, now));
+        let (is_stale, lead) = (std::mem::take(&mut self.stale), Self::lead_bytes(network));
         let is_wanted = is_stale || (self.has_more && self.has_room(lead, Priority::Group, None));
         let mut files = if is_wanted { tx.downloading().wanted()? } else { Vec::new() };
         if is_stale {
@@ -105,12 +99,9 @@ impl Downloads {
     }
 
     /// How many bytes may be asked for before another job is.
-    fn lead_bytes(&mut self, network: &Network, now: Moment) -> usize {
+    fn lead_bytes(network: &Network) -> usize {
         let more = (network.rates().down.unwrap_or(0) / STREAM_RATE).min((STREAMS_MAX - STREAMS_MIN) as u64);
-        let (most, rtt) = ((STREAMS_MIN - 1 + more as usize) * JOB_BYTES, network.tcp_round_trip());
-        self.arrivals.retain(|&(at, _)| rtt.is_some_and(|rtt| now < at + TCP_LEAD_TIME + rtt));
-        let lately: usize = self.arrivals.iter().map(|(_, bytes)| bytes).sum();
-        if rtt.is_some() { lately.clamp(2 * PART_BYTES_MAX, most) } else { most }
+        (STREAMS_MIN - 1 + more as usize) * JOB_BYTES
     }
 
     /// Low-data mode, or a deletion, stops a download at once. A file that is asked for leaves its place in the queue.
@@ -157,7 +148,7 @@ impl Downloads {
         let files =
             Vec::from_iter(files.iter().filter(|file| unasked(file) > 0 || !taken.contains_key(&file.row)));
         self.has_more = !files.is_empty();
-        let (mut tried, full_bytes) = (BTreeSet::new(), JOB_BYTES.min(lead_bytes / 2));
+        let mut tried = BTreeSet::new();
         for (mailbox, priority) in
             files.iter().map(|file| (file.mailbox, priority(file))).filter(|kind| tried.insert(*kind))
         {
@@ -166,7 +157,7 @@ impl Downloads {
             // Each request costs bytes both ways, so while more files are being named, each job is larger than all before it.
             let asked: usize = self.ahead_of(priority, None).map(Job::bytes).sum();
             let is_worthwhile =
-                alike().map(|file| unasked(file)).sum::<u64>() >= full_bytes.min(2 * asked) as u64;
+                alike().map(|file| unasked(file)).sum::<u64>() >= JOB_BYTES.min(2 * asked) as u64;
             let may_wait = !is_worthwhile && priority != Priority::Group;
             if !self.has_room(lead_bytes, priority, Some(mailbox))
                 || (may_wait && tx.downloading().expects_more(&mailbox)?)
@@ -183,7 +174,7 @@ impl Downloads {
                 for (index, bytes) in missing.into_iter().filter(|&(index, _)| !is_taken(index)) {
                     job_bytes += bytes;
                     parts.push_back(Wanted { row, id, index, bytes, skip_bytes: 0 });
-                    if job_bytes >= full_bytes || parts.len() == BATCH_ITEMS_MAX {
+                    if job_bytes >= JOB_BYTES || parts.len() == BATCH_ITEMS_MAX {
                         break 'full;
                     }
                 }
@@ -227,7 +218,6 @@ impl Downloads {
                 let body = body.map(|rest| next.resume(tx, &rest)).transpose()?;
                 tx.downloading().store_part(next.row, index, body.as_deref(), next.skip_bytes > 0)?;
                 job.parts.pop_front();
-                self.arrivals.push_back((now, next.bytes));
                 Ok(if job.parts.is_empty() { Heard::Last } else { Heard::More })
             }
             _ => Ok(Heard::Wrong),

@@ -30,7 +30,6 @@ mod retry;
 mod sender;
 mod slot;
 mod slots;
-mod stride;
 mod timing;
 mod watch;
 

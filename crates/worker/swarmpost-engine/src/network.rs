@@ -21,7 +21,7 @@ use crate::paths::{Aim, Paths, Trip};
 use crate::requests::{Answered, Owner, Report, Request, Requests};
 use crate::retry::{Errand, Failure, Means, Obstacles, Retry, Way};
 use crate::slots::{GuardSlots, place};
-use crate::timing::{REST, SLACK};
+use crate::timing::{HOLD, REST, SLACK};
 use crate::watch::Watch;
 use crate::{Input, LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
@@ -120,6 +120,8 @@ pub(crate) struct Network {
     rates: Rates,
     revision: u64,
     upload_steps: u64,
+    /// Whether a link has ended under an upload, and none has lasted since.
+    is_upload_cut: bool,
     /// That of the last tick, which comes before any work.
     now: Moment,
 }
@@ -154,12 +156,14 @@ impl Network {
             rates: Rates::default(),
             revision: 0,
             upload_steps: 0,
+            is_upload_cut: false,
             now: Moment::default(),
         })
     }
 
     /// Lets the links act, and then ends the requests on any that is no longer in use.
     fn with_slots(&mut self, now: Moment, act: impl FnOnce(&mut GuardSlots, &mut Context)) {
+        let in_flight_bytes = self.round_trip_bytes().saturating_mul(2);
         let Self { slots, map_cache, memory, budget, random, out, .. } = self;
         let was_cut_off = slots.is_cut_off;
         act(slots, &mut Context { now, map_cache, memory, budget, random, out });
@@ -168,6 +172,11 @@ impl Network {
             let (link, requests) =
                 (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
+                let parts = requests.unsent_requests().filter(|request| request.priority == Priority::Part);
+                let mut sizes = parts.map(|request| request.bytes).filter(|&bytes| bytes > SMALL_BYTES);
+                self.is_upload_cut |= sizes.next().is_some();
+                // Uploads leave in turn, so most of the later ones never did, and their repeats cost nothing more.
+                self.budget.earn(sizes.sum::<usize>().saturating_sub(in_flight_bytes));
                 requests.on_link_lost();
                 self.obstacles.note_new_link(now, duty);
                 if duty == Duty::Read {
@@ -251,6 +260,7 @@ impl Network {
         let Some(link) = self.slots.link_mut(duty) else { return };
         if self.requests[place(duty)].on_delivered(now, stream) {
             link.note_delivery(now);
+            self.is_upload_cut &= !(duty == Duty::Send && now > link.dialled_at + HOLD);
         }
     }
 
@@ -417,18 +427,14 @@ impl Network {
     pub(crate) fn batch_bytes(&self) -> usize {
         let fitting =
             self.rates().up.map_or(BATCH_BYTES_MAX / 2, |rate| (rate * BATCH_TIME.as_secs()) as usize);
-        if self.takes_uploads() { fitting.clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX) } else { BATCH_BYTES_MIN }
+        let most = if self.is_upload_cut { PART_BYTES_MAX } else { BATCH_BYTES_MAX };
+        if self.takes_uploads() { fitting.clamp(BATCH_BYTES_MIN, most) } else { BATCH_BYTES_MIN }
     }
 
     /// What the send link carries in one round trip.
     pub(crate) fn round_trip_bytes(&self) -> usize {
         let rtt = self.slots.link(Duty::Send).map_or(self.memory.rtt, |link| link.least_rtt);
         self.rates.up.map_or(usize::MAX, |rate| (rate as f64 * rtt.as_secs_f64()) as usize)
-    }
-
-    /// The round trip of the read link, without its queues, if that link is TCP.
-    pub(crate) fn tcp_round_trip(&self) -> Option<Duration> {
-        self.slots.link(Duty::Read).filter(|link| link.tcp).map(|link| link.least_rtt)
     }
 
     pub(crate) fn rates(&self) -> Rates {

@@ -164,11 +164,9 @@ impl Reader {
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
             }
         }
-        let backlogs = readings.iter().filter(|(reading, _)| reading.has_backlog()).count() as u32;
-        let backlogs = (self.receive == Receive::Push).then_some(backlogs);
         for (reading, _) in readings {
             if reading.backlog_due_at().is_some_and(|at| at <= now) {
-                reading.ask_for_backlog(tx, network, now, backlogs)?;
+                reading.ask_for_backlog(tx, network, now)?;
             }
         }
         if self.is_mail_coming() {

@@ -17,13 +17,11 @@ use swarmpost_wire::record::RecordPage;
 
 use crate::Receive;
 use crate::cuts::Cuts;
-use crate::downloads::TCP_LEAD_TIME;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry, is_final};
-use crate::stride::Stride;
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
@@ -39,7 +37,6 @@ pub(crate) struct Reading {
     pub overflows: bool,
     front: Stream,
     backlog: Stream,
-    stride: Stride,
     /// Whether the front stream is past a gap, which the other is to fill.
     is_ahead: bool,
     /// Whether the front stream's run behind the newest has all of that gap.
@@ -89,7 +86,6 @@ impl Reading {
             overflows: false,
             front: Stream::default(),
             backlog: Stream::default(),
-            stride: Stride::default(),
             is_ahead: false,
             is_covered: false,
             left_at: None,
@@ -243,18 +239,7 @@ impl Reading {
         Ok(())
     }
 
-    pub(crate) fn has_backlog(&self) -> bool {
-        self.is_ahead
-    }
-
-    /// A follower says how many `backlogs` share its link, since its live mail must not wait for them.
-    pub(crate) fn ask_for_backlog(
-        &mut self,
-        tx: &Tx,
-        network: &mut Network,
-        now: Moment,
-        backlogs: Option<u32>,
-    ) -> Result<()> {
+    pub(crate) fn ask_for_backlog(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         let Some((stored, ahead)) =
             tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?)
         else {
@@ -264,11 +249,8 @@ impl Reading {
         let held = Range { after: ahead.first.after.min(self.floor().unwrap_or(u64::MAX)), ..ahead.first };
         self.is_covered = held.after <= stored.cursor.number;
         if !self.is_covered {
-            let lead =
-                network.tcp_round_trip().zip(backlogs).map(|(rtt, all)| (TCP_LEAD_TIME + rtt) / all.max(1));
             let fetch = Fetch {
                 cursor: stored.cursor,
-                limit: lead.map(|lead| self.stride.next(network.link(), lead)),
                 span: Span::Before(held),
                 record: stored.record,
                 ..Fetch::default()
@@ -334,9 +316,6 @@ impl Reading {
             };
             if !is_taken {
                 return Ok(Heard::Wrong);
-            }
-            if !is_front {
-                self.stride.note_page(now, page.items.len() as u32);
             }
             taken = Some((page.end, keeps, open.is_behind(&page)));
             Ok(open.continue_after(&page))
@@ -556,8 +535,7 @@ impl Open {
         }
         self.behind.take_if(|_| page.remaining == 0);
         let is_last = if let Span::Before(held) = self.fetch.span {
-            self.fetch.limit = self.fetch.limit.map(|left| left.saturating_sub(page.items.len() as u32));
-            page.next() == held.after || self.fetch.limit == Some(0)
+            page.next() == held.after
         } else {
             self.fetch.span = Span::All;
             page.end && !self.fetch.follow

@@ -109,7 +109,11 @@ impl GuardSlot {
 
     /// From when its search shows that no relay is in reach.
     pub(crate) fn cut_off_at(&self, rtt: Duration) -> Option<Moment> {
-        self.inquiry.as_ref()?.cut_off_at(rtt)
+        self.inquiry.as_ref()?.cut_off_at(self.round_trip(rtt))
+    }
+
+    fn round_trip(&self, last: Duration) -> Duration {
+        self.inquiry.as_ref().map_or(last, |inquiry| inquiry.round_trip(last))
     }
 
     /// Hangs up. A link that was let in was worth its dial.
@@ -238,7 +242,7 @@ impl GuardSlot {
 
     fn search(&mut self, cx: &mut Context, setting: Setting, trouble: Option<Trouble>) {
         let (now, owed) = (cx.now, setting.owed);
-        let rtt = self.link.as_ref().map_or(cx.memory.rtt, |link| link.rtt);
+        let rtt = self.round_trip(self.link.as_ref().map_or(cx.memory.rtt, |link| link.rtt));
         let is_silent = matches!(trouble, Some(Trouble::Silent | Trouble::Paused));
         if self.link.as_ref().is_some_and(|link| link.is_silent(now, owed)) {
             // An outage makes a good guard seem useless, and that one may be the only other.

@@ -1,10 +1,13 @@
 //! Settings and totals.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
 use swarmpost_map::Invite;
 use swarmpost_store::{Mailbox, Setting};
+use swarmpost_wire::link::Interference;
 
 use crate::sent::echoes_of;
 use crate::{Error, Result, Tx};
@@ -13,6 +16,10 @@ const DEVICE: Setting<u32> = Setting::new("device");
 const INVITE: Setting<Invite> = Setting::new("invite");
 const USAGE: Setting<Usage> = Setting::new("usage");
 const LAST_SYNC: Setting<WallTime> = Setting::new("last sync");
+const TCP_ONLY: Setting<bool> = Setting::new("tcp only");
+const INTERFERENCE: Setting<(WallTime, Interference)> = Setting::new("interference");
+/// What a network did longer ago says little of the one that the device is on.
+const INTERFERENCE_KEPT: Duration = Duration::from_hours(24);
 
 /// Bytes that have crossed the device's link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +145,27 @@ impl Tx<'_> {
         usage.sent_bytes += more.sent_bytes;
         usage.received_bytes += more.received_bytes;
         self.set_setting(USAGE, &usage)
+    }
+
+    /// Whether the worker has chosen to send no UDP.
+    pub fn tcp_only(&self) -> Result<bool> {
+        Ok(self.setting(TCP_ONLY)?.unwrap_or(false))
+    }
+
+    /// Makes that choice, or takes it back.
+    pub fn set_tcp_only(&self, is_tcp_only: bool) -> Result<()> {
+        self.set_setting(TCP_ONLY, &is_tcp_only)
+    }
+
+    /// What the network has been seen to do to this device's links within a day, and when it last was.
+    pub fn interference(&self) -> Result<Option<(WallTime, Interference)>> {
+        Ok(self.setting(INTERFERENCE)?.filter(|(at, _)| self.wall() < *at + INTERFERENCE_KEPT))
+    }
+
+    /// Adds to that.
+    pub fn note_interference(&self, seen: Interference) -> Result<()> {
+        let before = self.interference()?.map(|(_, before)| before).unwrap_or_default();
+        self.set_setting(INTERFERENCE, &(self.wall(), seen.or(before)))
     }
 
     pub(crate) fn note_sync(&self) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Both ends speak in numbered streams through a [`Mux`], which is QUIC or, where UDP is blocked, TLS over TCP. Stream 0
 //! carries the hello and the notices, and each onion has another.
 
+pub(crate) mod chain;
 pub mod quic;
 mod tcp;
 
@@ -13,8 +14,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tokio::sync::mpsc;
+
 use crate::gauge::Gauge;
 
+pub use chain::Chains;
 pub use swarmpost_streams::{CONTROL_STREAM, Class, End, MuxEvent, STREAMS_MAX};
 use swarmpost_streams::{Carrier, Outbox, SILENCE_MAX, Turn};
 pub use tcp::TcpMux;
@@ -36,10 +40,24 @@ pub trait Mux: Send {
     fn probe(&mut self);
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
-    /// Joins a worker's end to what its device knows of the link, so that both ends start at the right rate.
-    fn share(&mut self, _gauge: Arc<Mutex<Gauge>>) {}
+    /// Joins a worker's end to what its device knows of the link, so that both ends start at the right rate. It tells
+    /// `strains` when a transfer either way is slow.
+    fn share(&mut self, _gauge: Arc<Mutex<Gauge>>, _strains: mpsc::Sender<Strain>) {}
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&mut self) {}
+}
+
+/// A transfer over QUIC that gets all that the path gives, which is little. Only its sender can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Strain {
+    /// Whether the worker is the sender.
+    pub is_upload: bool,
+    /// Bytes a second.
+    pub rate: u32,
+    /// For how long in all the link has been so.
+    pub lasted: Duration,
+    /// The least that a round trip takes through the transfer's queue. `None` if the path drops packets instead.
+    pub shared_rtt: Option<Duration>,
 }
 
 /// A connection, and what waits to go out on it.

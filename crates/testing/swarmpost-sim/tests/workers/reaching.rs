@@ -2,6 +2,7 @@
 
 mod five_seconds;
 mod floods;
+mod hostile;
 mod resuming;
 mod returns;
 mod sites;

@@ -5,6 +5,7 @@ use swarmpost_base::{Now, WallTime};
 use swarmpost_mail::social::{InputError, Progress};
 use swarmpost_mail::{DiskBudget, Error, Result, Salvage, Summary, Tx};
 use swarmpost_map::Invite;
+use swarmpost_wire::link::Interference;
 
 use crate::Core;
 use crate::request::{commands, controls, queries};
@@ -48,6 +49,16 @@ queries!(
         tx.is_own_network(&parse_invite(&invite)?)
     }
 
+    /// Whether the worker has chosen to send no UDP.
+    fn IsTcpOnly(tx: &Tx) -> Result<bool> {
+        tx.tcp_only()
+    }
+
+    /// What the network has been seen to do to this device's links within a day, and when it last was.
+    fn GetInterference(tx: &Tx) -> Result<Option<(WallTime, Interference)>> {
+        tx.interference()
+    }
+
     /// What the last repair lost, until [`NoteSalvageTold`].
     fn UntoldSalvage(tx: &Tx) -> Result<Option<Salvage>> {
         tx.untold_salvage()
@@ -58,6 +69,11 @@ commands!(
     /// Has photos and files fetched only on request, or stops that.
     fn SetLowData(tx: &Tx, on: bool) -> Result<()> {
         tx.set_low_data(on)
+    }
+
+    /// Has every link go by TCP, or stops that.
+    fn SetTcpOnly(tx: &Tx, on: bool) -> Result<()> {
+        tx.set_tcp_only(on)
     }
 
     /// Changes the limits that are given. Answers with both, and with what received files take.

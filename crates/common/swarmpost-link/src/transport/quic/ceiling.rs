@@ -14,6 +14,8 @@ const LONG_SPAN: Duration = Duration::from_secs(3);
 /// A silence of this long, beside two round trips, is an outage or a rest, and says nothing of the rate.
 const GAP_MAX: Duration = Duration::from_secs(1);
 const HEAVY_LOSS: f64 = 0.22;
+/// No supported link loses so much by chance, span after span.
+const CERTAIN_LOSS: f64 = 0.33;
 const LIGHT_LOSS: f64 = 0.07;
 /// Heavy spans in a row that set a ceiling. It doubles each time that the loss proves to be random.
 const HEAVY_SPANS: u32 = 2;
@@ -28,6 +30,8 @@ const SAME_LOSS: f64 = 0.15;
 pub struct Ceiling {
     held: Option<Held>,
     heavy_spans: u32,
+    /// The least loss of those.
+    least_loss: f64,
     false_alarms: u32,
     /// Packets that left before this were paced otherwise, or met an outage.
     counts_from: Option<Instant>,
@@ -56,6 +60,11 @@ impl Ceiling {
     /// Bytes a second.
     pub fn rate(&self) -> f64 {
         self.held.map_or(f64::INFINITY, |held| held.rate)
+    }
+
+    /// Whether there is one that chance cannot have set, and that still meets loss.
+    pub fn is_certain(&self) -> bool {
+        self.held.is_some_and(|held| held.light_spans == 0) && self.least_loss > CERTAIN_LOSS
     }
 
     pub fn note_fate(&mut self, sent: Instant, arrived_bytes: u64, lost_bytes: u64) {
@@ -100,6 +109,7 @@ impl Ceiling {
         let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
         self.held = match self.held {
             None => {
+                self.least_loss = if self.heavy_spans == 0 { loss } else { self.least_loss.min(loss) };
                 self.heavy_spans = if loss > HEAVY_LOSS { self.heavy_spans + 1 } else { 0 };
                 let needed = HEAVY_SPANS_MAX.min(HEAVY_SPANS << self.false_alarms.min(8));
                 (self.heavy_spans >= needed).then_some(lowered)

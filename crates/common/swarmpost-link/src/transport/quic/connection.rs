@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
 use quinn_proto::{Connection, ConnectionError, Event, FrameStats, Side, StreamEvent, Transmit, VarInt};
+use swarmpost_base::codec;
 use swarmpost_wire::link::{KEEP_ALIVE_GAP, Obstacle, PULSE_GAP};
+use tokio::sync::mpsc;
 
 use super::copier::Copier;
 use super::handshake::Handshake;
@@ -20,7 +22,7 @@ use super::streams::{Streams, Written};
 use super::{Flight, Timer, now, settings, web_transport};
 use crate::gauge::Gauge;
 use crate::lock;
-use crate::transport::{End, Mux, MuxEvent, Outbox};
+use crate::transport::{End, Mux, MuxEvent, Outbox, Strain};
 
 const PROBE: Bytes = Bytes::from_static(&[0]);
 /// A datagram beside QUIC, which says only that its sender is still there. Nothing acknowledges it, so it costs a quarter
@@ -51,6 +53,7 @@ pub struct QuicMux {
     copier: Copier,
     /// A worker's, with how much it had downloaded at the last look.
     gauge: Option<(Arc<Mutex<Gauge>>, u64)>,
+    strains: Option<mpsc::Sender<Strain>>,
     streams: Streams,
     blocked: Option<Blocked>,
     timer: Timer,
@@ -87,6 +90,7 @@ impl QuicMux {
             copier: Copier::default(),
             streams: Streams::new(end),
             gauge: None,
+            strains: None,
             probed_at: None,
             data_sent_at: None,
             blocked: None,
@@ -219,6 +223,16 @@ impl QuicMux {
         }
     }
 
+    /// The worker may then try TCP, which a browser cannot.
+    fn tell_of_strain(&mut self) {
+        let Some(strain) = self.flight.state().controller.straining.news.take() else { return };
+        if let Some(strains) = &self.strains {
+            strains.try_send(Strain { is_upload: true, ..strain }).ok();
+        } else if !self.streams.is_browser() {
+            self.connection.datagrams().send(codec::encode(&strain).into(), true).ok();
+        }
+    }
+
     /// Whether all that has gone unanswered is probes. Their owner sends the next, so QUIC need not ask after them.
     fn is_only_probing(&self, now: Instant) -> bool {
         let acknowledged = self.flight.state().acknowledged_through;
@@ -304,7 +318,10 @@ impl Mux for QuicMux {
                     Ok(rate) => {
                         self.flight.state().controller.start_at(Some(rate.into()), self.connection.rtt())
                     }
-                    Err(_) => events.push(MuxEvent::Probe),
+                    Err(_) => match self.strains.as_ref().zip(codec::decode(&datagram).ok()) {
+                        Some((strains, strain)) => drop(strains.try_send(strain)),
+                        None => events.push(MuxEvent::Probe),
+                    },
                 }
             }
             if self.streams.is_browser() && self.streams.has_unread() {
@@ -329,6 +346,7 @@ impl Mux for QuicMux {
             return Err(io::Error::other(Obstacle::Stalled));
         }
         self.ping_if_due(now);
+        self.tell_of_strain();
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         let pulse_at = self.pulse(cx, now);
         let ping_at = self.ping_at(now);
@@ -359,7 +377,8 @@ impl Mux for QuicMux {
         flight.round_trip.believed(flight.rtt(self.connection.rtt()))
     }
 
-    fn share(&mut self, gauge: Arc<Mutex<Gauge>>) {
+    fn share(&mut self, gauge: Arc<Mutex<Gauge>>, strains: mpsc::Sender<Strain>) {
+        self.strains = Some(strains);
         let device = lock(&gauge);
         let rates = device.rates();
         self.gauge = Some((gauge.clone(), device.downloaded_bytes));

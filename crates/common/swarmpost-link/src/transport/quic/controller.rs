@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::ceiling::Ceiling;
+use super::straining::{Sender, Straining};
 
 const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
@@ -62,6 +63,7 @@ pub struct RateController {
     pub has_more: bool,
     /// The link's rate, if a busy round has shown it since this was last taken.
     pub measured_rate: Option<u64>,
+    pub straining: Straining,
     /// How much longer than the packets which pass it one may take. Only those are timed.
     pub lateness: Duration,
     /// What has come down a worker's link in this round, on any connection.
@@ -142,6 +144,7 @@ impl RateController {
         Self {
             has_more: false,
             measured_rate: None,
+            straining: Straining::default(),
             lateness: Duration::ZERO,
             downloaded_bytes: 0,
             yielding_rounds: 0,
@@ -236,6 +239,7 @@ impl RateController {
     pub fn note_acknowledged(&mut self, sent: Instant, bytes: u64) {
         self.delivered += bytes;
         self.ceiling.note_fate(sent, bytes, 0);
+        self.straining.note_fate(bytes, 0);
         self.round.acked_bytes += bytes;
         self.newest_sent = self.newest_sent.max(Some(sent));
     }
@@ -245,6 +249,15 @@ impl RateController {
         let rtt = (now - sent).max(BASE_RTT_MIN);
         self.ceiling.end_acknowledgments(now, sent, rtt, self.packet_bytes);
         self.sample_rate(now, sent);
+        let Self { packet_bytes, has_more, is_queueing, .. } = *self;
+        let sender = Sender {
+            packet_bytes,
+            best_rate: self.rate(),
+            has_more,
+            has_ceiling: self.ceiling.is_certain(),
+            is_queueing,
+        };
+        self.straining.end_acknowledgments(now, rtt, sender);
         self.remember(now, sent);
         self.idle = in_flight == 0;
         self.round.rtt_sum += now - sent;
@@ -259,9 +272,11 @@ impl RateController {
     pub fn note_lost(&mut self, now: Instant, sent: Instant, bytes: u64, is_persistent: bool) {
         self.round.lost_bytes += bytes;
         self.ceiling.note_fate(sent, 0, bytes);
+        self.straining.note_fate(0, bytes);
         if is_persistent {
-            let ceiling = std::mem::take(&mut self.ceiling);
-            *self = Self { base_rtt: self.base_rtt, ceiling, ..Self::new(now, self.packet_bytes) };
+            let (ceiling, straining) =
+                (std::mem::take(&mut self.ceiling), std::mem::take(&mut self.straining));
+            *self = Self { base_rtt: self.base_rtt, ceiling, straining, ..Self::new(now, self.packet_bytes) };
         }
     }
 

@@ -47,7 +47,7 @@ impl Handshake<'_> {
         let Self { connection, socket, source, timer } = self;
         let (mut first_rates, mut flight) = (FirstRates::default(), Vec::new());
         // How many repeats there have been, and when packets last left.
-        let (mut asked, mut has_begun) = ((0, now()), false);
+        let (mut asked, mut has_begun, mut is_timed) = ((0, now()), false, false);
         poll_fn(|cx| {
             source.feed_by_packet(cx, socket, connection, |connection, arrival| {
                 first_rates.note(now(), arrival.datagram_bytes);
@@ -56,6 +56,9 @@ impl Handshake<'_> {
                     take_packets(connection);
                 }
             })?;
+            if connection.stats().frame_rx.acks > 0 && !std::mem::replace(&mut is_timed, true) {
+                lock(gauge).patience.note_answer(connection.rtt());
+            }
             if is_done(connection)? {
                 return Poll::Ready(Ok(first_rates.rates()));
             }
@@ -75,6 +78,12 @@ impl Handshake<'_> {
             let busy_until = lock(gauge).busy_until(now().into()).filter(|_| has_begun).map(Into::into);
             let due = due.map(|at| busy_until.map_or(at, |until: Instant| at.max(until)));
             if busy_until.is_some() && connection.stats().frame_rx.acks > 0 {
+                packets.clear();
+            }
+            let slow_until =
+                lock(gauge).patience.slowness().filter(|_| has_begun).map(|time| asked.1 + 3 * time);
+            let due = due.map(|at| slow_until.map_or(at, |until| at.max(until)));
+            if slow_until.is_some_and(|until| now() < until) {
                 packets.clear();
             }
             has_begun = true;

@@ -17,6 +17,7 @@ mod round_trip;
 mod settings;
 mod slack;
 mod stall;
+mod straining;
 mod streams;
 mod web_transport;
 
@@ -54,7 +55,8 @@ pub async fn connect(
     poll_fn(|cx| poller.as_mut().poll_writable(cx)).await?;
     let flight = Flight::new();
     let mut endpoint = settings::worker_endpoint(duty, &*socket, &mut random)?;
-    let config = settings::client(guard.key, duty, twice, &flight)?;
+    let flow_bytes = crate::lock(gauge).caps.udp_bytes(now().into());
+    let config = settings::client(guard.key, duty, twice, flow_bytes, &flight)?;
     let (handle, connection) = endpoint
         .connect(now(), config, guard.address, &crate::tls::UNUSED_NAME.to_string())
         .map_err(io::Error::other)?;

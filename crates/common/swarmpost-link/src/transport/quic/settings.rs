@@ -138,11 +138,23 @@ pub fn worker_endpoint(duty: Duty, socket: &dyn AsyncUdpSocket, random: &mut Ran
     Ok(Endpoint::new(Arc::new(config), None, !socket.may_fragment(), Some(random.random())))
 }
 
-pub fn client(guard: PublicKey, duty: Duty, twice: bool, flight: &Flight) -> io::Result<ClientConfig> {
-    let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard));
+pub fn client(
+    guard: PublicKey,
+    duty: Duty,
+    twice: bool,
+    flow_bytes: Option<u64>,
+    flight: &Flight,
+) -> io::Result<ClientConfig> {
+    let mut config = tls::client_config(Purpose::Worker, None, guard);
+    Arc::make_mut(&mut config).alpn_protocols = vec![tls::HTTP_3.to_vec()];
+    let crypto = QuicClientConfig::try_from(config);
     let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let mut transport = transport(flight, End::Worker);
     transport.initial_rtt(if twice { PATIENT_RTT_GUESS } else { RTT_GUESS });
+    // A link moves to another port once in two round trips at most, and what is on its way must fit the last one.
+    if let Some(window) = flow_bytes.and_then(|bytes| VarInt::from_u64(bytes / 3).ok()) {
+        transport.receive_window(window).send_window(window.into());
+    }
     if duty == Duty::Read {
         transport
             .max_idle_timeout(SILENCE_MAX.try_into().ok())

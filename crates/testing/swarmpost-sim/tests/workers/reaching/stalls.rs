@@ -138,7 +138,7 @@ fn a_round_trip_that_was_long_a_minute_ago_does_not_delay_a_change_of_guard() {
 }
 
 /// A worker on a quick link to a proxy with these rates, in bytes a second up and down, and a friend.
-fn behind_slow_proxy(seed: u64, rates: [f64; 2]) -> (World, Worker, Worker) {
+pub(super) fn behind_slow_proxy(seed: u64, rates: [f64; 2]) -> (World, Worker, Worker) {
     let mut world = world(seed, 9, 5);
     let office = Profile { up_kbit: 20_000, down_kbit: 20_000, ..LAN };
     let (alice, bob) = (worker_on(&mut world, office), writer(&mut world));
