@@ -17,7 +17,7 @@ use crate::ways::Dial;
 /// TCP must be this many times as fast to be worth a new link, and its stalls behind lost packets.
 /// Against a policer, whose burst may be left to it, it must do better still.
 const WINNING_FACTORS: [u32; 2] = [2, 3];
-/// The filler is half a second of QUIC's, and enough to show a rate. Against a policer it must outlast a burst.
+/// The filler is half a second of QUIC's, and enough to show a rate. Against a policer it is two seconds', to outlast a burst.
 const FILLER_BYTES_MIN: u32 = 9_000;
 /// TLS's handshake, each way. Beside a very slow transfer it is filler enough, if it wins by more than jitter could.
 const HANDSHAKE_BYTES: u32 = 1400;
@@ -61,8 +61,8 @@ pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
         return Outcome::Won;
     }
     let rtt = rtt.max(handshake / 2);
-    let least = if is_policed { FILLER_BYTES_MAX } else { FILLER_BYTES_MIN };
-    let bytes = (strain.rate / 2).clamp(least, FILLER_BYTES_MAX);
+    let bytes = if is_policed { strain.rate.saturating_mul(2) } else { strain.rate / 2 };
+    let bytes = bytes.clamp(FILLER_BYTES_MIN, FILLER_BYTES_MAX);
     let (up_bytes, down_bytes) = if strain.is_upload { (bytes, 1) } else { (0, bytes) };
     let exchange = async {
         let mut opening = Opening::Measure { up_bytes, down_bytes }.encode();

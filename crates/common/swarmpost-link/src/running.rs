@@ -113,7 +113,7 @@ impl Running {
                 }
                 is_there = finish(&mut knocking) => lock(&meter.link).note_knock(is_there),
                 Some(strain) = strains.recv() => {
-                    if let Some(guard) = by_quic.filter(|_| lock(&trial.udp).note_strain(strain)) {
+                    if let Some((guard, strain)) = by_quic.zip(lock(&trial.udp).note_strain(strain)) {
                         let racing_tcp = race(self.dial.aside(), guard, strain);
                         racing = Some(Box::pin(async move { (strain, racing_tcp.await) }));
                     }

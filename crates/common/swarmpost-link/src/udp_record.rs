@@ -1,5 +1,6 @@
 //! What a device has learned of QUIC on its network, beyond whether UDP is answered at all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use swarmpost_wire::link::Interference;
@@ -24,6 +25,7 @@ const RACE_GAPS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(2)
 /// TCP may beat a policer only because that has just let go, so UDP must be seen to be dropped still.
 const CONFIRMATIONS: u32 = 2;
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+const RATES_KEPT: usize = 8;
 /// A path that drops packets takes a while to show its rate.
 const DROPPING_MIN: Duration = Duration::from_secs(3);
 
@@ -55,6 +57,8 @@ pub struct UdpRecord {
     /// No race begins before this.
     race_at: Option<Instant>,
     lost_races: [u32; 3],
+    /// Those of the last strains. An earlier race may itself have lowered some.
+    rates: VecDeque<u32>,
     /// When TCP beat a policer, and how often UDP has been dropped since.
     won: Option<(Instant, u32)>,
     /// Changes when the links over QUIC are to make way.
@@ -101,14 +105,17 @@ impl UdpRecord {
         self.shunned_until = None;
     }
 
-    /// Returns whether TCP is to be timed now.
-    pub fn note_strain(&mut self, strain: Strain) -> bool {
+    /// Returns what TCP must beat, if it is to be timed now.
+    pub fn note_strain(&mut self, strain: Strain) -> Option<Strain> {
+        // The first may count a policer's burst.
+        self.rates.truncate(if strain.lasted < DROPPING_MIN { 0 } else { RATES_KEPT - 1 });
+        self.rates.push_front(strain.rate);
         if let Some((_, times)) = self.won.as_mut().filter(|(at, _)| at.elapsed() < CONFIRMED_WITHIN) {
             *times += u32::from(strain.shared_rtt.is_none());
             if *times == CONFIRMATIONS {
                 self.turn_to_tcp(strain);
             }
-            return false;
+            return None;
         }
         let is_due = strain.lasted.as_secs_f64()
             >= f64::from(strain.rate) / RACE_RATE_STEPS[usize::from(strain.shared_rtt.is_none())]
@@ -117,7 +124,7 @@ impl UdpRecord {
         if is_due {
             self.race_at = Some(Instant::now() + RACE_GAPS[2]);
         }
-        is_due
+        is_due.then(|| Strain { rate: self.rates.iter().copied().fold(0, u32::max), ..strain })
     }
 
     pub fn end_race(&mut self, strain: Strain, outcome: Outcome) {

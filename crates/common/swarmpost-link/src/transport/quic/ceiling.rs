@@ -16,14 +16,18 @@ const GAP_MAX: Duration = Duration::from_secs(1);
 const HEAVY_LOSS: f64 = 0.22;
 /// No supported link loses so much by chance, span after span.
 const CERTAIN_LOSS: f64 = 0.33;
+/// One span that loses this much is enough, since each more would cost many times what it carries.
+const FLOODING_LOSS: f64 = 0.7;
 const LIGHT_LOSS: f64 = 0.07;
 /// Heavy spans in a row that set a ceiling. It doubles each time that the loss proves to be random.
 const HEAVY_SPANS: u32 = 2;
 const HEAVY_SPANS_MAX: u32 = 32;
 /// The ceiling, times what arrived: in a span with loss, and in each of a row with little. After the last it is lifted.
 const GAINS: [f64; 4] = [1.15, 1.15, 1.4, 2.0];
-/// The loss is random if what arrives has fallen to this share of its best, while the loss has moved by less than that.
+/// The loss is random if it stays the same while what arrives falls to this share of its best.
 const FALL: f64 = 0.8;
+/// If the ceiling has cut the loss, another flow behind the same policer is the likelier cause of any lesser fall.
+const DEEP_FALL: f64 = 0.3;
 const SAME_LOSS: f64 = 0.15;
 
 #[derive(Clone, Default)]
@@ -92,11 +96,14 @@ impl Ceiling {
         if time < rtt
             || bytes < packets * packet_bytes
             || span.arrived_bytes < ARRIVED_PACKETS_MIN * packet_bytes
+                && span.lost_bytes < 2 * SPAN_PACKETS * packet_bytes
         {
             return;
         }
-        let (rate, loss) =
-            (span.arrived_bytes as f64 / time.as_secs_f64(), span.lost_bytes as f64 / bytes as f64);
+        let (rate, loss) = (
+            span.arrived_bytes.max(packet_bytes) as f64 / time.as_secs_f64(),
+            span.lost_bytes as f64 / bytes as f64,
+        );
         let before = self.rate();
         self.end_span(rate, loss);
         self.span = Some(fresh);
@@ -112,7 +119,7 @@ impl Ceiling {
                 self.least_loss = if self.heavy_spans == 0 { loss } else { self.least_loss.min(loss) };
                 self.heavy_spans = if loss > HEAVY_LOSS { self.heavy_spans + 1 } else { 0 };
                 let needed = HEAVY_SPANS_MAX.min(HEAVY_SPANS << self.false_alarms.min(8));
-                (self.heavy_spans >= needed).then_some(lowered)
+                (self.heavy_spans >= needed || loss > FLOODING_LOSS).then_some(lowered)
             }
             // The sender had too little to send, so the ceiling has not been tried.
             Some(held) if loss < LIGHT_LOSS && rate < FALL * FALL * held.rate => Some(held),
@@ -122,7 +129,9 @@ impl Ceiling {
                 ..lowered
             }),
             Some(held) if (loss - held.loss).abs() >= SAME_LOSS => Some(lowered),
-            Some(held) if rate < FALL * held.best => {
+            Some(held)
+                if rate < held.best * if loss > self.least_loss - SAME_LOSS { FALL } else { DEEP_FALL } =>
+            {
                 self.false_alarms += 1;
                 None
             }
