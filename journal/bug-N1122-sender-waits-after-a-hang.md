@@ -15,6 +15,10 @@ Over four runs 5 of 28 commands by QUIC were still late, against 4 of 12 in one 
 A frozen relay gives that on waking. By arithmetic a new connection to each guard every 3.9 s would cost 1.1 MB an hour, so one stays open for 20 s, and later rings write to it again. That also makes a host that has restarted reset it.
 Plain knocks stay for the first rounds, since a ring takes a round trip more and a failover waits for it.
 
-After a hang of 30 s, the script's eight commands ended within 2 s.
+After a hang of 30 s, 87 of 88 commands ended within 3 s, and one `sync` by QUIC had not after 30 s. That one was not traced. The others' traces show twelve dials and an empty income by the time of waking,
+and four requests failing in the 50 ms before the relays have found each other, which barred them from the reserve. So a fault now counts as new for 8 s, and a dial to a relay that has woken may use the reserve too. The script has passed once since.
+
+`repeated_hangs_deafen_tcp_follower` also lost its set-up twice in eight runs before that change, when two `sync`s in a row gave up just after a hang. It has passed twice since. A further suspect is that a command
+passes a guard over for 20 s if its link ends before the welcome.
 
 **Tests.** `regressions/links/sender_after_hang`, and `floods::a_sender_on_tcp_resumes_…` in the simulator.

@@ -51,7 +51,8 @@ One middle's word may be its own trouble, so four probes must bring the promise,
 - **Each newcomer reopened the obstacle.** A broadcast to a hung swarm then went out whole, and held up other mail. A newcomer now only restarts the growth of the gaps.
 - **A watch on a hampered TCP link got the guard convicted,** again and again: 349 kB over the bound in six minutes. The probe for a missed pulse was sent only on a link with no trouble at all.
 - **The simulator passed, and real processes spent 626 kB.** `fetch --follow` began a new fetch after each lost link, which asked for every group and forgot every failure. It now does so only after 10 s without a link.
-- **That it would be shorter.** `retry.rs` and `budget.rs` had 1,003 lines, and their successors have about as many. Loans, scouts, rounds and favours are gone, and so is the debt that kept quick retries to a fifth of successes.
+- **A part that the budget put off forgot that its probe had been answered,** and an upload stood still for over 200 s after a spell of cuts. Only a script on real processes showed it. It now moves in 26 s.
+- **That it would be shorter.** `retry.rs` and `budget.rs` had 1,003 lines, and their successors have more. Loans, scouts, rounds and favours are gone, and so is the debt that kept quick retries to a fifth of successes.
 
 ## What is left
 
