@@ -14,7 +14,7 @@ from local_network import NET, Node, need, run, within  # noqa: E402
 
 __all__ = ["PUBLIC", "Device", "Wire", "block_udp", "nft", "port", "public_network"]
 
-# Firefox opens no WebRTC connection to a loopback address, so the guards stand behind this one.
+# Firefox opens no WebRTC connection to a loopback address, so the guards have this one too.
 PUBLIC = "198.19.0.1"
 
 
@@ -26,19 +26,19 @@ def public_network() -> dict[str, list[Node]]:
     """Starts a network, and returns its nodes by duty or role."""
     nodes: dict[str, list[Node]] = network()
     guards = nodes["read"] + nodes["send"]
-    private = guards[0].card["address"].rpartition(":")[0]
     ip(f"address add {PUBLIC}/32 dev lo")
-    rule = f"priority -100; ip daddr {PUBLIC} dnat to {private};"
-    nft(
-        f"table ip public {{ chain in {{ type nat hook prerouting {rule} }}; chain out {{ type nat hook output {rule} }}; }}"
-    )
-    for guard in guards:
-        settings = guard.folder / "node.toml"
-        settings.write_text(f'public_address = "{PUBLIC}:{port(guard)}"\n{settings.read_text()}')
-        run("config", "check", "--dir", guard.folder).must()
+    # NAT would be simpler, but Linux may then spoil the checksums of packets that are sent in a batch.
+    for relay in guards + nodes["middle"]:
+        relay.stop()
+        settings, number = relay.folder / "node.toml", port(relay)
+        added = f'public_address = "{PUBLIC}:{number}"\nlisten = "0.0.0.0:{number}"\n'
+        settings.write_text(added + settings.read_text())
+        run("config", "check", "--dir", relay.folder).must()
+        relay.start()
     run("network", "admit", "--shared-address", *(guard.folder / "card" for guard in guards)).must()
     first = (NET / "invite").read_text().strip()
     need(within(20, lambda: invite() != first), "the invite never had the public addresses")
+    run("network", "status", "--wait", "60s").must()
     (NET / "invite").write_text(invite())
     return nodes
 
