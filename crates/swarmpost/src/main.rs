@@ -3,9 +3,13 @@
 //! - [`worker`]: sending and reading mail.
 //! - [`hosting`]: running nodes and local networks.
 //! - [`operator`]: looking after a network.
+//!
+//! Without the feature `nodes` it is a worker's program alone.
 
 mod exit;
+#[cfg(feature = "nodes")]
 mod hosting;
+#[cfg(feature = "nodes")]
 mod operator;
 mod output;
 mod worker;
@@ -17,12 +21,14 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::output::Output;
 
 /// Nodes allocate and free large buffers all the time, and the system allocator pays for each in page faults.
+#[cfg(feature = "nodes")]
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Offline-first private messaging.
 #[derive(Parser)]
 #[command(name = "swarmpost", version, after_long_help = exit::HELP)]
+#[cfg_attr(feature = "nodes", command(subcommand_required = true, arg_required_else_help = true))]
 struct Cli {
     /// The folder with your key and mail [default: ~/.swarmpost]
     #[arg(
@@ -37,18 +43,21 @@ struct Cli {
     #[arg(long, global = true, help_heading = "Global options")]
     json: bool,
     #[command(subcommand)]
-    command: Command,
+    command: Option<Command>,
 }
 
 #[derive(Subcommand)]
 enum Command {
     #[command(flatten)]
     Worker(worker::Command),
+    #[cfg(feature = "nodes")]
     #[command(flatten)]
     Hosting(hosting::Command),
     /// Set up, run and look after nodes
+    #[cfg(feature = "nodes")]
     #[command(subcommand)]
     Node(NodeCommand),
+    #[cfg(feature = "nodes")]
     #[command(flatten)]
     Operator(operator::Command),
     /// Own a home for the commands that call it. They start this themselves
@@ -58,6 +67,7 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+#[cfg(feature = "nodes")]
 #[derive(Subcommand)]
 enum NodeCommand {
     #[command(flatten)]
@@ -68,14 +78,19 @@ enum NodeCommand {
 
 fn main() {
     swarmpost_client::abort_on_other_panics();
+    swarmpost_system::speak_utf8();
     let cli = Cli::parse();
     let output = Output::new(cli.json);
-    let result = match cli.command {
+    let result = match cli.command.unwrap_or(Command::Worker(worker::Command::Open)) {
         Command::Worker(command) => worker::run(command, cli.home, output),
         Command::Owner => block_on(async { Ok(swarmpost_client::serve_as_owner().await?) }),
+        #[cfg(feature = "nodes")]
         Command::Hosting(command) => hosting::run(command, output),
+        #[cfg(feature = "nodes")]
         Command::Node(NodeCommand::Hosting(command)) => hosting::run_node(command, output),
+        #[cfg(feature = "nodes")]
         Command::Node(NodeCommand::Operator(command)) => operator::run_node(command, output),
+        #[cfg(feature = "nodes")]
         Command::Operator(command) => operator::run(command, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

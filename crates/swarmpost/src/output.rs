@@ -3,7 +3,6 @@
 use std::fmt::{Display, Write as _};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
-use std::os::fd::AsFd;
 
 use serde::Serialize;
 use serde_json::json;
@@ -35,7 +34,7 @@ impl Output {
     pub fn notice(self, kind: &str, fields: &impl Serialize, text: impl Display) {
         // With standard error closed there is nowhere left to complain.
         let (stderr, line) = (io::stderr().lock(), self.render(kind, fields, text));
-        let _ = stderr.as_fd().try_clone_to_owned().and_then(|out| write_whole_line(&out.into(), &line));
+        let _ = swarmpost_system::as_file(&stderr).and_then(|out| write_whole_line(&out, &line));
     }
 
     /// Tells a person something, on standard error.

@@ -21,7 +21,7 @@ const REJOIN_WAIT: Duration = Duration::from_secs(60);
 /// The same relays have just answered, so a second trial needs little more time than the first took.
 const SECOND_TRIAL_GRACE: Duration = Duration::from_secs(5);
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Join {
     /// The invite from the network's operator, or a file that holds it
     #[arg(long, value_name = "FILE_OR_TEXT")]
@@ -29,6 +29,12 @@ pub struct Join {
     /// Protect the key and your mail with a passphrase from the terminal or standard input. If SWARMPOST_PASSPHRASE_FILE is set, that is used unasked
     #[arg(long)]
     passphrase: bool,
+}
+
+impl Join {
+    pub fn with(invite: &str) -> Self {
+        Self { invite: invite.into(), ..Self::default() }
+    }
 }
 
 pub async fn init(session: &Session, join: Join) -> anyhow::Result<()> {
@@ -92,7 +98,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
 pub fn read_invite(file_or_text: &str) -> anyhow::Result<Invite> {
     let file = Path::new(file_or_text);
     let invite = match file.exists() {
-        true => swarmpost_node::files::read_text(file).and_then(|text| Ok(text.parse()?)),
+        true => swarmpost_system::text::read_text(file).and_then(|text| Ok(text.parse()?)),
         false => file_or_text.parse().map_err(|error| anyhow::anyhow!("--invite names no file, and {error}")),
     };
     invite.map_err(|error| Exit::BadInput.because(error))

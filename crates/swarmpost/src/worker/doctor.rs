@@ -1,6 +1,6 @@
 //! `doctor`: each thing that can keep mail from moving, with what to do about it.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
+use std::{fs, path::Path, time::Instant};
 
 use serde_json::json;
 use swarmpost_base::WallTime;
@@ -81,7 +81,10 @@ fn permissions(folder: &Path) -> anyhow::Result<Finding> {
         let is_ours = path.file_name().is_some_and(|name| {
             ["key", "mail.db"].iter().any(|ours| name.to_string_lossy().starts_with(ours))
         });
-        if is_ours && facts.permissions().mode() & 0o077 != 0 {
+        let Some(is_open) = swarmpost_system::is_open_to_others(&facts) else {
+            return Ok(Finding::Note("not checked; keep this folder inside your user's profile".into()));
+        };
+        if is_ours && is_open {
             return Ok(Finding::Problem(format!("others may read it; run: chmod go= {}", path.display())));
         }
     }
@@ -89,8 +92,7 @@ fn permissions(folder: &Path) -> anyhow::Result<Finding> {
 }
 
 fn free_space(folder: &Path) -> anyhow::Result<Finding> {
-    let disk = rustix::fs::statvfs(folder)?;
-    let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+    let free = swarmpost_system::free_bytes(folder)?;
     let text = format!("{} free", indicatif::DecimalBytes(free));
     Ok(if free < FREE_BYTES_MIN {
         Finding::Problem(format!("only {text}; make room"))

@@ -1,17 +1,16 @@
 //! Writing attachments out of the store.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Args;
-use rustix::io::Errno;
 use serde_json::json;
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::FileState;
 use swarmpost_client::{Downloads, Error, FREE_BYTES_MIN, Handle, Home, Row, State};
+use swarmpost_system::{create_private_folders, free_bytes, is_name_refused};
 
 use super::link::{self, Patience};
 use super::unfinished::{STAND_IN_NAME, Unfinished};
@@ -105,11 +104,6 @@ pub fn write_copy(
     Ok(path)
 }
 
-/// Some file systems take only short names, or only some characters.
-fn is_name_refused(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ))
-}
-
 /// A name that any folder takes.
 fn plain_name(row: Row, name: &str) -> String {
     let is_plain =
@@ -125,12 +119,9 @@ fn plain_name(row: Row, name: &str) -> String {
 /// Returns the path, and `false` if the same file was there already.
 fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf, bool)> {
     let write = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let disk = rustix::fs::statvfs(folder)?;
-        // Text must still find room. A disk that gives no size is taken to have it.
-        if disk.f_blocks > 0
-            && disk.f_bavail.saturating_mul(disk.f_frsize) < data.len() as u64 + FREE_BYTES_MIN / 2
-        {
+        create_private_folders(folder)?;
+        // Text must still find room.
+        if free_bytes(folder)? < data.len() as u64 + FREE_BYTES_MIN / 2 {
             return Err(ErrorKind::StorageFull.into());
         }
         let mut file = Unfinished::create(folder)?;
@@ -149,7 +140,7 @@ fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf,
     };
     let written = write().with_context(|| format!("cannot write to {}", folder.display()))?;
     // Some folders cannot be synced. That must not hold up the mail, and the store keeps the file for `save`.
-    File::open(folder).and_then(|folder| folder.sync_all()).ok();
+    swarmpost_system::sync(folder).ok();
     Ok(written)
 }
 

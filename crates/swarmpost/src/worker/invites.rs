@@ -1,8 +1,6 @@
 //! Writing personal invites: a file for each person, and pages of codes to print.
 
-use std::fs::{DirBuilder, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::Context;
@@ -20,10 +18,7 @@ const STYLE: &str = "body{font-family:sans-serif}\
     img{width:7cm;height:7cm;padding:3mm;image-rendering:pixelated}code{font-size:6pt;word-break:break-all}";
 
 pub fn make_folder(folder: &Path) -> anyhow::Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder)
+    swarmpost_system::create_private_folders(folder)
         .with_context(|| format!("cannot make {}", folder.display()))
 }
 
@@ -47,15 +42,7 @@ pub fn write(client: &Handle, folder: &Path, sheet: &str, ids: &[String]) -> any
 }
 
 fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write = || {
-        OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(path)?
-            .write_all(text.as_bytes())
-    };
+    let write = || swarmpost_system::private().truncate(true).open(path)?.write_all(text.as_bytes());
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -11,6 +11,7 @@ mod groups;
 mod invites;
 mod link;
 mod owed;
+mod page;
 mod people;
 mod people_file;
 mod printer;
@@ -29,10 +30,9 @@ mod words;
 use std::path::PathBuf;
 
 use clap::{Subcommand, ValueEnum};
-use serde_json::json;
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, StaffError};
-use swarmpost_client::{Error, Receive, Row};
+use swarmpost_client::{Error, Row};
 
 use self::{link::Patience, session::Session};
 use crate::{exit::Exit, output::Output};
@@ -62,6 +62,8 @@ pub enum Command {
         #[arg(long, default_value_t = 0, hide_default_value = true)]
         port: u16,
     },
+    /// Serve the chat page and open it in your browser, after asking for an invite if you have not joined
+    Open,
     /// Show the outbox, the last sync and data used, without connecting
     Status,
     /// List conversations, or show one
@@ -161,7 +163,8 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Send(send) => send::send(session, send).await,
         Command::Fetch(fetch) => fetch::fetch(session, fetch).await,
         Command::Sync(patience) => link::sync(session, patience).await,
-        Command::Ui { port } => ui(session, port).await,
+        Command::Ui { port } => page::serve(session, port, false).await,
+        Command::Open => page::open(session).await,
         Command::Status => status::status(session),
         Command::History(history) => people::history(session, history),
         Command::Contact(command) => people::contact(session, command),
@@ -189,21 +192,6 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Doctor(patience) => doctor::doctor(session, patience).await,
         Command::Repair { invite } => repair::repair(session, invite.as_deref()),
     }
-}
-
-async fn ui(session: &Session, port: u16) -> anyhow::Result<()> {
-    let client = session.online(Receive::Push)?;
-    let server = swarmpost_ui::Server::bind(port).await;
-    let server = server.map_err(|error| anyhow::anyhow!("cannot listen on port {port}: {error}"))?;
-    let url = server.url();
-    let serving = async {
-        session.output.result("ui", &json!({ "url": url }), &url)?;
-        session
-            .output
-            .note("Open that link in a browser. After that it works in no other. Ctrl-C stops the page.");
-        Ok(server.serve(client.clone(), &session.folder).await?)
-    };
-    link::until_interrupted(&client, serving).await.map(drop)
 }
 
 fn with_exit_code(error: anyhow::Error) -> anyhow::Error {

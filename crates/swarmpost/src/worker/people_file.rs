@@ -7,7 +7,7 @@ use clap::Args;
 use swarmpost_client::Error;
 use swarmpost_client::social::InputError;
 use swarmpost_envelope::{AddressError, WrittenAddress};
-use swarmpost_node::files;
+use swarmpost_system::text;
 
 use crate::exit::Exit;
 
@@ -32,9 +32,9 @@ impl People {
         let text = match &self.from {
             None => return Ok((Lines::default(), self.people)),
             Some(path) if path == "-" => {
-                files::read_text_from(std::io::stdin()).context("cannot read standard input")
+                text::read_text_from(std::io::stdin()).context("cannot read standard input")
             }
-            Some(path) => files::read_text(path),
+            Some(path) => text::read_text(path),
         };
         let listed = text.and_then(|text| parse(&text)).map_err(|error| Exit::BadInput.because(error))?;
         let typed = self.people.into_iter().map(|person| (None, person));

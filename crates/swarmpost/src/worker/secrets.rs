@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use swarmpost_client::Identity;
 use swarmpost_envelope::PhraseError;
-use swarmpost_node::files::{read_text, read_text_from};
+use swarmpost_system::text::{read_text, read_text_from};
 
 use crate::exit::Exit;
 

@@ -49,8 +49,7 @@ impl Session {
     pub fn connect(&self, home: &Home) -> Result<Handle, Error> {
         let handle = &mut *self.handle.lock().expect("a panic ends the program");
         if handle.is_none() {
-            // The owner may outlive this command, and must not keep what that was lent, such as the lock of `flock`.
-            close_fds::set_fds_cloexec_threadsafe(3, &[]);
+            swarmpost_system::keep_files_from_children();
             let program = std::env::current_exe().unwrap_or_else(|_| "swarmpost".into());
             *handle = Some(Handle::connect_with(home, program)?);
         }

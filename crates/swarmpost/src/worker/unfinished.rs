@@ -2,9 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
 use std::path::Path;
 
+#[cfg(target_os = "linux")]
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use tempfile::NamedTempFile;
 
@@ -12,25 +12,29 @@ use tempfile::NamedTempFile;
 pub const STAND_IN_NAME: &str = ".swarmpost-unfinished";
 
 pub enum Unfinished {
+    #[cfg(target_os = "linux")]
     Nameless(File),
-    /// For FAT and the like, where every file has a name. There is only one, and the next write removes it.
-    StandIn {
-        file: Option<NamedTempFile>,
-        _locked_folder: File,
-    },
+    /// For other systems, and for FAT and the like, where every file has a name. There is only one, and the next write removes it.
+    StandIn { file: Option<NamedTempFile>, _locked_folder: File },
 }
 
 impl Unfinished {
     pub fn create(folder: &Path) -> io::Result<Self> {
-        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-        match rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR) {
-            Ok(file) => Ok(Self::Nameless(file.into())),
-            Err(_) => Self::stand_in(folder),
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = rustix::fs::open(
+            folder,
+            OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC,
+            Mode::RUSR | Mode::WUSR,
+        ) {
+            return Ok(Self::Nameless(file.into()));
         }
+        Self::stand_in(folder)
     }
 
     fn stand_in(folder: &Path) -> io::Result<Self> {
-        let _locked_folder = File::open(folder)?;
+        // On Windows the lock is a file, which does not belong among the worker's own.
+        let _locked_folder =
+            swarmpost_system::folder_lock(&if cfg!(windows) { std::env::temp_dir() } else { folder.into() })?;
         _locked_folder.lock()?;
         fs::remove_file(folder.join(STAND_IN_NAME)).ok();
         let file = tempfile::Builder::new().prefix(STAND_IN_NAME).rand_bytes(0).tempfile_in(folder)?;
@@ -40,6 +44,7 @@ impl Unfinished {
     /// Without the sync, a power cut could leave it empty, with its message marked as printed.
     pub fn write_synced(&self, data: &[u8]) -> io::Result<()> {
         let mut file = match self {
+            #[cfg(target_os = "linux")]
             Self::Nameless(file) => file,
             Self::StandIn { file, .. } => file.as_ref().expect("it is written before it is named").as_file(),
         };
@@ -50,8 +55,9 @@ impl Unfinished {
     /// Fails if the name is taken, and can then be tried with another.
     pub fn name(&mut self, path: &Path) -> io::Result<()> {
         match self {
+            #[cfg(target_os = "linux")]
             Self::Nameless(file) => {
-                let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+                let open = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file));
                 Ok(rustix::fs::linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
             }
             Self::StandIn { file, .. } => {

@@ -1,36 +1,30 @@
 //! Standard output, written so that a signal or a full disk leaves each line whole or absent.
 
+#[cfg(unix)]
+mod room;
+
 use std::fs::File;
 use std::io;
-use std::os::{fd::AsFd, unix::fs::FileTypeExt};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
-
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, ioctl_fionread};
 
 use crate::output::write_whole_line;
 
-/// What a pipe takes in one piece once it says that it has room.
-const ATOMIC_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 512 };
-/// What a pipe is sure to hold, however its pages are cut up.
-const PIPE_BYTES_MIN: u64 = 16 * 1024;
-const STOP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
-/// Nothing announces that a pipe has drained, so it is looked at, with gaps that double.
-const DRAIN_GAP_MIN: Duration = Duration::from_micros(100);
-const DRAIN_GAP_MAX: Duration = Duration::from_millis(250);
-
 pub struct WholeLines {
     out: File,
+    #[cfg(unix)]
     is_pipe: bool,
     is_stopped: AtomicBool,
 }
 
 impl WholeLines {
     pub fn stdout() -> io::Result<Self> {
-        let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let is_pipe = out.metadata()?.file_type().is_fifo();
-        Ok(Self { out, is_pipe, is_stopped: AtomicBool::new(false) })
+        let out = swarmpost_system::as_file(&io::stdout())?;
+        Ok(Self {
+            #[cfg(unix)]
+            is_pipe: swarmpost_system::is_pipe(&out.metadata()?),
+            out,
+            is_stopped: AtomicBool::new(false),
+        })
     }
 
     /// No line is begun from now on.
@@ -46,26 +40,9 @@ impl WholeLines {
         write_whole_line(&self.out, line)
     }
 
-    /// Waits here, and not in the write, which a signal would leave half done. Returns `false` if it was stopped first.
-    pub fn await_room(&self, line: &str) -> io::Result<bool> {
-        let (bytes, mut gap) = (line.len() + 1, DRAIN_GAP_MIN);
-        while !self.is_stopped() {
-            let mut out = [PollFd::new(&self.out, PollFlags::OUT)];
-            match poll(&mut out, Some(&STOP_CHECK)) {
-                Ok(0) | Err(Errno::INTR) => continue,
-                polled => polled?,
-            };
-            // If the reader has gone, the write says so.
-            if out[0].revents() != PollFlags::OUT || !self.is_pipe || bytes <= ATOMIC_BYTES {
-                return Ok(true);
-            }
-            let unread = ioctl_fionread(&self.out).unwrap_or(0);
-            if unread == 0 || unread + bytes as u64 <= PIPE_BYTES_MIN {
-                return Ok(true);
-            }
-            std::thread::sleep(gap);
-            gap = (2 * gap).min(DRAIN_GAP_MAX);
-        }
-        Ok(false)
+    /// No signal cuts a write short here. Returns `false` if it has been stopped.
+    #[cfg(windows)]
+    pub fn await_room(&self, _line: &str) -> io::Result<bool> {
+        Ok(!self.is_stopped())
     }
 }

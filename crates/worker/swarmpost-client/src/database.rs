@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -10,6 +9,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags, config::DbConfig};
 use swarmpost_base::system_random;
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
+use swarmpost_system::{FileId, id_of, lock_shared};
 
 use crate::home::{at, with_suffixes};
 use crate::overwriting::{Overwriting, has_foreign_log};
@@ -43,7 +43,7 @@ pub enum StoreMode {
 /// A home's folder.
 struct Folder {
     /// With any lock on it.
-    open: File,
+    _open: File,
     path: PathBuf,
     /// When its `downloads` had last changed, and their size then. Each file of a catch-up may ask.
     copied: Cell<Option<(SystemTime, u64)>>,
@@ -54,13 +54,6 @@ struct Folder {
     /// Only for a store that others may use.
     overwriting: Option<Overwriting>,
     _machine: Option<File>,
-}
-
-/// A file's device and inode.
-pub(crate) type FileId = (u64, u64);
-
-pub(crate) fn id_of(path: &Path) -> Option<FileId> {
-    path.metadata().ok().map(|facts| (facts.dev(), facts.ino()))
 }
 
 impl Disk for Folder {
@@ -88,13 +81,13 @@ impl Disk for Folder {
     }
 
     fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.open).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        swarmpost_system::free_bytes(&self.files[0].0.with_file_name("")).unwrap_or(u64::MAX)
     }
 
     fn birth(&self) -> Option<u128> {
         let facts = self.files[0].0.metadata().ok()?;
         let born = facts.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Some(born.map_or(facts.ino().into(), |since| since.as_nanos()))
+        born.map(|since| since.as_nanos()).or_else(|| Some(id_of(&self.files[0].0)?.1.into()))
     }
 
     fn keeps_copies(&self) -> bool {
@@ -170,7 +163,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     let folder = Folder {
         log,
         overwriting,
-        open: folder,
+        _open: folder,
         path: path.with_file_name(""),
         copied: Cell::default(),
         files,
@@ -178,7 +171,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
-    upgrading.map_or(Ok(()), |folder| folder.lock_shared()).map_err(at(path))?;
+    upgrading.map_or(Ok(()), |folder| lock_shared(&folder)).map_err(at(path))?;
     if let Err(error) = start_vacuuming(&store, is_older, free_bytes) {
         tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
     }

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use walkdir::WalkDir;
@@ -176,10 +175,10 @@ fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
 /// Removing alone would leave the contents in free blocks. A file that has another name too, or is read-only, is spared.
 fn erase(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path);
+    let file = file.ok().filter(|file| swarmpost_system::names_of(file).is_ok_and(|names| names == 1));
     fs::remove_file(path)?;
-    if let Ok(mut file) = file
+    if let Some(mut file) = file
         && let Ok(facts) = file.metadata()
-        && facts.nlink() == 0
     {
         // A disk that copies on write may be too full for this, and gains nothing by it.
         io::copy(&mut io::repeat(0).take(facts.len()), &mut file).and_then(|_| file.sync_data()).ok();

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
 use swarmpost_core::{Call, Core, UsageMeter, Value, feed::Mark};
 use swarmpost_link::GuardEvent;
@@ -22,12 +21,6 @@ const IDLE_WAIT: Duration = Duration::from_secs(60);
 pub(crate) const INBOX_EVENTS: usize = 32;
 const BROADCAST_EVENTS: usize = 1024;
 
-/// The clock that counts sleep, so that a device which wakes knows that its polls are due and its links stale.
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const CLOCK: ClockId = ClockId::Boottime;
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
-const CLOCK: ClockId = ClockId::Monotonic;
-
 pub(crate) type Inbox = mpsc::Receiver<(LinkId, GuardEvent)>;
 
 /// The instant of a [`Moment`] in this process's events.
@@ -37,7 +30,7 @@ pub fn instant_of(at: Moment) -> Instant {
 }
 
 pub(crate) fn moment() -> Moment {
-    Moment::default() + Duration::try_from(clock_gettime(CLOCK)).unwrap_or_default()
+    Moment::default() + swarmpost_system::uptime()
 }
 
 pub(crate) struct Driver {

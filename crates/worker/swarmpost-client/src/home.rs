@@ -1,13 +1,14 @@
 //! The folder that holds one worker's key and store.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
+pub(crate) use swarmpost_system::private;
+use swarmpost_system::{create_private_folders, folder_lock, lock_shared, sync};
 
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Founder, Options, Result, Salvage, Store, StoreMode, Tx};
@@ -168,9 +169,7 @@ impl Home {
         self.write_key(&bytes)?;
         let unfinished = self.path.join(UNFINISHED_FILE);
         if unfinished.exists() {
-            fs::remove_file(&unfinished)
-                .and_then(|()| File::open(&self.path)?.sync_all())
-                .map_err(at(&unfinished))?;
+            fs::remove_file(&unfinished).and_then(|()| sync(&self.path)).map_err(at(&unfinished))?;
         }
         Ok(())
     }
@@ -207,7 +206,7 @@ impl Home {
     /// For a main file that a backup has replaced. Its log would make a mixture of the two.
     fn set_foreign_log_aside(&self) -> Result<()> {
         let _turn = take_turn(&self.path)?;
-        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        let folder = folder_lock(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         // Another process may have had its turn first.
         let [store, log, memory] = self.live_files()?;
@@ -220,7 +219,7 @@ impl Home {
         }
         // They may be on another disk.
         pairs.try_for_each(|(from, to)| {
-            let copy = || fs::copy(&from, &to).and_then(|_| File::open(&to)?.sync_all());
+            let copy = || fs::copy(&from, &to).and_then(|_| sync(&to));
             if from.exists() {
                 copy().and_then(|()| fs::remove_file(&from)).map_err(at(&from))
             } else {
@@ -243,7 +242,7 @@ impl Home {
     fn open_store(&self, mode: StoreMode) -> Result<Store> {
         let folder = match mode {
             StoreMode::Shared => self.share()?,
-            StoreMode::Scratch => File::open(&self.path).map_err(at(&self.path))?,
+            StoreMode::Scratch => folder_lock(&self.path).map_err(at(&self.path))?,
         };
         database::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, folder)
     }
@@ -253,11 +252,11 @@ impl Home {
         let [_, log, _] = self.live_files()?;
         // With the turn, a lock that is held can only be that of someone who has found the log sound.
         let turn = log.exists().then(|| take_turn(&self.path)).transpose()?;
-        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        let folder = folder_lock(&self.path).map_err(at(&self.path))?;
         if turn.is_some() && folder.try_lock().is_ok() && Log::read(&log).is_some_and(|log| log.damaged) {
             return Err(Error::Damaged("its log fails its check".into()));
         }
-        folder.lock_shared().map_err(at(&self.path))?;
+        lock_shared(&folder).map_err(at(&self.path))?;
         Ok(folder)
     }
 
@@ -272,7 +271,7 @@ impl Home {
     /// anywhere, since whatever was queued there would go into the file that is set aside.
     pub fn rebuild(&self, invite: Option<&Invite>) -> Result<Salvage> {
         let _turn = take_turn(&self.path)?;
-        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        let folder = folder_lock(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         let (path, _machine) = (self.path.join(STORE_FILE), machine::claim(&self.path)?);
         let [_, log, _] = self.live_files()?;
@@ -342,7 +341,7 @@ impl Home {
 
     fn rename_all(&self, pairs: impl Iterator<Item = (PathBuf, PathBuf)>) -> Result<()> {
         pairs.filter(|(from, _)| from.exists()).try_for_each(|(from, to)| {
-            fs::rename(&from, to).and_then(|()| File::open(&self.path)?.sync_all()).map_err(at(&from))
+            fs::rename(&from, to).and_then(|()| sync(&self.path)).map_err(at(&from))
         })
     }
 
@@ -376,7 +375,7 @@ impl Home {
             file.write_all(bytes)?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
-            File::open(&self.path)?.sync_all()
+            sync(&self.path)
         };
         write().map_err(at(&path))
     }
@@ -406,14 +405,8 @@ fn take_turn(folder: &Path) -> Result<File> {
 fn create_folders(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
-pub(crate) fn private() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.write(true).create(true).truncate(false).mode(0o600);
-    options
+    create_private_folders(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(sync)
 }
 
 pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {

@@ -5,9 +5,10 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
+
+use swarmpost_system::FileExt;
 
 use crate::home::private;
 use crate::{Error, Result};

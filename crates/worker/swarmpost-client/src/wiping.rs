@@ -7,10 +7,10 @@
 
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::fs::File;
-use std::os::unix::{ffi::OsStrExt, fs::FileExt};
 use std::sync::{Once, OnceLock};
 
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
+use swarmpost_system::FileExt;
 
 const NAME: &CStr = c"swarmpost-wiping";
 /// SQLite writes no more at once.
@@ -86,8 +86,8 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
 }
 
 unsafe extern "C" fn delete(system: *mut sqlite3_vfs, name: *const c_char, syncs_folder: c_int) -> c_int {
-    // SAFETY: SQLite passes a C string.
-    let path = OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes());
+    // SAFETY: SQLite passes a C string, which on Windows is UTF-8.
+    let path = unsafe { OsStr::from_encoded_bytes_unchecked(CStr::from_ptr(name).to_bytes()) };
     // It is a log or a journal, so closing it releases none of SQLite's locks.
     if let Ok((facts, file)) =
         File::options().write(true).open(path).and_then(|file| Ok((file.metadata()?, file)))

@@ -31,6 +31,7 @@ pub(super) fn start(program: &Path, home: &Home, route: &Route, wish: Wish) -> R
     let mut command = Command::new(program);
     // It may outlive this process, and must keep none of its pipes or folders open.
     command.arg("owner").current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    process::start_detached(&mut command);
     let mut child = command.spawn().map_err(at(program))?;
     let (mut input, mut output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
     let start =

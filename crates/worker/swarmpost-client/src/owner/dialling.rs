@@ -5,10 +5,11 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
-use interprocess::local_socket::{Stream, prelude::*};
+#[cfg(unix)]
+use interprocess::local_socket::prelude::*;
 
 use super::ownership::Notice;
-use super::process;
+use super::process::{self, Stream};
 use super::protocol::{self, Greeting, Nonce, Purpose, STRANGER_BYTES_MAX, Secret, Side};
 use crate::Home;
 

@@ -8,6 +8,7 @@ mod calling;
 mod detached;
 mod dialling;
 mod ownership;
+#[cfg_attr(windows, path = "windows.rs")]
 mod process;
 mod protocol;
 mod route;

@@ -6,22 +6,18 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use interprocess::ConnectWaitMode;
-use interprocess::local_socket::{
-    ConnectOptions, GenericFilePath, GenericNamespaced, Listener, Name, Stream, prelude::*,
-};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
+use swarmpost_system::{FileId, id_of};
 
-use super::process;
-use crate::database::{FileId, id_of};
+use super::process::{self, Listener, NOTICE_FILE, Stream};
 use crate::home::{OWNER_FILE, private};
 
 const SOCKET_FILE: &str = "owner.socket";
 const NOTICE_VERSION: u8 = 1;
 const CONNECT_WAIT: Duration = Duration::from_secs(1);
 
-/// What the lock file says. It may be that of an owner which has gone.
+/// What the owner says of itself, in its lock file or beside it. It may be that of an owner which has gone.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Notice {
     /// Whether the owner is a program of somebody's own, which no caller may end.
@@ -33,26 +29,16 @@ pub(super) struct Notice {
 impl Notice {
     /// The usual notice needs no room on the disk, since an empty file stands for it.
     pub(super) fn of(home: &Path) -> Self {
-        let bytes = fs::read(home.join(OWNER_FILE)).unwrap_or_default();
+        let bytes = fs::read(home.join(NOTICE_FILE)).unwrap_or_default();
         codec::decode_prefix(&bytes).map(|((_version, notice), _): ((u8, _), _)| notice).unwrap_or_default()
     }
 
-    fn name(self, home: &Path) -> io::Result<Name<'static>> {
-        match self.elsewhere {
-            None => home.join(SOCKET_FILE).to_fs_name::<GenericFilePath>(),
-            Some(number) => format!("swarmpost-{number:032x}").to_ns_name::<GenericNamespaced>(),
-        }
-    }
-
     pub(super) fn connect(self, home: &Path) -> io::Result<Stream> {
-        ConnectOptions::new()
-            .name(self.name(home)?)
-            .wait_mode(ConnectWaitMode::Timeout(CONNECT_WAIT))
-            .connect_sync()
+        process::connect(&home.join(SOCKET_FILE), self.elsewhere, CONNECT_WAIT)
     }
 
     fn listen(self, home: &Path) -> io::Result<(Self, Listener)> {
-        Ok((self, process::listener_options().name(self.name(home)?).create_sync()?))
+        Ok((self, process::listen(&home.join(SOCKET_FILE), self.elsewhere)?))
     }
 }
 
@@ -76,7 +62,7 @@ impl Ownership {
     /// `None` if another process has it. `home` is absolute.
     pub(super) fn take(home: &Path, is_program: bool) -> io::Result<Option<(Self, Door)>> {
         let (path, socket) = (home.join(OWNER_FILE), home.join(SOCKET_FILE));
-        let mut lock = private().open(&path)?;
+        let lock = private().open(&path)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(None),
             locked => locked?,
@@ -85,8 +71,11 @@ impl Ownership {
         let listen = |elsewhere| Notice { is_program, elsewhere }.listen(home);
         let (notice, listener) = listen(None).or_else(|_| listen(Some(rand::random())))?;
         let user = process::keep_private(&path, home).and_then(|_| process::keep_private(&socket, home))?;
-        match lock.write_all(&codec::encode_versioned(NOTICE_VERSION, &notice)) {
-            Err(_) if !is_program && notice.elsewhere.is_none() => lock.set_len(0)?,
+        let apart =
+            (NOTICE_FILE != OWNER_FILE).then(|| private().open(home.join(NOTICE_FILE))).transpose()?;
+        let mut board = apart.as_ref().unwrap_or(&lock);
+        match board.write_all(&codec::encode_versioned(NOTICE_VERSION, &notice)) {
+            Err(_) if !is_program && notice.elsewhere.is_none() => board.set_len(0)?,
             written => written?,
         }
         let lasts = Arc::new(());
@@ -114,11 +103,11 @@ impl Iterator for Door {
 
     fn next(&mut self) -> Option<Stream> {
         loop {
-            let accepted = self.listener.accept();
+            let accepted = process::accept(&mut self.listener, self.user);
             self.ownership.upgrade()?;
             match accepted {
-                Ok(stream) if process::is_own_user(&stream, self.user) => return Some(stream),
-                Ok(_) => {}
+                Ok(Some(stream)) => return Some(stream),
+                Ok(None) => {}
                 // The process has run out of files.
                 Err(_) => std::thread::sleep(CONNECT_WAIT),
             }

@@ -1,9 +1,19 @@
-//! All that an owner needs of its system beyond files and a socket.
+//! All that an owner needs of Unix beyond files. `windows.rs` has the same for Windows.
 
 use std::io;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
-use interprocess::local_socket::{ListenerOptions, Stream, prelude::*};
+use interprocess::ConnectWaitMode;
+use interprocess::local_socket::{
+    ConnectOptions, GenericFilePath, GenericNamespaced, ListenerOptions, Name, prelude::*,
+};
+pub(super) use interprocess::local_socket::{Listener, Stream};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+
+/// The lock file itself.
+pub(super) const NOTICE_FILE: &str = crate::home::OWNER_FILE;
 
 /// Keeps this process's memory, which holds the key, off the disk if it crashes.
 pub fn forbid_core_dumps() -> io::Result<()> {
@@ -12,6 +22,9 @@ pub fn forbid_core_dumps() -> io::Result<()> {
     process::set_dumpable_behavior(process::DumpableBehavior::NotDumpable)?;
     Ok(process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
+
+/// The child sees to that itself, by [`detach`].
+pub(super) fn start_detached(_: &mut Command) {}
 
 /// Leaves the terminal, so that Ctrl-C and Ctrl-Z reach only the command that they were meant for.
 pub(super) fn detach() {
@@ -33,18 +46,37 @@ fn signal(stream: &Stream, signal: Signal) -> Option<()> {
 }
 
 /// Whether the other end runs as this user, or as one who could read the home anyway.
-pub(super) fn is_own_user(stream: &Stream, home_user: u32) -> bool {
+fn is_own_user(stream: &Stream, home_user: u32) -> bool {
     let user = stream.peer_creds().ok().and_then(|peer| peer.euid());
     user.is_some_and(|user| [0, process::geteuid().as_raw(), home_user].contains(&user))
 }
 
-pub(super) fn listener_options<'a>() -> ListenerOptions<'a> {
+fn name(socket: &Path, elsewhere: Option<u128>) -> io::Result<Name<'static>> {
+    match elsewhere {
+        None => socket.to_owned().to_fs_name::<GenericFilePath>(),
+        Some(number) => format!("swarmpost-{number:032x}").to_ns_name::<GenericNamespaced>(),
+    }
+}
+
+pub(super) fn connect(socket: &Path, elsewhere: Option<u128>, limit: Duration) -> io::Result<Stream> {
+    ConnectOptions::new()
+        .name(name(socket, elsewhere)?)
+        .wait_mode(ConnectWaitMode::Timeout(limit))
+        .connect_sync()
+}
+
+/// `None` for another user.
+pub(super) fn accept(listener: &mut Listener, home_user: u32) -> io::Result<Option<Stream>> {
+    Ok(Some(listener.accept()?).filter(|stream| is_own_user(stream, home_user)))
+}
+
+pub(super) fn listen(socket: &Path, elsewhere: Option<u128>) -> io::Result<Listener> {
     // By the time that a listener is dropped, its name may be the next owner's.
-    ListenerOptions::new().reclaim_name(false)
+    ListenerOptions::new().reclaim_name(false).name(name(socket, elsewhere)?).create_sync()
 }
 
 /// Gives a file to the home's user alone, also if root has made it. Returns that user.
-pub(super) fn keep_private(file: &std::path::Path, home: &std::path::Path) -> io::Result<u32> {
+pub(super) fn keep_private(file: &Path, home: &Path) -> io::Result<u32> {
     use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
     let user = home.metadata()?.uid();
     // Some file systems have neither modes nor owners.

@@ -65,7 +65,7 @@ pub(super) enum Side {
 
 impl Secret {
     pub(super) fn of(home: &Home) -> Self {
-        let lock = crate::database::id_of(&home.path().join(crate::home::OWNER_FILE));
+        let lock = swarmpost_system::id_of(&home.path().join(crate::home::OWNER_FILE));
         Self(blake3::derive_key(
             "swarmpost 1 owner",
             &codec::encode(&(home.identity().store_key().bytes(), lock)),

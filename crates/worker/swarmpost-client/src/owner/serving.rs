@@ -5,10 +5,12 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use interprocess::local_socket::{Stream, prelude::*};
+#[cfg(unix)]
+use interprocess::local_socket::prelude::*;
 use swarmpost_core::{Value, encode};
 
 use super::dialling::Line;
+use super::process::Stream;
 use super::protocol::{self, Greeting, Order, Purpose, STRANGER_BYTES_MAX, Secret, Side};
 use super::{CallerId, Callers, Ownership};
 use crate::home::at;

@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use swarmpost_system::FileExt;
 
 use super::{PAGE_BYTES, word};
 

@@ -11,8 +11,9 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use swarmpost_system::FileExt;
 
 use rusqlite::types::ValueRef;
 
