@@ -371,6 +371,9 @@ impl Reading {
             let (mailbox, cursor, started) = (self.mailbox, cursor.number, open.started);
             network.emit(Event::FetchFailed { mailbox, cursor, started, cause: failure.to_string() });
         }
+        if failure == Failure::Declined(Refusal::NotOwner) {
+            tx.incoming().fetch_refused(&self.mailbox)?;
+        }
         match failure {
             Failure::Declined(Refusal::Diverged) if open.names_an_item() => {
                 tx.incoming().diverged(&self.mailbox, open.cursor)?;

@@ -104,6 +104,12 @@ impl Incoming<'_> {
         }
     }
 
+    /// Hears that a fetch was refused for its key. A first lock does not come with a fetch, as later ones do.
+    pub fn fetch_refused(&self, name: &MailboxId) -> Result<()> {
+        let is_news = *name == self.0.identity().mailbox() && self.0.locks().own_lock()?.is_none();
+        if is_news { self.0.check_lock() } else { Ok(()) }
+    }
+
     /// Takes a page in, and moves the cursor past it.
     ///
     /// Returns `None`, and stores nothing, if the page starts beyond the cursor: that would skip mail.

@@ -253,7 +253,7 @@ impl Locks<'_> {
         Ok(self.own_lock()?.or(phrase.map(first)).ok_or(InputError::from(StaffError::NeedsPhrase))?)
     }
 
-    pub(in crate::social) fn own_lock(self) -> Result<Option<Lock>> {
+    pub(crate) fn own_lock(self) -> Result<Option<Lock>> {
         self.of(&self.0.identity().address())
     }
 
