@@ -18,6 +18,8 @@ import { shell } from "./shell.js";
  * @property {boolean} urgent
  * @property {string} from
  * @property {string | null} from_name
+ * @property {"revoked" | "signed_out" | null} [doubt] Why it does not bear its sender's name.
+ * @property {string | null} [doubted_name]
  * @property {string} text
  * @property {number} written_at
  * @property {"received" | "queued" | "unknown" | "refused" | "saved" | "cancelled" | "failed"} state
@@ -62,6 +64,7 @@ import { shell } from "./shell.js";
  * @property {boolean} request
  * @property {string | null} inviter Who brought the worker into a group.
  * @property {boolean} blocked
+ * @property {string | null} [revoked] Whose address this was, before the organisation revoked it.
  * @property {number} unread
  * @property {boolean} urgent
  * @property {Entry | null} last
@@ -99,11 +102,18 @@ import { shell } from "./shell.js";
  * @typedef {object} Owed Work for a group that waits on this device.
  * @property {string | null} key
  * @property {string | null} group
- * @property {"change" | "keys" | "invitations" | "notices" | "list"} kind
+ * @property {"change" | "keys" | "invitations" | "notices" | "list" | "staff"} kind
  * @property {boolean} held
  * @property {string} text
  *
+ * @typedef {object} Standing
+ * @property {{state: "none" | "registrar" | "waiting" | "rebuffed" | "enrolled" | "revoked", reason?: string}} enrolment
+ * @property {"signed_in" | "signed_out" | "revoked"} access
+ * @property {boolean} lock_open Whether the swarm has yet to answer a sign-out.
+ * @property {boolean} holds_phrase
+ *
  * @typedef {object} State
+ * @property {Standing} standing
  * @property {Unqueued[]} unqueued
  * @property {number} change
  * @property {string} address

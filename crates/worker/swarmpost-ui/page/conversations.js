@@ -43,10 +43,10 @@ export function showConversations(conversations, openKey) {
 }
 
 /** @param {Conversation & {open: boolean, unsent: string | false}} conversation */
-function draw({ key, name, address, request, blocked, unread, urgent, last, group, open, unsent }) {
+function draw({ key, name, address, request, blocked, revoked, unread, urgent, last, group, open, unsent }) {
   const tags = [
     group && "group",
-    blocked ? "blocked" : request && "request",
+    blocked ? "blocked" : revoked ? "revoked" : request && "request",
     urgent && "urgent",
     last?.state === "refused" && "refused",
     last?.state === "failed" && unsent !== "not sent" && "not sent",

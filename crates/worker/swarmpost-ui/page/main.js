@@ -2,6 +2,7 @@
 
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
+import { showDevices } from "./devices.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
 import "./focus.js";
@@ -9,6 +10,7 @@ import { go, openKey, whenMoved } from "./navigation.js";
 import { loadNotes } from "./notes.js";
 import { showOwed } from "./owed.js";
 import { shell } from "./shell.js";
+import { showStaff } from "./staff.js";
 import { showLink, showStatus } from "./status.js";
 import { showElsewhere, showThread } from "./thread.js";
 
@@ -35,7 +37,8 @@ const draw = attempt(async () => {
   showElsewhere(conversations.filter((other) => other !== open));
   showStatus(state, trouble);
   showDialogs(state, open);
-  await Promise.all([showThread(open, state.address), showOwed(state, open)]);
+  showDevices(state);
+  await Promise.all([showThread(open, state.address), showOwed(state, open), showStaff(state)]);
 });
 
 whenMoved(draw);

@@ -2,7 +2,7 @@
 
 import { call, fileOf, previewOf } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
-import { nameOr, size, time } from "./format.js";
+import { isolated, nameOr, size, time } from "./format.js";
 import { picture } from "./picture.js";
 import { shell } from "./shell.js";
 
@@ -29,6 +29,11 @@ export function drawMessage(entry, where) {
   const { row, from, from_name, text, cut, written_at, state, resend, reason, file, urgent } = entry;
   const { inGroup, me, isOver } = where;
   const mine = state !== "received" || (inGroup && from === me);
+  const owner = isolated(entry.doubted_name ?? "its owner");
+  const doubts = {
+    revoked: `This address is revoked. It was that of ${owner}.`,
+    signed_out: `From a device that ${owner} has signed out.`,
+  };
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
   if (state === "failed" && reason) label = `Not sent: ${reason}`;
@@ -46,6 +51,7 @@ export function drawMessage(entry, where) {
     { id: `m${row}`, className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },
     urgent && make("p", { className: "alarm" }, "Urgent"),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
+    !!entry.doubt && make("p", { className: "warning" }, doubts[entry.doubt]),
     file && drawFile(row, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),
     text !== "" && make("p", { className: "text", dir: "auto" }, text, !!cut && "…"),

@@ -1,0 +1,77 @@
+// A registrar's page and a worker's: importing, colleagues, revoking and signing out.
+
+import assert from "node:assert/strict";
+import { cpSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { browser, file, newWorker, world } from "./setting.js";
+import { hands, run } from "./world.js";
+
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {string} home
+ */
+async function open(context, home) {
+  const tabs = await browser.newContext({ viewport: { width: 380, height: 760 } });
+  context.after(() => tabs.close());
+  const page = await tabs.newPage();
+  await page.goto(await world.serve(home));
+  return { page, ...hands(page) };
+}
+
+test("a registrar imports and revokes on the page, and a worker's page follows", async (context) => {
+  const office = await open(context, newWorker().home);
+  await office.button("Me").click();
+  await office.button("Organisation").click();
+  const sheet = "id;name;office;teams\nE1;<b>Amina</b>;Goma;Water\nE2;Zoé;Goma;Water\n";
+  await office.page.locator("#staff-sheet").setInputFiles(file("bad.csv", `${sheet}E1;Twice;;\n`));
+  await office.page.getByRole("alert").getByText("line 4").waitFor();
+  await office.page.locator("#staff-sheet").setInputFiles(file("staff.csv", Buffer.from(`\ufeff${sheet}`, "utf16le")));
+  await office.page.getByText("2 added, 0 changed and 0 revoked.").waitFor();
+  await office.button("Import").click();
+
+  const [amina, zoe] = ["amina", "zoe"].map((name) => join(world.folder, name));
+  for (const [home, name] of [
+    [amina, "<b>Amina</b>"],
+    [zoe, "Zoé"],
+  ]) {
+    await office.button(`Invite: ${name}`).click();
+    await office.page.locator("#invite-title", { hasText: name }).waitFor();
+    run("--home", home, "init", "--invite", await office.page.locator("#invite-text").innerText());
+    await office.page.keyboard.press("Escape");
+    await office.button(`Write: ${name}`).waitFor();
+  }
+  await office.screenshot("registrar");
+
+  const worker = await open(context, zoe);
+  await worker.button("Staff").click();
+  await worker.button("Write: <b>Amina</b>").click();
+  await worker.write("Hello");
+  await worker.message("Hello").getByText("Saved").waitFor();
+  run("--home", amina, "sync");
+  run("--home", amina, "send", "Zoé", "Hello yourself", "--wait");
+  await worker.message("Hello yourself").waitFor();
+
+  await office.button("Revoke: <b>Amina</b>").click();
+  await office.answer("Revoke");
+  await worker.message("Hello yourself").getByText("revoked").waitFor();
+  await worker.page.locator("#title", { hasNotText: "Amina" }).waitFor();
+  await worker.screenshot("revoked");
+});
+
+test("the phrase signs out a thief who was first", async (context) => {
+  const me = newWorker();
+  const [thief, [{ phrase }]] = [`${me.home}-thief`, me.run("phrase")];
+  cpSync(me.home, thief, { recursive: true });
+  run("--home", thief, "sign-out");
+  const { page, button, screenshot } = await open(context, me.home);
+  await page.getByText("Another device has signed this one out").waitFor();
+  await button("Me").click();
+  await button("Sign out other devices").click();
+  await page.getByLabel("Recovery phrase").fill(phrase);
+  await button("Sign them out").click();
+  await page.getByText("Your other devices are signed out.").waitFor();
+  await screenshot("signed-out");
+  assert.throws(() => run("--home", thief, "fetch"), /signed this one out/);
+});

@@ -1,0 +1,143 @@
+// Colleagues, and all that a registrar does.
+
+import { call, keyText } from "./api.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
+import { isolated } from "./format.js";
+import { go } from "./navigation.js";
+
+/**
+ * @typedef {object} Colleague
+ * @property {string} id
+ * @property {string} called
+ * @property {string} office
+ * @property {string | null} address
+ * @property {"invited" | "enrolled" | "revoked"} state
+ * @property {string[] | null} teams
+ * @property {boolean} contested
+ *
+ * @typedef {{change: "added" | "changed" | "revoked" | "still_revoked", id: string, name: string, details: string[]}} Difference
+ */
+
+/** More are found by searching. */
+const PEOPLE_SHOWN = 50;
+const SHEET_BYTES_MAX = 32 * 1024 * 1024;
+/** @type {Difference["change"][]} Those who are shut out come first, so that a long list hides none. */
+const CHANGES = ["revoked", "still_revoked", "changed", "added"];
+const STANDINGS = {
+  none: "You are in no organisation. To be one’s registrar, import its spreadsheet here.",
+  registrar: "You are the registrar.",
+  waiting: "The registrar has yet to answer your request to enrol.",
+  rebuffed: "You are not enrolled",
+  enrolled: "",
+  revoked: "Your organisation has revoked this address.",
+};
+
+const dialog = find("dialog", "staff");
+const search = find("input", "staff-search");
+const sheet = find("input", "staff-sheet");
+let isRegistrar = false;
+
+/** @param {import("./api.js").State} state */
+export async function showStaff({ standing: { enrolment } }) {
+  isRegistrar = enrolment.state === "registrar";
+  find("button", "show-staff").hidden = enrolment.state === "none";
+  find("p", "staff-standing").textContent = [STANDINGS[enrolment.state], enrolment.reason].filter(Boolean).join(": ");
+  find("label", "staff-import").hidden = !isRegistrar && enrolment.state !== "none";
+  if (dialog.open) await list();
+}
+
+async function list() {
+  const wanted = search.value;
+  /** @type {Colleague[]} */
+  const found = await call("ListStaff", { search: wanted, limit: PEOPLE_SHOWN + 1 });
+  if (wanted !== search.value) return;
+  find("p", "staff-more").hidden = found.length <= PEOPLE_SHOWN;
+  showAll(find("ul", "staff-list"), found.slice(0, PEOPLE_SHOWN), draw);
+}
+
+/** @param {Colleague} colleague */
+function draw({ id, called, office, address, state, teams, contested }) {
+  const name = isolated(called);
+  /** @type {(label: string, work: () => Promise<unknown>) => HTMLElement} */
+  const button = (label, work) => make("button", { ariaLabel: `${label}: ${called}`, onclick: attempt(work) }, label);
+  const revoke = async () => {
+    if (await ask(`End the mail, groups and name of ${name}?`, "Revoke")) await call("RevokeStaff", { id });
+  };
+  const replace = async () => {
+    const question = `Revoke the address of ${name} for good? Whoever uses the new invite gets their name and teams.`;
+    if (await ask(question, "Replace")) await call("ReplaceStaff", { id }).then(() => showInvite(id));
+  };
+  const write = async () => {
+    const key = keyText(await call("OpenConversation", { person: address }));
+    document.querySelectorAll("dialog").forEach((open) => open.close());
+    go(key);
+  };
+  return make(
+    "li",
+    {},
+    make("bdi", {}, called),
+    state !== "enrolled" && make("span", { className: "tag warning" }, state),
+    contested && make("span", { className: "tag warning" }, "a second device has tried this invite"),
+    make("p", { dir: "auto" }, [id, office, ...(teams ?? [])].filter(Boolean).join(" · ")),
+    make(
+      "menu",
+      {},
+      state === "enrolled" && button("Write", write),
+      isRegistrar && state === "invited" && button("Invite", () => showInvite(id)),
+      isRegistrar && state !== "revoked" && button("Revoke", revoke),
+      isRegistrar && state === "revoked" && button("Reinstate", () => call("ReinstateStaff", { id })),
+      isRegistrar && button("Replace", replace),
+    ),
+  );
+}
+
+/** @param {string} id */
+async function showInvite(id) {
+  const [{ name, invite }] = await call("GetStaffInvites", { ids: [id] });
+  find("h2", "invite-title").textContent = `The invite for ${isolated(name)}`;
+  find("code", "invite-text").textContent = invite;
+  find("dialog", "invite").showModal();
+}
+
+/** @param {File} file */
+async function read(file) {
+  if (file.size > SHEET_BYTES_MAX) throw new Error("The file is longer than 32 MiB.");
+  // This goes by a byte order mark, and the core refuses a name that has lost a letter.
+  const reader = new FileReader();
+  await new Promise((resolve, reject) => Object.assign(reader, { onload: resolve, onerror: reject }).readAsText(file));
+  return String(reader.result);
+}
+
+sheet.onchange = attempt(async () => {
+  const [file] = sheet.files ?? [];
+  const text = await read(file).finally(() => (sheet.value = ""));
+  /** @type {{differences: Difference[]}} */
+  const { differences } = await call("CompareStaff", { sheet: text });
+  const kinds = CHANGES.map((kind) => differences.filter(({ change }) => change === kind));
+  const [revoked, , changed, added] = kinds.map(({ length }) => length);
+  /** @param {Difference} difference */
+  const line = ({ change, id, name, details }) =>
+    make("li", { dir: "auto" }, `${name} (${id}): ${[change.replace("_", " "), ...details].join("; ")}`);
+  find("p", "import-summary").textContent = `${added} added, ${changed} changed and ${revoked} revoked.`;
+  showAll(find("ul", "import-list"), kinds.flat().slice(0, Math.max(PEOPLE_SHOWN, revoked)), line);
+  Object.assign(find("button", "import-agree"), {
+    textContent: revoked ? `Import, and revoke ${revoked}` : "Import",
+    className: revoked ? "danger" : "primary",
+    onclick: attempt(async () => {
+      await call("ImportStaff", { sheet: text, revoking: revoked });
+      find("dialog", "import").close();
+    }),
+  });
+  find("dialog", "import").showModal();
+});
+
+search.oninput = attempt(list);
+for (const id of ["show-staff", "show-organisation"]) {
+  find("button", id).onclick = attempt(() => {
+    dialog.showModal();
+    return list();
+  });
+}
+find("button", "copy-invite").onclick = attempt(() =>
+  navigator.clipboard.writeText(find("code", "invite-text").innerText),
+);
