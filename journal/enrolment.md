@@ -1,0 +1,40 @@
+# Enrolling an organisation
+
+**Problem.** Giving 300 people each other's names took 89,700 commands, and nothing said who still worked there.
+
+The registrar is an ordinary client, so nodes learn no name and gain no duty. A worker's request is mail, a team is a group, and a revocation is [a lock](signing-out.md).
+
+## Where the names live
+
+| Option | Outcome |
+|---|---|
+| Posts to `all-staff`, with a snapshot now and then | Posts expire, so a newcomer needs a snapshot and the registrar must keep making them. Rejected |
+| A book for each office | Smaller, but a name from another office then costs a round trip that tells a node whom you hear from. Not built |
+| **One record, with a slot for each hash of an ID** | Chosen. Records never expire, have mirrors, and send only the slots that changed. A restored registrar reads it back |
+
+- **Slots by hash,** and not in order of arrival, so that two histories of the book agree on where an entry is and can merge.
+- **Each epoch's key is a hash of the next.** Sealing the book anew at each departure would make every worker fetch all of it. Now a leaver can open only the slots that they could already.
+- **Followers hear of a change through the list.** The registrar touches the `all-staff` record after each write, which a follower is subscribed to anyway. The book adds nothing to a poll or a map.
+- **`fetch` holds its printing for the book,** for up to 4 s. Otherwise a leaver's mail is printed under their name a moment before the news. The request goes beside the fetch, so no round trip is added.
+
+## The spreadsheet
+
+The `variants` library saved one staff list in 52 ways. None was misread. Eight are refused, each with its cause. A file that has lost rows looks like a mass departure, so revoking many takes their count.
+Choosing the best of a QR code's eight masks was most of an import's time, so the mask is fixed. All 500 codes of a sheet decode with `zxing-cpp`.
+
+## Figures
+
+All are from one run of a development build, on a shared machine with a load of 30 to 40.
+
+| What | How | Result |
+|---|---|---|
+| Importing 60,000 rows | `staff import`, with invites and sheets | 15.5 s, and 450 MB of files |
+| Enrolling 2,000 people into 141 groups | `local up`, 16 commands at a time: each `init`, one `sync` of the registrar, each `sync` | 498 s: 27, 63 and 408. A worker received 0.86 MB |
+| Revoking one of them | `staff revoke --wait`, three people | 0.4 to 0.6 s |
+| The book | | 158 bytes a person, and 275 for one change |
+| A colleague on a geostationary link loses the name | simulated, while following | 5.3 s |
+| A sync, with 300 staff | simulated, in `staff/costs.rs` | 13.5 kB with no organisation, 17.7 kB with no change, and 38.6 kB after nine have left and nine joined. That adds 0.3% to a three-day catch-up of 8.35 MB |
+
+Every device holds every name, which is 9 MB at 60,000 people. The book's swarm answers one small request for each worker's wake-up.
+
+**Tests.** `swarmpost-staff/tests`, `swarmpost-sim/tests/staff`, `swarmpost/tests/worker/staff.rs` and `swarmpost-ui/browser/staff.test.js`.
