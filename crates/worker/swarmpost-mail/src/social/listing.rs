@@ -396,7 +396,7 @@ pub(super) fn safe_file_name(name: &str) -> String {
         "",
     );
     let options = sanitize_filename::Options { windows: true, truncate: true, replacement: "_" };
-    let sanitize = |name: &str| sanitize_filename::sanitize_with_options(name, options.clone());
+    let sanitize = |name: &str| sanitize_filename::sanitize_with_options(name, options.clone()).into_owned();
     let last = last.trim_start_matches(['.', '-', ' ']);
     // The library replaces all of a name that starts with a word which Windows reserves, such as `con.pdf`.
     let is_reserved = last.len() > 1 && sanitize(last) == "_";
