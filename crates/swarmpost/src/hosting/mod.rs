@@ -3,6 +3,7 @@
 mod demo;
 mod local;
 mod node;
+mod web;
 
 use clap::Subcommand;
 
@@ -19,6 +20,8 @@ pub enum Command {
     /// Check a node's settings
     #[command(subcommand)]
     Config(ConfigCommand),
+    /// Write the web app's files, or the link that joins by it
+    Web(web::Web),
 }
 
 #[derive(Subcommand)]
@@ -40,6 +43,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Demo => crate::block_on(demo::run(output)),
         Command::Local(command) => local::run(command, output),
+        Command::Web(web) => web::run(web, output),
         Command::Config(ConfigCommand::Check(folder)) => node::check(&folder, output),
     }
 }

@@ -1,6 +1,6 @@
 //! Sending and reading mail.
 
-mod account;
+pub mod account;
 mod batch;
 mod devices;
 mod disk;

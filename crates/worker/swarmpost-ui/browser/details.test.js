@@ -6,14 +6,14 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { browser, file, newWorker, start, world } from "./setting.js";
-import { hands } from "./world.js";
+import { UI_ONLY, hands } from "./world.js";
 
 const DAY = 24 * 3600 * 1000;
 
 /** @param {string} name */
 const sample = (name) => readFileSync(new URL(`../../swarmpost-pack/tests/samples/${name}`, import.meta.url));
 
-test("nothing that a browser records lets another caller in", async (context) => {
+test("nothing that a browser records lets another caller in", UI_ONLY, async (context) => {
   const { me, amina, page, message, open } = await start(context);
   amina.run("send", "Me", "The list", "--file", file("names.txt", "Jonas"), "--wait");
   await open("Amina");
@@ -51,19 +51,23 @@ test("a note to oneself shows once, and goes whole", async (context) => {
   await message("Fuel on Friday").waitFor({ state: "detached" });
 });
 
-test("a deleted text leaves the list, the focus stays near, and a store that was set aside is named", async (context) => {
-  const { me, page, answer, button, message, open } = await start(context);
-  newWorker().run("send", me.address, "The safe house", "--wait");
-  writeFileSync(join(me.home, "damaged-1-mail.db"), "");
-  await open("request");
-  await page.locator("#text").fill("Who is this?");
-  await button("Delete").press("Enter");
-  await answer("Delete");
-  await message("The safe house").waitFor({ state: "detached" });
-  await page.locator("nav li", { hasText: "The safe house" }).waitFor({ state: "detached" });
-  await page.locator("#scroller:focus").waitFor();
-  await page.getByRole("alert").getByText("damaged-1-mail.db").waitFor();
-});
+test(
+  "a deleted text leaves the list, the focus stays near, and a store that was set aside is named",
+  UI_ONLY,
+  async (context) => {
+    const { me, page, answer, button, message, open } = await start(context);
+    newWorker().run("send", me.address, "The safe house", "--wait");
+    writeFileSync(join(me.home, "damaged-1-mail.db"), "");
+    await open("request");
+    await page.locator("#text").fill("Who is this?");
+    await button("Delete").press("Enter");
+    await answer("Delete");
+    await message("The safe house").waitFor({ state: "detached" });
+    await page.locator("nav li", { hasText: "The safe house" }).waitFor({ state: "detached" });
+    await page.locator("#scroller:focus").waitFor();
+    await page.getByRole("alert").getByText("damaged-1-mail.db").waitFor();
+  },
+);
 
 test("a removed member is not listed as one", async (context) => {
   const { me, amina, page, button, open, screenshot } = await start(context);
@@ -123,7 +127,7 @@ test("a time gets its date after midnight", async (context) => {
     .waitFor();
 });
 
-test("a double click adds a member once", async (context) => {
+test("a double click adds a member once", UI_ONLY, async (context) => {
   const { me, page, button, open } = await start(context);
   me.run("group", "create", "Depot", "--wait");
   let actions = 0;
@@ -192,7 +196,7 @@ test("no field lets the browser keep what is typed in it", async (context) => {
   assert.deepEqual(await fields.evaluateAll((found) => found.map(({ id }) => id)), []);
 });
 
-test("the page works where sites may save nothing", async (context) => {
+test("the page works where sites may save nothing", UI_ONLY, async (context) => {
   const [me, tabs] = [newWorker(), await browser.newContext()];
   context.after(() => tabs.close());
   me.run("contact", "add", "Amina", newWorker().address);

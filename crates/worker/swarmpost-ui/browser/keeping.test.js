@@ -5,11 +5,9 @@ import { randomBytes } from "node:crypto";
 import { readFileSync, utimesSync } from "node:fs";
 import { test } from "node:test";
 
+import { postAll, stored } from "./posting.js";
 import { file, largePhoto, newWorker, start, world } from "./setting.js";
-import { apiOf } from "./world.js";
-
-/** @param {import("playwright-core").Page} page */
-const taken = (page) => page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
+import { UI_ONLY } from "./world.js";
 
 for (const [signal, next] of /** @type {const} */ ([
   ["SIGINT", "ui"],
@@ -20,7 +18,7 @@ for (const [signal, next] of /** @type {const} */ ([
     await open("Amina");
     await page.locator("#file").setInputFiles(await largePhoto());
     const texts = ["The north field", "See the photo", "And answer"];
-    for (const text of texts) await Promise.all([taken(page), write(text)]);
+    for (const text of texts) await stored(page, () => write(text));
     await world.stop(me.home, signal);
     if (next === "ui") {
       await page.goto(await world.serve(me.home));
@@ -91,24 +89,28 @@ test("the question on a location leaves the typing alone", async (context) => {
   );
 });
 
-test("a file that was saved again says so, and a program that has ended is never called connected", async (context) => {
-  const { me, page, open, write } = await start(context);
-  await open("Amina");
-  const report = file("report.txt", "First draft");
-  await page.locator("#file").setInputFiles(report);
-  utimesSync(file("report.txt", "The second draft"), 9, 9);
-  await write("The report");
-  await page.getByRole("alert").getByText("changed or moved").waitFor();
+test(
+  "a file that was saved again says so, and a program that has ended is never called connected",
+  UI_ONLY,
+  async (context) => {
+    const { me, page, open, write } = await start(context);
+    await open("Amina");
+    const report = file("report.txt", "First draft");
+    await page.locator("#file").setInputFiles(report);
+    utimesSync(file("report.txt", "The second draft"), 9, 9);
+    await write("The report");
+    await page.getByRole("alert").getByText("changed or moved").waitFor();
 
-  await page.locator("#link", { hasText: "Connected" }).waitFor();
-  await world.stop(me.home, "SIGKILL");
-  await page.locator("#link", { hasText: "stopped" }).waitFor();
-  const afterClick = await page.evaluate(() => {
-    document.querySelector("#back")?.dispatchEvent(new MouseEvent("click", { bubbles: true, cancelable: true }));
-    return document.querySelector("#link")?.textContent;
-  });
-  assert.match(afterClick ?? "", /stopped/);
-});
+    await page.locator("#link", { hasText: "Connected" }).waitFor();
+    await world.stop(me.home, "SIGKILL");
+    await page.locator("#link", { hasText: "stopped" }).waitFor();
+    const afterClick = await page.evaluate(() => {
+      document.querySelector("#back")?.dispatchEvent(new MouseEvent("click", { bubbles: true, cancelable: true }));
+      return document.querySelector("#link")?.textContent;
+    });
+    assert.match(afterClick ?? "", /stopped/);
+  },
+);
 
 test("eight tabs hold up no message", async (context) => {
   const { page, message, open, write } = await start(context);
@@ -154,10 +156,7 @@ test("a first post to a stranger's group is asked about", async (context) => {
   await answer("Cancel");
   assert.equal(await page.locator("#text").inputValue(), "The convoy leaves at six");
 
-  const body = new FormData();
-  body.set("text", "Round the question");
-  const path = `${await apiOf(page)}conversations/${page.url().split("#")[1]}`;
-  assert.equal((await fetch(path, { method: "POST", body })).status, 400);
+  await assert.rejects(postAll(page, ["Round the question"]), /join/i);
   await write("Who are you?");
   await answer("Join and send");
   await message("Who are you?").getByText("Saved").waitFor();
@@ -191,7 +190,7 @@ test("a double click answers for one unsent message only", async (context) => {
 });
 
 for (const step of ["before the program has it", "before the program's answer has come"]) {
-  test(`a text stays in the box if the program ends ${step}`, async (context) => {
+  test(`a text stays in the box if the program ends ${step}`, UI_ONLY, async (context) => {
     const { me, amina, page, open, write } = await start(context);
     const isStored = step.includes("answer");
     await open("Amina");

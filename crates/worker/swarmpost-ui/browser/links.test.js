@@ -4,13 +4,12 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { cpSync, readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { hoardingProxy } from "./proxy.js";
 import { browser, file, newWorker, sender, world } from "./setting.js";
-import { PROGRAM, hands, run } from "./world.js";
+import { PROGRAM, behind, hands, run } from "./world.js";
 
 const PATIENCE_MILLISECONDS = 120_000;
 
@@ -29,9 +28,7 @@ async function away(context) {
   context.after(() => page.close().then(end));
   /** @param {Record<string, unknown>} link */
   const connect = async (link) => {
-    await page.goto(
-      await world.serve(me.home, ["python3", join(import.meta.dirname, "wire.py"), JSON.stringify(link)]),
-    );
+    await page.goto(await world.ui(me.home, behind(link)));
     await hands(page).open("Amina");
   };
   return { me, amina, page, connect, end, ...hands(page) };
@@ -151,7 +148,7 @@ test("behind a proxy with a deep buffer, new mail does not wait for a file", asy
   const { me, amina, page, message, open } = await away(context);
   const [send, proxy] = [await sender(amina), await hoardingProxy(context, 50_000)];
   amina.run("send", "Me", "The survey", "--file", file("survey.bin", randomBytes(8_000_000)), "--wait");
-  await page.goto(await world.serve(me.home, proxy.under));
+  await page.goto(await world.ui(me.home, proxy.under));
   await open("Amina");
   // By then it has asked for all that it will ask for ahead, and most of the file is still to come.
   await setTimeout(10_000);
@@ -196,7 +193,7 @@ test("after three weeks away, what waited goes, mail has its date, and what expi
     world.up();
   }
   amina.run("send", "Me", "Welcome back", "--wait");
-  await page.goto(await world.serve(me.home));
+  await page.goto(await world.ui(me.home));
   await open("Amina");
   await message("Leaving today").getByText("Saved").waitFor();
   await message("Leaving today")

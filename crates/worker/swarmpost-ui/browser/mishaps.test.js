@@ -6,8 +6,9 @@ import { existsSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
+import { refuseNext, stored } from "./posting.js";
 import { file, largePhoto, newWorker, start, world } from "./setting.js";
-import { askCore, keyBytes } from "./world.js";
+import { UI_ONLY, askCore, keyBytes } from "./world.js";
 
 test("no name hides a tag", async (context) => {
   const { me, amina, page, screenshot } = await start(context);
@@ -89,13 +90,11 @@ test("a photo shows while it is prepared, and a reload loses neither it nor the 
   const { amina, page, message, open, write, screenshot } = await start(context);
   await open("Amina");
   await page.locator("#file").setInputFiles(await largePhoto());
-  const accepted = page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
-  await write("The north field");
-  await page.locator(".unqueued", { hasText: "field.jpg" }).first().waitFor();
-  await accepted;
-  const behind = page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
-  await write("See the photo");
-  await behind;
+  await stored(page, async () => {
+    await write("The north field");
+    await page.locator(".unqueued", { hasText: "field.jpg" }).first().waitFor();
+  });
+  await stored(page, () => write("See the photo"));
   await screenshot("preparing");
   await page.reload();
   await message("The north field").getByText("Saved").waitFor();
@@ -126,12 +125,13 @@ test("a photo that cannot be prepared is kept through a reload, and goes as it i
 test("a failed send displaces no later attachment, and its error goes with the next success", async (context) => {
   const { amina, page, button, message, open, write } = await start(context);
   await open("Amina");
-  /** @type {Promise<import("playwright-core").Route>} */
-  const held = new Promise((resolve) => page.route(/conversations\/\w+$/, resolve, { times: 1 }));
+  /** @type {(why: string) => void} */
+  let refuse = () => {};
+  await refuseNext(page, new Promise((resolve) => (refuse = resolve)));
   await page.locator("#file").setInputFiles(file("first.txt", "1"));
   await write("First");
   await page.locator("#file").setInputFiles(file("second.txt", "2"));
-  await (await held).fulfill({ status: 500, body: "No room" });
+  refuse("No room");
   await page.getByRole("alert").getByText("No room").waitFor();
   assert.match(await page.locator("#chosen").innerText(), /second\.txt/);
   await write("Second");
@@ -146,7 +146,7 @@ test("a failed send displaces no later attachment, and its error goes with the n
 test("an error does not outlast the next success", async (context) => {
   const { page, message, open, write } = await start(context);
   await open("Amina");
-  await page.route(/conversations\/\w+$/, (route) => route.fulfill({ status: 500, body: "Not sent." }), { times: 1 });
+  await refuseNext(page, "Not sent.");
   await write("Once more");
   await page.getByRole("alert").getByText("Not sent.").waitFor();
   await page.keyboard.press("Enter");
@@ -168,7 +168,7 @@ test("a draft stays within reach after its writer is removed", async (context) =
   assert.equal(await page.locator("#text").inputValue(), "A long report");
 });
 
-test("deleting a message also deletes the copy of its file in the home", async (context) => {
+test("deleting a message also deletes the copy of its file in the home", UI_ONLY, async (context) => {
   const { me, amina, answer, message, open } = await start(context);
   amina.run("send", "Me", "The list", "--file", file("names.txt", "Jonas"), "--wait");
   const { path } = me.run("fetch")[0];

@@ -10,7 +10,8 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { World, apiOf, hands, launchBrowser, run } from "./world.js";
+import { postAll, refuseNext } from "./posting.js";
+import { IN_APP, UI_ONLY, World, apiOf, hands, launchBrowser, run } from "./world.js";
 
 const browser = await launchBrowser();
 const world = new World();
@@ -77,11 +78,19 @@ test("a stranger is a request, whose markup stays text, and can be blocked", asy
   await open("request");
   assert.equal(await message("bold").locator(".text").textContent(), markup);
   assert.equal(await page.locator("#messages :is(b, i), nav :is(b, img)").count(), 0);
-  const { headers } = await fetch(`${await apiOf(page)}files/${(await message("bold").getAttribute("id"))?.slice(1)}`);
-  assert.deepEqual(
-    [headers.get("content-type"), headers.get("content-disposition")],
-    ["application/octet-stream", "attachment"],
+  const row = Number((await message("bold").getAttribute("id"))?.slice(1));
+  const type = await page.evaluate(
+    async (row) => (await (await import(new URL("api.js", location.href).href)).fileOf(row)).type,
+    row,
   );
+  assert.equal(type, "application/octet-stream");
+  if (!IN_APP) {
+    const { headers } = await fetch(`${await apiOf(page)}files/${row}`);
+    assert.deepEqual(
+      [headers.get("content-type"), headers.get("content-disposition")],
+      ["application/octet-stream", "attachment"],
+    );
+  }
   await screenshot("request");
   await button("Block").click();
   await answer("Block");
@@ -190,6 +199,7 @@ test("an announcement group is renamed and gets a second admin, and its readers 
   await reader.getByRole("heading", { name: "Standing orders" }).waitFor();
   await button("Leave group").waitFor();
   await screenshot("admins");
+  if (IN_APP) await world.stop(amina.home, "SIGINT");
   await reader.close();
   await page.keyboard.press("Escape");
 });
@@ -220,9 +230,7 @@ test("Escape and a failed send keep an attached file with its caption", async ()
   await open("Amina");
   await page.locator("#chosen", { hasText: "pump.png" }).waitFor();
 
-  const refuse = /** @param {import("playwright-core").Route} route */ (route) =>
-    route.fulfill({ status: 500, body: "No room" });
-  await page.route(/conversations\/\w+$/, refuse, { times: 1 });
+  await refuseNext(page, "No room");
   await button("Send").click();
   await page.getByRole("alert").getByText("No room").waitFor();
   await button("Send").click();
@@ -329,12 +337,10 @@ test("it works from the keyboard, and on a phone", async () => {
 
 test("earlier messages come a page at a time, and back again", async () => {
   await open("Amina");
-  const key = new URL(page.url()).hash.slice(1);
-  for (let number = 1; number <= 260; number++) {
-    const body = new FormData();
-    body.set("text", `Reading ${number}.`);
-    await fetch(`${await apiOf(page)}conversations/${key}`, { method: "POST", body });
-  }
+  await postAll(
+    page,
+    Array.from({ length: 260 }, (_, place) => `Reading ${place + 1}.`),
+  );
   await message("Reading 260.").getByText("Saved").waitFor();
   for (const number of [161, 111, 61, 11]) {
     await button("Show earlier messages").click();
@@ -381,7 +387,7 @@ test("a message is deleted for good", async () => {
   assert.ok(!me.run("history", "Jonas").some((line) => line.text.includes("readings")));
 });
 
-test("a message that may have been delivered is not called cancelled", async () => {
+test("a message that may have been delivered is not called cancelled", UI_ONLY, async () => {
   const doubted = {
     ...me.run("history", "Jonas").at(-1),
     text: "In doubt",
@@ -412,7 +418,7 @@ test("mail that expired unread is counted", async () => {
   assert.fail("nothing expired");
 });
 
-test("another site in the same browser gets nothing, even with the link", async () => {
+test("another site in the same browser gets nothing, even with the link", UI_ONLY, async () => {
   const site = createServer((_, response) => response.end("<!doctype html>")).listen(0, "127.0.0.1");
   await once(site, "listening");
   const other = await browser.newPage();

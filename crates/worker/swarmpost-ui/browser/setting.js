@@ -44,17 +44,23 @@ export function file(name, data) {
 }
 
 /** A picture that takes a while to scale. */
-export async function largePhoto() {
+export const largePhoto = () => photo(7000, 5000);
+
+/** A JPEG that travels in parts. */
+export async function photo(width = 480, height = 320) {
   const page = await browser.newPage();
-  const url = await page.evaluate(() => {
-    const canvas = Object.assign(document.createElement("canvas"), { width: 7000, height: 5000 });
-    const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    for (let dot = 0; dot < 200_000; dot++) {
-      pen.fillStyle = `hsl(${dot} 60% 50%)`;
-      pen.fillRect((dot * 7919) % 7000, (dot * 3571) % 4999, 20, 20);
-    }
-    return canvas.toDataURL("image/jpeg", 0.9);
-  });
+  const url = await page.evaluate(
+    ([width, height]) => {
+      const canvas = Object.assign(document.createElement("canvas"), { width, height });
+      const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+      for (let dot = 0; dot < (width * height) / 175; dot++) {
+        pen.fillStyle = `hsl(${dot} 60% 50%)`;
+        pen.fillRect((dot * 7919) % width, (dot * 3571) % (height - 1), 20, 20);
+      }
+      return canvas.toDataURL("image/jpeg", 0.9);
+    },
+    [width, height],
+  );
   await page.close();
   return file("field.jpg", Buffer.from(url.split(",")[1], "base64"));
 }
@@ -64,7 +70,7 @@ export async function largePhoto() {
  * @param {ReturnType<typeof world.worker>} worker
  */
 export async function sender(worker) {
-  const path = `${await world.serve(worker.home)}api/conversations/${worker.run("contact", "list")[0].key}`;
+  const path = `${await world.ui(worker.home)}api/conversations/${worker.run("contact", "list")[0].key}`;
   let last = 0;
   /**
    * @param {number} count

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { largePhoto, newWorker, start, world } from "./setting.js";
-import { keyBytes, run } from "./world.js";
+import { UI_ONLY, keyBytes, run } from "./world.js";
 
 /**
  * Sends a file as the page does.
@@ -23,16 +23,16 @@ function post(link, key, data, isPhoto) {
   return fetch(`${link}api/conversations/${key}`, { method: "POST", body });
 }
 
-test("a page with a proxy takes no file that another program would send without it", async (context) => {
+test("a page with a proxy takes no file that another program would send without it", UI_ONLY, async (context) => {
   const { me, page } = await start(context);
   await page.getByText("Connected").waitFor();
-  const proxied = await world.serve(me.home, ["env", "ALL_PROXY=socks5://127.0.0.1:9", "NO_PROXY=", "no_proxy="]);
+  const proxied = await world.ui(me.home, ["env", "ALL_PROXY=socks5://127.0.0.1:9", "NO_PROXY=", "no_proxy="]);
   const answer = await post(proxied, me.run("contact", "list")[0].key, Buffer.from("names"));
   assert.match(await answer.text(), /without the proxy/);
   assert.deepEqual(me.run("history", "Amina"), []);
 });
 
-test("leaving sends first what is still being prepared", async () => {
+test("leaving sends first what is still being prepared", UI_ONLY, async () => {
   const [admin, me, photo] = [newWorker(), newWorker(), readFileSync(await largePhoto())];
   me.run("contact", "add", "Admin", admin.address);
   admin.run("group", "create", "Clinic", me.address, "--wait");

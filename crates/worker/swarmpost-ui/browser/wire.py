@@ -41,7 +41,8 @@ def carry_page() -> None:
                 threading.Thread(target=copy, args=ends, daemon=True).start()
 
 
-wire, listener = Wire(), socket.create_server(("127.0.0.1", 0))
+# Several in one namespace need a number each.
+wire, listener = Wire(number=json.loads(sys.argv[1]).get("number")), socket.create_server(("127.0.0.1", 0))
 tune(sys.argv[1])
 with wire.inside():
     # The other loopback addresses are the nodes', and lie beyond the link.

@@ -1,5 +1,6 @@
 // A real network, workers who run the real binary, and a browser.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
@@ -8,9 +9,27 @@ import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 
+import { Shuttle } from "./shuttle.js";
+
+/** Whether the page's tests run in the web app, and not beside `swarmpost ui`. */
+export const IN_APP = !!process.env.IN_APP;
+/** The options of a test that is about `swarmpost ui` itself, or its home. */
+export const UI_ONLY = { skip: IN_APP };
+
+/**
+ * The homes that a web app has been served for.
+ * @type {Map<string, Shuttle>}
+ */
+const shuttles = new Map();
+
 export const PROGRAM = resolve(
   process.env.SWARMPOST ?? join(import.meta.dirname, "../../../../target/debug/swarmpost"),
 );
+
+/** Prints which process has locked a file, as a node does its folder's. */
+const LOCK_HOLDER = `import fcntl, struct, sys
+asked = struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0)
+print(struct.unpack("hhqqi", fcntl.fcntl(open(sys.argv[1]), fcntl.F_GETLK, asked))[4])`;
 
 export class World {
   folder = mkdtempSync(join(tmpdir(), "swarmpost-page-"));
@@ -24,6 +43,27 @@ export class World {
 
   down() {
     run("local", "down", "--dir", this.network);
+  }
+
+  /**
+   * The folders of its nodes of one role.
+   * @param {string} role
+   */
+  nodes(role) {
+    const all = readdirSync(join(this.network, "nodes")).map((name) => join(this.network, "nodes", name));
+    return all.filter((node) => readFileSync(join(node, "node.toml"), "utf8").includes(`role = "${role}"`));
+  }
+
+  /**
+   * Kills some. `up` starts them again.
+   * @param {string[]} nodes
+   */
+  kill(nodes) {
+    for (const node of nodes) {
+      const holder = execFileSync("python3", ["-c", LOCK_HOLDER, join(node, "node.lock")], { encoding: "utf8" });
+      assert.ok(Number(holder) > 0, "the node is not running");
+      process.kill(Number(holder), "SIGKILL");
+    }
   }
 
   /** @param {string} name */
@@ -55,12 +95,24 @@ export class World {
   }
 
   /**
+   * Serves a home's page in the shell that is being tested, and returns its link.
+   * @param {string} home
+   */
+  serve(home) {
+    if (!IN_APP) return this.ui(home);
+    const shuttle = shuttles.get(home) ?? new Shuttle(home);
+    shuttles.set(home, shuttle);
+    shuttle.offer();
+    return shuttle.url;
+  }
+
+  /**
    * Starts `swarmpost ui`, and returns its link.
    * @param {string} home
    * @param {string[]} [under] A command that runs it.
    * @returns {Promise<string>}
    */
-  async serve(home, under = []) {
+  async ui(home, under = []) {
     const [program, ...args] = [...under, PROGRAM, "--json", "--home", home, "ui"];
     const server = spawn(program, args, { stdio: ["pipe", "pipe", "ignore"] });
     this.#servers.push(server);
@@ -82,6 +134,8 @@ export class World {
    * @param {string} home
    */
   pause(home) {
+    const shuttle = shuttles.get(home);
+    if (shuttle) return shuttle.borrow();
     const server = this.#servers.find(({ spawnargs }) => spawnargs.includes(home));
     const threads = `/proc/${server?.pid}/task`;
     const children = readdirSync(threads).map((thread) => readFileSync(`${threads}/${thread}/children`, "utf8"));
@@ -96,11 +150,13 @@ export class World {
    * @param {NodeJS.Signals} signal
    */
   async stop(home, signal) {
+    shuttles.get(home)?.borrow();
     const server = this.#servers.findLast(({ spawnargs }) => spawnargs.includes(home));
     if (server?.kill(signal)) await once(server, "exit");
   }
 
   end() {
+    shuttles.forEach((shuttle) => shuttle.end());
     this.#servers.forEach((server) => server.kill());
     this.down();
     rmSync(this.folder, { recursive: true, maxRetries: 5 });
@@ -112,11 +168,16 @@ export class World {
  * @param {string[]} args
  */
 export function run(...args) {
-  const output = execFileSync(PROGRAM, ["--json", ...args], { encoding: "utf8", stdio: "pipe", maxBuffer: Infinity });
-  return output
-    .split("\n")
-    .filter(Boolean)
-    .map((line) => JSON.parse(line));
+  const giveBack = shuttles.get(args[1])?.borrow();
+  try {
+    const output = execFileSync(PROGRAM, ["--json", ...args], { encoding: "utf8", stdio: "pipe", maxBuffer: Infinity });
+    return output
+      .split("\n")
+      .filter(Boolean)
+      .map((line) => JSON.parse(line));
+  } finally {
+    giveBack?.();
+  }
 }
 
 /**
@@ -141,6 +202,23 @@ export function askCore(page, name, fields) {
     async ({ name, fields }) => (await import(new URL("api.js", location.href).href)).call(name, fields),
     { name, fields },
   );
+}
+
+/**
+ * A command that runs another behind a bad link.
+ * @param {Record<string, unknown>} link
+ */
+export const behind = (link) => ["python3", join(import.meta.dirname, "wire.py"), JSON.stringify(link)];
+
+/**
+ * Sends many messages with one command, and waits until they are saved.
+ * @param {string} home
+ * @param {{to: string, text: string, file?: string}[]} messages
+ */
+export function sendAll(home, messages) {
+  const input = messages.map((message) => JSON.stringify(message)).join("\n");
+  const args = ["--home", home, "send", "--json-lines", "--wait", "--timeout", "600"];
+  execFileSync(PROGRAM, args, { input, stdio: ["pipe", "ignore", "pipe"] });
 }
 
 /** @param {string} key */
@@ -172,9 +250,18 @@ export function hands(page) {
   };
 }
 
+export const BROWSER_FLAGS = ["--disable-gpu"];
+
+/** @param {string} name */
+export function onPath(name) {
+  const places = process.env.PATH?.split(delimiter).map((folder) => join(folder, name));
+  const program = places?.find((path) => existsSync(path));
+  if (!program) throw new Error(`install ${name}`);
+  return program;
+}
+
+export const browserProgram = () => process.env.CHROMIUM ?? onPath("chromium");
+
 export function launchBrowser() {
-  const onPath = process.env.PATH?.split(delimiter).map((folder) => join(folder, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? onPath?.find((path) => existsSync(path));
-  if (!executablePath) throw new Error("install chromium, or set CHROMIUM to a browser's path");
-  return chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu"] });
+  return chromium.launch({ executablePath: browserProgram(), args: BROWSER_FLAGS });
 }

@@ -229,7 +229,8 @@ function showDraft(draft) {
 function choose(attachment) {
   chosen = attachment;
   find("p", "chosen").hidden = !chosen;
-  if (chosen) find("bdi", "chosen-name").textContent = `${chosen.name} (${size(chosen.size)})`;
+  find("bdi", "chosen-name").textContent = chosen?.name ?? "";
+  find("span", "chosen-size").textContent = chosen ? size(chosen.size) : "";
   find("label", "original-choice").hidden = !PHOTO_TYPES.includes(chosen?.type ?? "");
   original.checked = !!chosen && originals.has(chosen);
 }

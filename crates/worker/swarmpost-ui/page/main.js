@@ -60,7 +60,8 @@ for (;;) {
   } catch (error) {
     trouble = error instanceof Error ? error.message : String(error);
     showLink(false, trouble);
-    pause = RETRY_MILLISECONDS;
+    // The web app's next request waits for its core by itself.
+    if (Object(error).cause !== "no core") pause = RETRY_MILLISECONDS;
   }
   await new Promise((resolve) => setTimeout(resolve, pause));
 }

@@ -1,0 +1,150 @@
+// What comes before the mail: joining, restoring and unlocking.
+
+import { find, submitsOnce } from "../dom.js";
+import { askToKeep, keepApp } from "./keeping.js";
+import * as owner from "./owner.js";
+import { demandPhrase } from "./phrase.js";
+
+/** @typedef {{has_passphrase: boolean, is_phrase_written: boolean}} Account */
+
+const SCREENS = ["opening", "joining", "restoring", "unlocking"];
+const UNFIT =
+  "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.";
+
+const invites = [find("textarea", "join-invite"), find("textarea", "restore-invite")];
+const tabs = new BroadcastChannel("account");
+
+/** @type {() => void} */
+let enter;
+/** Settles once the store is open. */
+export const entered = new Promise((resolve) => (enter = () => resolve(null)));
+
+/** @param {string} [screen] None once the store is open. */
+function show(screen) {
+  document.body.classList.toggle("outside", !!screen);
+  find("div", "entrance").hidden = !screen;
+  for (const id of SCREENS) find("form", id).hidden = id !== screen;
+}
+
+/** A link has its invite after the "#", which no browser sends to a host. It leaves the address bar at once. */
+export function takeInvite() {
+  const text = location.hash.slice(1);
+  if (!/^swarmpost-/i.test(text)) return undefined;
+  history.replaceState(null, "", location.pathname);
+  return text;
+}
+
+/** @param {Uint8Array} ticket */
+async function open(ticket) {
+  await owner.open(ticket);
+  document.querySelectorAll("#entrance form").forEach((form) => /** @type {HTMLFormElement} */ (form).reset());
+  show();
+  enter();
+  if (!(await owner.call("account")).is_phrase_written) await demandPhrase();
+}
+
+/**
+ * @param {string} id
+ * @param {() => Promise<Uint8Array>} getTicket
+ */
+function opens(id, getTicket) {
+  submitsOnce(find("form", id), () => getTicket().then(open));
+}
+
+/**
+ * @param {object} founding
+ * @param {string} [passphrase]
+ */
+async function found(founding, passphrase) {
+  const ticket = await owner.call("found", founding, passphrase || undefined);
+  askToKeep();
+  tabs.postMessage("joined");
+  return ticket;
+}
+
+async function begin() {
+  if (!navigator.locks || !navigator.storage?.getDirectory) throw new Error(UNFIT);
+  await navigator.storage.getDirectory().catch(() => Promise.reject(new Error(UNFIT)));
+  owner.takeTurn();
+  /** @type {Account | null} */
+  const account = await owner.call("account");
+  keepApp();
+  find("p", "restore-note").hidden = !account;
+  if (!account) return show("joining");
+  if (account.has_passphrase) return show("unlocking");
+  await open(await owner.call("unlock"));
+}
+
+/** Forgets the key in every tab. */
+export function lock() {
+  tabs.postMessage("lock");
+  return leave();
+}
+
+async function leave() {
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  show("opening");
+  await owner.close();
+  // What was shown is still in this page's memory.
+  window.onbeforeunload = null;
+  location.reload();
+}
+
+/** @param {unknown} error */
+function showFailure(error) {
+  const text = error instanceof Error ? error.message : String(error);
+  const isDamaged = text.includes("damaged");
+  find("p", "opening-text").textContent = isDamaged
+    ? "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired."
+    : text;
+  find("progress", "opening-progress").hidden = true;
+  find("button", "opening-retry").hidden = false;
+  find("button", "opening-restore").hidden = !isDamaged;
+  show("opening");
+}
+
+const start = () => begin().catch(showFailure);
+
+tabs.onmessage = (/** @type {MessageEvent} */ { data }) =>
+  (data === "lock" || document.body.classList.contains("outside")) && leave();
+
+opens("joining", () => found({ name: "Join", with: { invite: invites[0].value } }));
+opens("restoring", () =>
+  found(
+    { name: "Restore", with: { invite: invites[1].value, phrase: find("textarea", "restore-phrase").value } },
+    find("input", "restore-passphrase").value,
+  ),
+);
+opens("unlocking", () => owner.call("unlock", find("input", "passphrase").value));
+for (const id of ["to-restore", "forgot", "opening-restore"]) {
+  find("button", id).onclick = () => {
+    invites[1].value ||= invites[0].value;
+    show("restoring");
+  };
+}
+find("button", "from-restore").onclick = start;
+find("button", "opening-retry").onclick = () => location.reload();
+
+/** The invite of the link that opened the app, if any. */
+export let invite = takeInvite();
+
+function showInvite() {
+  for (const field of invites) field.value = invite ?? "";
+  // It is a thousand characters that nobody need read.
+  find("label", "join-invite-label").hidden = !!invite;
+  find("p", "join-invited").hidden = !invite;
+}
+
+addEventListener("popstate", () => {
+  const another = takeInvite();
+  if (!another) return;
+  invite = another;
+  showInvite();
+  dispatchEvent(new Event("invited"));
+});
+// One from a link that was cut short can be mended by hand.
+find("form", "joining").addEventListener("submit", () => (find("label", "join-invite-label").hidden = false));
+
+showInvite();
+show("opening");
+start();

@@ -1,0 +1,82 @@
+// Keeps the app and its mail in the browser, which may otherwise delete both when the device runs short of room.
+
+import { attempt, find } from "../dom.js";
+import { count } from "../format.js";
+import { script } from "./calls.js";
+
+/** The link is left to mail for this long before the codecs are fetched. */
+const QUIET_MILLISECONDS = 10_000;
+/** Mail that is on its way is no reason for a warning. */
+const UNSENT_MILLISECONDS = 3000;
+
+const [notice, installButtons] = [
+  find("div", "eviction-notice"),
+  ["install", "install-too"].map((id) => find("button", id)),
+];
+
+let [isKept, hasCodecs] = [false, false];
+/** @type {Record<"quiet" | "unsent", ReturnType<typeof setTimeout> | undefined>} */
+const timers = { quiet: undefined, unsent: undefined };
+
+/** @param {boolean} kept */
+function noteKept(kept) {
+  isKept = kept;
+  if (isKept) notice.hidden = true;
+  find("p", "kept").textContent = isKept
+    ? "This browser has promised to keep your mail."
+    : "This browser may delete your mail and key if the device runs out of room. Installing the app makes that less likely.";
+}
+
+export async function askToKeep() {
+  noteKept(await navigator.storage.persist());
+}
+
+/** It is done once the core has come, so that the link carries that only once. */
+export async function keepApp() {
+  noteKept(await navigator.storage.persisted());
+  if (matchMedia("(display-mode: standalone)").matches) askToKeep();
+  // With no host it fails, and the version that is here goes on.
+  await navigator.serviceWorker?.register(script("../service-worker.js")).catch(() => {});
+}
+
+async function fetchCodecs() {
+  await navigator.serviceWorker.ready;
+  hasCodecs = (await fetch(new URL("wasm/codecs_bg.wasm", import.meta.url), { method: "HEAD" })).ok;
+}
+
+/**
+ * Does `work` once something has held for a while.
+ * @param {keyof timers} name
+ * @param {boolean} holds
+ * @param {number} milliseconds
+ * @param {() => unknown} work
+ */
+function after(name, holds, milliseconds, work) {
+  if (!holds) clearTimeout(timers[name]);
+  timers[name] = holds ? (timers[name] ?? setTimeout(work, milliseconds)) : undefined;
+}
+
+/** @param {import("../api.js").State} state */
+export function showKeeping({ online, progress, unqueued }) {
+  const unsent = progress.queued - progress.owed + progress.unknown + progress.refused + unqueued.length;
+  find("span", "eviction-text").textContent =
+    `${count(unsent, "unsent message")} could be lost if this device runs out of room.`;
+  if (unsent === 0) notice.hidden = true;
+  after("unsent", unsent > 0, UNSENT_MILLISECONDS, () => (notice.hidden = isKept));
+
+  // So that photos work later, with no host.
+  const isQuiet = online && !hasCodecs && !progress.low_data && progress.fetch_bytes_left + unsent === 0;
+  after("quiet", isQuiet, QUIET_MILLISECONDS, () => fetchCodecs().catch(() => (timers.quiet = undefined)));
+}
+
+addEventListener("beforeinstallprompt", (event) => {
+  event.preventDefault();
+  for (const button of installButtons) {
+    button.hidden = false;
+    button.onclick = attempt(() => /** @type {Event & {prompt(): Promise<void>}} */ (event).prompt());
+  }
+});
+addEventListener("appinstalled", () => {
+  installButtons.forEach((button) => (button.hidden = true));
+  askToKeep();
+});

@@ -1,0 +1,35 @@
+// Says that mail has come while the app is out of sight. A lock screen shows it, so it has no name and no text.
+
+import { attempt, find } from "../dom.js";
+
+const button = find("button", "notify");
+
+/**
+ * Each conversation's last message and unread count, at the last look.
+ * @type {Map<string, {row: number, unread: number}> | undefined}
+ */
+let known;
+
+const registration = () => navigator.serviceWorker?.getRegistration();
+
+/** @param {import("../api.js").State} state */
+export async function notify({ conversations }) {
+  const before = known;
+  known = new Map(conversations.map(({ key, last, unread }) => [key, { row: last?.row ?? 0, unread }]));
+  const news = conversations.filter(({ key, last, unread, blocked }) => {
+    const old = before?.get(key) ?? { row: 0, unread: 0 };
+    // The count stops at a hundred.
+    return !blocked && (unread > old.unread || (unread > 0 && last?.state === "received" && last.row > old.row));
+  });
+  if (!before || news.length === 0 || !document.hidden || globalThis.Notification?.permission !== "granted") return;
+  const body = news.some(({ urgent }) => urgent) ? "An urgent message has come" : "New messages have come";
+  // One with the same tag replaces it without another sound.
+  await (await registration())?.showNotification("Swarmpost", { body, tag: body, icon: "app/icon-192.png" });
+}
+
+document.addEventListener("visibilitychange", async () => {
+  if (!document.hidden) (await (await registration())?.getNotifications?.())?.forEach((shown) => shown.close());
+});
+
+button.hidden = globalThis.Notification?.permission !== "default";
+button.onclick = attempt(async () => (button.hidden = (await Notification.requestPermission()) !== "default"));

@@ -1,0 +1,53 @@
+// The web app's shell: the core runs in this browser. `site.js` puts it in the place of `../shell.js`.
+
+import { keyBytes } from "../api.js";
+import { showAccount } from "./account.js";
+import { Ended } from "./calls.js";
+import { entered } from "./entrance.js";
+import { showKeeping } from "./keeping.js";
+import { notify } from "./notifications.js";
+import * as owner from "./owner.js";
+
+/**
+ * A command takes effect once under its key, however often a core ends before it has answered.
+ * @param {string} name
+ * @param {object} fields
+ */
+async function call(name, fields) {
+  await entered;
+  return owner.call("call", { name, with: fields, key: [...crypto.getRandomValues(new Uint8Array(16))] });
+}
+
+/** @type {import("../api.js").Shell} */
+export const shell = {
+  call,
+  fileOf: (row) => owner.call("fileOf", row),
+  unqueuedFile: async (id) => (await call("GetUnqueued", { id })).data.buffer,
+  erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),
+
+  post(key, { text, file, asPhoto, urgent, replaces }) {
+    owner.takeTurn();
+    const message = { text, urgent, file_name: file?.name, data: new Uint8Array(file?.data ?? new ArrayBuffer(0)) };
+    return call("Accept", {
+      to: { Key: keyBytes(key) },
+      message,
+      how: asPhoto ? "photo" : "original",
+      replaces: replaces ?? null,
+    });
+  },
+
+  async nextState(change) {
+    await entered;
+    // Without a `change`, the page is already saying why it has no state.
+    const state = await (change === undefined ? owner.call : owner.callNow)("nextState", change).catch((error) => {
+      if (!(error instanceof Ended)) throw error;
+      throw new Error(owner.isAway() ? "In use in another tab. Touch this one to go on here" : "Starting again", {
+        cause: "no core",
+      });
+    });
+    showAccount(state);
+    showKeeping(state);
+    notify(state);
+    return state;
+  },
+};

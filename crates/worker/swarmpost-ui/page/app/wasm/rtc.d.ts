@@ -1,0 +1,3 @@
+// The page's part of `swarmpost-carriers`. The build copies it here.
+
+export function serveRtc(port: MessagePort): () => void;

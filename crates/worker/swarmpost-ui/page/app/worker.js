@@ -1,0 +1,179 @@
+// The core's thread. It may be ended at any moment, and each of its methods is safe to repeat.
+
+import { answer, isPanic } from "./calls.js";
+import { NoCodecs, prepare, unpack } from "./codecs.js";
+import { freeBytes } from "./room.js";
+import load, { Device, Files } from "./wasm/core.js";
+
+/** The tab that had the files takes a moment to let them go. */
+const FIND_TRIES = 100;
+const FIND_GAP_MILLISECONDS = 100;
+/** Room, and the app's site, come back with no signal. */
+const RETRY_MILLISECONDS = 5000;
+const PLENTY_BYTES = 128 << 20;
+const TIMER_MILLISECONDS_MAX = 60_000;
+
+/** @type {Files} */
+let files;
+/** @type {Device} */
+let device;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let timer;
+let [isDue, isTrying, isClosed] = [false, false, false];
+/** The last core's numbers must not pass for this one's. */
+const firstChange = Date.now() * 1000;
+/** @type {(() => void)[]} */
+const watchers = [];
+let revision = 0;
+let [free, measuredAt] = [Infinity, -1];
+let preparing = Promise.resolve();
+
+/** @param {number} milliseconds */
+const pause = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+async function findFiles() {
+  await load();
+  for (let tries = 1; !files; tries++) {
+    await Files.find().then(
+      (found) => (files = found),
+      (error) => (tries < FIND_TRIES ? pause(FIND_GAP_MILLISECONDS) : Promise.reject(error)),
+    );
+  }
+  await measureRoom();
+}
+
+/** An idle core with plenty of room need not look. */
+async function measureRoom() {
+  if (measuredAt === (measuredAt = revision) && free >= PLENTY_BYTES) return;
+  free = await freeBytes().catch(() => free);
+  Files.set_free_bytes(free);
+}
+
+function wake() {
+  if (isDue) return;
+  isDue = true;
+  clearTimeout(timer);
+  timer = setTimeout(step);
+}
+
+function step() {
+  if (isClosed) return;
+  isDue = false;
+  const wait = device.step() ?? Infinity;
+  if (!isDue) timer = setTimeout(step, Math.min(Math.ceil(wait), TIMER_MILLISECONDS_MAX));
+  tryFiles().catch(reportPanic);
+  if (revision === (revision = device.revision())) return;
+  watchers.splice(0).forEach((watcher) => watcher());
+}
+
+/**
+ * @param {string} name
+ * @param {object} fields
+ */
+const ask = (name, fields) => device.call({ name, with: fields });
+
+/** @param {unknown} error */
+const reportPanic = (error) => void (isPanic(error) && reportError(error));
+
+/** A file is delivered only once it has been seen to unpack. */
+async function tryFiles() {
+  if (isTrying) return;
+  isTrying = true;
+  try {
+    for (let next; !isClosed && (next = device.next_trial()); wake()) {
+      const row = next;
+      let isCounted = false;
+      const begin = () => {
+        const packed = device.begin_trial(row);
+        isCounted = true;
+        return packed;
+      };
+      const outcome = await unpack(begin).catch((error) => error);
+      if (outcome instanceof NoCodecs) await pause(RETRY_MILLISECONDS);
+      else if (!isClosed) device.end_trial(row, isCounted ? outcome instanceof Uint8Array : undefined);
+    }
+  } finally {
+    isTrying = false;
+  }
+  if (!isClosed && revision !== device.revision()) wake();
+}
+
+async function prepareAll() {
+  for (let job; !isClosed && (job = device.begin_preparing()); wake()) {
+    const outcome = await prepare(job).catch((error) => error);
+    if (isClosed) return;
+    if (outcome instanceof Uint8Array) device.end_preparing(outcome);
+    else if (!(outcome instanceof NoCodecs))
+      device.fail_preparing("this file is damaged, or too large for this device.");
+    // While mail can move, the texts behind it must not wait for the app's site.
+    else if (ask("GetLink", { duty: null })) device.fail_preparing(outcome.message);
+    else return device.withdraw();
+  }
+}
+
+/** Queues all that waits to be prepared. A store that fails says so on the page, and what waits is tried again. */
+function prepareWaiting() {
+  preparing = preparing.then(prepareAll).catch(reportPanic);
+  return preparing.then(() => void (!isClosed && revision !== device.revision() && wake()));
+}
+
+async function lookAround() {
+  setInterval(measureRoom, RETRY_MILLISECONDS);
+  for (; !isClosed; await pause(RETRY_MILLISECONDS)) await prepareWaiting();
+}
+
+answer(
+  {
+    account: () => files.account(),
+    unlock: (passphrase) => files.unlock(passphrase),
+    found: (founding, passphrase) => files.found(founding, passphrase),
+    phrase: (ticket) => Files.phrase(ticket),
+    setPassphrase: (ticket, passphrase) => files.set_passphrase(ticket, passphrase),
+    notePhraseWritten: () => files.note_phrase_written(),
+    hurry: () => device && (device.hurry(), wake()),
+
+    open(ticket, rtcPort) {
+      device = new Device(files, ticket, rtcPort, wake);
+      wake();
+      lookAround();
+    },
+
+    close() {
+      isClosed = true;
+      device?.close();
+    },
+
+    async nextState(change) {
+      if (change === firstChange + revision) await new Promise((resolve) => watchers.push(() => resolve(null)));
+      return { ...ask("GetOverview", {}), change: firstChange + revision };
+    },
+
+    async call(call) {
+      const isAccept = call.name === "Accept";
+      if (!isAccept && ask("FollowsUnqueued", { call })) await prepareWaiting();
+      try {
+        return device.call(call);
+      } finally {
+        if (revision !== device.revision()) wake();
+        if (isAccept || call.name === "KeepLocation") prepareWaiting();
+      }
+    },
+
+    async fileOf(row) {
+      const data = device.file(row) ?? (await unpack(() => device.packed_file(row)).catch(cannotUnpack));
+      if (data) return data.buffer;
+      wake();
+      device.note_unpacking_failed(row);
+    },
+  },
+  findFiles(),
+);
+
+/**
+ * A death may have been for lack of memory, so the file is not given up.
+ * @param {Error} error
+ * @returns {never}
+ */
+function cannotUnpack(error) {
+  throw new Error(`This file cannot be opened now: ${error.cause ? "it is damaged, or too large." : error.message}`);
+}
