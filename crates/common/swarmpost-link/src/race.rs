@@ -38,7 +38,7 @@ pub enum Outcome {
 pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
     let start = Instant::now();
     let connecting =
-        timeout(strain.shared_rtt.unwrap_or(HANDSHAKE_WAIT), dial.sockets.connect(guard.address));
+        timeout(strain.shared_rtt.unwrap_or(HANDSHAKE_WAIT), dial.sockets.connect_for_trial(guard.address));
     let Ok(Ok(stream)) = connecting.await else { return Outcome::Unconnected };
     let rtt = start.elapsed();
     let is_policed = strain.shared_rtt.is_none();

@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
 use rand::seq::SliceRandom;
@@ -24,6 +25,10 @@ pub trait Sockets: Send + Sync {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>>;
     /// A TCP connection to `guard`.
     fn connect(&self, guard: SocketAddr) -> Connecting;
+    /// The same, but once it is dropped, what it has yet to deliver is not sent again.
+    fn connect_for_trial(&self, guard: SocketAddr) -> Connecting {
+        self.connect(guard)
+    }
     /// A TCP connection to one of the addresses of `name`, which ends in a port.
     fn connect_by_name(&self, _name: &str) -> Connecting {
         Box::pin(std::future::ready(Err(io::ErrorKind::NetworkUnreachable.into())))
@@ -44,6 +49,24 @@ pub struct SystemSockets {
     pub source: Option<IpAddr>,
 }
 
+impl SystemSockets {
+    fn open(&self, guard: SocketAddr, linger: Option<Duration>) -> Connecting {
+        let source = self.source;
+        Box::pin(async move {
+            let socket = if guard.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if let Some(source) = source {
+                socket.bind((source, 0).into())?;
+            }
+            // Only a preference. It is set before the handshake, so that the guard keeps to it too.
+            socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX).ok();
+            socket2::SockRef::from(&socket).set_linger(linger)?;
+            let stream = socket.connect(guard).await?;
+            tune_for_bad_links(&stream)?;
+            Ok(Box::new(stream) as Box<dyn ByteStream>)
+        })
+    }
+}
+
 impl Sockets for SystemSockets {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
         let any = if guard.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
@@ -54,18 +77,11 @@ impl Sockets for SystemSockets {
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
-        let source = self.source;
-        Box::pin(async move {
-            let socket = if guard.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            if let Some(source) = source {
-                socket.bind((source, 0).into())?;
-            }
-            // Only a preference. It is set before the handshake, so that the guard keeps to it too.
-            socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX).ok();
-            let stream = socket.connect(guard).await?;
-            tune_for_bad_links(&stream)?;
-            Ok(Box::new(stream) as Box<dyn ByteStream>)
-        })
+        self.open(guard, None)
+    }
+
+    fn connect_for_trial(&self, guard: SocketAddr) -> Connecting {
+        self.open(guard, Some(Duration::ZERO))
     }
 
     fn connect_by_name(&self, name: &str) -> Connecting {

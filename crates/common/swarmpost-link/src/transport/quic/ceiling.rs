@@ -9,26 +9,33 @@ use std::time::{Duration, Instant};
 const SPAN_PACKETS: u64 = 24;
 /// Enough to show a rate.
 const ARRIVED_PACKETS_MIN: u64 = 3;
-/// Under a low ceiling, a third of those packets will do after this long.
+/// Under a low ceiling, a third of those packets will do after this long, and at once while it is rising.
 const LONG_SPAN: Duration = Duration::from_secs(3);
 /// A silence of this long, beside two round trips, is an outage or a rest, and says nothing of the rate.
 const GAP_MAX: Duration = Duration::from_secs(1);
 const HEAVY_LOSS: f64 = 0.22;
 /// No supported link loses so much by chance, span after span.
 const CERTAIN_LOSS: f64 = 0.33;
-/// One span that loses this much is enough, since each more would cost many times what it carries.
-const FLOODING_LOSS: f64 = 0.7;
+/// One span is enough if it loses this many packets, and so many times what arrives.
+const FLOOD_PACKETS: u64 = 48;
+const FLOOD_TIMES: u64 = 2;
+/// Bytes a second. Any slower, and a link would seem to have stopped.
+const RATE_MIN: f64 = 1000.0;
+/// Nor does it lose this much more than arrives.
+const HEAVY_BYTES: u64 = 10_000;
 const LIGHT_LOSS: f64 = 0.07;
 /// Heavy spans in a row that set a ceiling. It doubles each time that the loss proves to be random.
 const HEAVY_SPANS: u32 = 2;
 const HEAVY_SPANS_MAX: u32 = 32;
-/// The ceiling, times what arrived: in a span with loss, and in each of a row with little. After the last it is lifted.
-const GAINS: [f64; 4] = [1.15, 1.15, 1.4, 2.0];
+/// The ceiling is the first of these times what arrived. It grows by the others in a row of spans with little loss.
+const GAINS: [f64; 5] = [1.15, 1.15, 1.3, 1.6, 2.0];
 /// The loss is random if it stays the same while what arrives falls to this share of its best.
 const FALL: f64 = 0.8;
 /// If the ceiling has cut the loss, another flow behind the same policer is the likelier cause of any lesser fall.
 const DEEP_FALL: f64 = 0.3;
 const SAME_LOSS: f64 = 0.15;
+/// No link that loses more at random is of any use.
+const RANDOM_LOSS_MAX: f64 = 0.62;
 
 #[derive(Clone, Default)]
 pub struct Ceiling {
@@ -71,6 +78,13 @@ impl Ceiling {
         self.held.is_some_and(|held| held.light_spans == 0) && self.least_loss > CERTAIN_LOSS
     }
 
+    /// Whether far more is lost than chance would lose, or would be without the ceiling.
+    pub fn is_losing_heavily(&self) -> bool {
+        let is_span_heavy = |span: Span| span.lost_bytes > span.arrived_bytes + HEAVY_BYTES;
+        (self.held.is_some() || self.heavy_spans > 0) && self.least_loss > CERTAIN_LOSS
+            || self.span.is_some_and(is_span_heavy)
+    }
+
     pub fn note_fate(&mut self, sent: Instant, arrived_bytes: u64, lost_bytes: u64) {
         if let Some(span) = self.span.as_mut().filter(|_| Some(sent) >= self.counts_from) {
             span.arrived_bytes += arrived_bytes;
@@ -91,44 +105,45 @@ impl Ceiling {
             (self.span, self.counts_from) = (None, Some(now));
             return;
         }
-        let (time, bytes) = (now - span.start, span.arrived_bytes + span.lost_bytes);
-        let packets = if self.held.is_some() && time >= LONG_SPAN { SPAN_PACKETS / 3 } else { SPAN_PACKETS };
-        if time < rtt
-            || bytes < packets * packet_bytes
-            || span.arrived_bytes < ARRIVED_PACKETS_MIN * packet_bytes
-                && span.lost_bytes < 2 * SPAN_PACKETS * packet_bytes
-        {
+        let (time, arrived, lost) = (now - span.start, span.arrived_bytes, span.lost_bytes);
+        let is_short = self.held.is_some_and(|held| time >= LONG_SPAN || held.light_spans > 0 && lost == 0);
+        let packets = if is_short { SPAN_PACKETS / 3 } else { SPAN_PACKETS };
+        let is_flood = lost >= FLOOD_PACKETS * packet_bytes && lost > FLOOD_TIMES * arrived;
+        let shows_rate =
+            arrived + lost >= packets * packet_bytes && arrived >= ARRIVED_PACKETS_MIN * packet_bytes;
+        if time < rtt || !shows_rate && !is_flood {
             return;
         }
-        let (rate, loss) = (
-            span.arrived_bytes.max(packet_bytes) as f64 / time.as_secs_f64(),
-            span.lost_bytes as f64 / bytes as f64,
-        );
         let before = self.rate();
-        self.end_span(rate, loss);
+        let rate = (arrived.max(packet_bytes) as f64 / time.as_secs_f64()).max(RATE_MIN);
+        self.end_span(rate, lost as f64 / (arrived + lost) as f64, is_flood);
         self.span = Some(fresh);
         if self.rate() < FALL * before {
             (self.span, self.counts_from) = (None, Some(now));
         }
     }
 
-    fn end_span(&mut self, rate: f64, loss: f64) {
+    fn end_span(&mut self, rate: f64, loss: f64, is_flood: bool) {
         let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
+        let last_gain = GAINS.len() - 1;
         self.held = match self.held {
             None => {
                 self.least_loss = if self.heavy_spans == 0 { loss } else { self.least_loss.min(loss) };
                 self.heavy_spans = if loss > HEAVY_LOSS { self.heavy_spans + 1 } else { 0 };
                 let needed = HEAVY_SPANS_MAX.min(HEAVY_SPANS << self.false_alarms.min(8));
-                (self.heavy_spans >= needed || loss > FLOODING_LOSS).then_some(lowered)
+                // If the next span has no loss, a milder start was most likely an accident.
+                let light_spans = if self.least_loss < 2.0 * HEAVY_LOSS { last_gain - 1 } else { 0 };
+                (self.heavy_spans >= needed || is_flood).then_some(Held { light_spans, ..lowered })
             }
-            // The sender had too little to send, so the ceiling has not been tried.
-            Some(held) if loss < LIGHT_LOSS && rate < FALL * FALL * held.rate => Some(held),
-            Some(held) if loss < LIGHT_LOSS => GAINS.get(held.light_spans + 1).map(|gain| Held {
-                rate: gain * held.rate,
-                light_spans: held.light_spans + 1,
-                ..lowered
-            }),
-            Some(held) if (loss - held.loss).abs() >= SAME_LOSS => Some(lowered),
+            // Something else holds the sender back: the link's queue, or too little to send.
+            Some(held) if loss < LIGHT_LOSS && rate < FALL * FALL * held.rate => {
+                Some(held).filter(|_| held.light_spans < last_gain)
+            }
+            Some(held) if loss < LIGHT_LOSS => {
+                let light_spans = last_gain.min(held.light_spans + 1);
+                Some(Held { rate: GAINS[light_spans] * held.rate, light_spans, ..lowered })
+            }
+            Some(held) if (loss - held.loss).abs() >= SAME_LOSS || loss > RANDOM_LOSS_MAX => Some(lowered),
             Some(held)
                 if rate < held.best * if loss > self.least_loss - SAME_LOSS { FALL } else { DEEP_FALL } =>
             {

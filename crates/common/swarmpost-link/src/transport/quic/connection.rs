@@ -178,7 +178,8 @@ impl QuicMux {
             }
             for packet in bytes[..transmit.size].chunks(packet_bytes) {
                 self.copier.note_sent(now, packet, written.twice);
-                if has_data && !written.is_full {
+                // Behind a policer a copy would take the place of a packet whose arrival counts.
+                if has_data && !written.is_full && !flight.controller.is_losing_heavily() {
                     self.copier.keep_tail(now, packet, flight.rtt(self.connection.rtt()));
                 } else if has_data {
                     self.copier.settle_tail(now);
@@ -368,6 +369,7 @@ impl Mux for QuicMux {
 
     fn probe(&mut self) {
         self.probed_at = Some(now());
+        self.flight.state().make_way_for_probe(now());
         let probe = if self.streams.is_browser() { web_transport::PROBE } else { PROBE };
         self.connection.datagrams().send(probe, true).ok();
     }

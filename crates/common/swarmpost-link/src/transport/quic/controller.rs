@@ -222,6 +222,14 @@ impl RateController {
         Some((self.gains().0.1 * self.rate()).max(floor).min(ceiling))
     }
 
+    pub fn is_losing_heavily(&self) -> bool {
+        self.ceiling.is_losing_heavily()
+    }
+
+    pub fn has_ceiling(&self) -> bool {
+        self.ceiling.rate().is_finite()
+    }
+
     pub fn note_download(&mut self, bytes: u64) {
         self.downloaded_bytes += bytes;
     }

@@ -127,6 +127,14 @@ impl State {
         }
     }
 
+    /// Under a low ceiling the pace would hold a probe back for longer than its owner waits.
+    pub fn make_way_for_probe(&mut self, now: Instant) {
+        if self.controller.has_ceiling() {
+            self.paced_until =
+                self.paced_until.min(now + self.time_for(self.controller.packet_bytes).unwrap_or_default());
+        }
+    }
+
     /// Counts packets that have left. Those with stream data take room in the window.
     pub fn note_sent(&mut self, now: Instant, bytes: usize, has_data: bool) {
         self.asked.1 = now;
