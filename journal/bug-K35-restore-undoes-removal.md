@@ -70,3 +70,8 @@ Whoever once had the charter can test addresses against a disputed record's clai
 Reading the old rule showed another fault: a device that had seen the former admin's changes, but not yet the dispute, took them for lost steps and merged them back. It now finds its record among the carried one's ancestors, and lets it go.
 
 **Tests.** Six in `losses`, from `posts_under_an_overruled_record_…` on, and the one that had been expected to fail.
+
+## With no dispute
+The groups' story 910,163 needed no insisting. A founder handed over, the heir removed them, and the loss took both. The founder was then the only admin, so vouched alone, and the heir waited for ever.
+The heir is a member there, and so can read its steps. If they show no admin in good standing, the heir overrules. The swarm now takes a rival for any record that has not merged the lost admin key.
+A claim in every record after a loss would also serve an heir who is no member, but would let every former member follow later removals. **Test.** `losses::an_heir_takes_the_group_back_…`.

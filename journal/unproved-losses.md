@@ -44,5 +44,14 @@ New seeds also found two devices that were held and asked nobody: they were out 
 - A lost cursor in the worker's own mailbox holds no group. It may be one swarm's accepted loss, after which posts must go with no admin.
 - A group that is first heard of afterwards is held only if the device had lost mail that no declared loss could explain.
 - The status shows the operator only [a claim](claimed-losses.md). Admins on 0.4.0 answer no request.
-- No test has a restore to a backup with a declared loss in it, or a group that is first heard of afterwards.
-- Of the groups' stories 910,000 to 910,449, three ended with held posts. In 910,108 an admin's stepping down waited for announcements that waited for their word, which is fixed. 910,388 (a member who was added again waits for a word) and 910,163 (an admin keeps out of a former admin's record) are not explained.
+- Somebody who was out when the admins answered must ask again once they are back, and waits for any admin who is away.
+
+## Stories that ended with held posts
+
+| seed | cause | mended in |
+|---|---|---|
+| 910,108 | An admin's stepping down waited for announcements, which waited for their word | the product |
+| 910,163 | A loss put back a group's only admin, and their heir had no way to act. See [K35](bug-K35-restore-undoes-removal.md) | the product |
+| 920,261 | A leave waited for an announcement that its demoted author could not send, and so asked nobody about | the product |
+| 910,388 | The last limit above. Answering outsiders would show them when an admin is online, and would not help one who was the only one to ask | the story, which now allows that wait only while an admin is away |
+| 920,309 | A loss took somebody's addition, so they were out until the merge, and were asked about their post, as the protocol says | the story, which now counts them as having been out |

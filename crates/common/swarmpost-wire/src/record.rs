@@ -19,6 +19,8 @@ pub const SUMS: u8 = 0;
 pub const HISTORY: u8 = 1;
 /// The shelf whose slots, from 0, are the [`Succession`]s that lead from the mailbox's key to the admin key.
 pub const SUCCESSIONS: u8 = 2;
+/// The shelf and slot of a group's bridge: the [`Succession`]s of a lost line that an admin has merged.
+pub const BRIDGE: (u8, u32) = (3, 0);
 /// No record has this shelf. The last page of an answer ends with a slot on it, in which the swarm lists [`Turn`]s.
 /// A request that starts at index `n` of it is answered with the turns from record `n` back.
 pub const TURNS: u8 = SHELVES;

@@ -14,7 +14,7 @@ use crate::EventKind::{self, Demoted, Left, Promoted, Removed};
 use crate::draft::Draft;
 use crate::merge::lineage;
 use crate::signed::CLAIM_SLOT;
-use crate::{Group, Merge, Secret, Step};
+use crate::{Admin, Group, Mark, Merge, Secret, Step};
 
 /// It shows nothing of somebody whose address the reader does not know.
 type Print = [u8; 10];
@@ -43,23 +43,35 @@ pub(crate) struct Ruling {
     endings: BTreeSet<(EventKind, Print)>,
 }
 
-impl Group {
-    /// Writes the claim of the record that takes `step`. Without the charter's `nonce`, a swarm cannot read it.
-    pub(crate) fn claim(&self, draft: &mut Draft, nonce: [u8; 16], step: &Step) {
-        let (key, mut steps, mut deeds) = (key(nonce), self.steps(), Vec::new());
-        steps.push(step.clone());
-        for Step { number, by, events, .. } in &steps {
+impl Claim {
+    fn of(steps: &[Step], key: &Secret) -> Self {
+        let mut deeds = Vec::new();
+        for Step { number, by, events, .. } in steps {
             let told =
                 events.iter().filter(|event| matches!(event.kind, Left | Removed | Promoted | Demoted));
             deeds.extend(told.map(|event| Deed {
                 number: *number,
-                by: print(&key, by),
+                by: print(key, by),
                 kind: event.kind,
-                people: event.people.iter().map(|person| print(&key, person)).collect(),
+                people: event.people.iter().map(|person| print(key, person)).collect(),
                 names_all: event.others == 0,
             }));
         }
-        let sealed = key.seal(&step.number, &Claim { after: steps[0].number - 1, deeds });
+        Self { after: steps.first().map_or(u32::MAX, |first| first.number - 1), deeds }
+    }
+
+    fn open(held: &Held, key: &Secret) -> Option<Self> {
+        let made = held.leave_notes().first().map_or(held.id(), |(id, _)| *id);
+        key.open(&made.number, &Vec::from_iter(claim_slots(held.slots()).flat_map(|slot| slot.data)))
+    }
+}
+
+impl Group {
+    /// Writes the claim of the record that takes `step`. Without the charter's `nonce`, a swarm cannot read it.
+    pub(crate) fn claim(&self, draft: &mut Draft, nonce: [u8; 16], step: &Step) {
+        let (key, mut steps) = (key(nonce), self.steps());
+        steps.push(step.clone());
+        let sealed = key.seal(&step.number, &Claim::of(&steps, &key));
         let (mut chunks, old) = (sealed.chunks(SLOT_BYTES_MAX), claim_slots(self.held.slots()).count());
         for index in (CLAIM_SLOT..).take(chunks.len().max(old)) {
             draft.put(SUMS, index, chunks.next().unwrap_or_default().to_vec());
@@ -67,17 +79,18 @@ impl Group {
     }
 
     /// Whether `admin` may overrule `disputed`, by this line's steps up to record `real`. They may if somebody whom those
-    /// put out of office has since put others out, and no admin in good standing has put `admin` out.
+    /// put out of office has since insisted on putting others out, or if it is `opened` and has no admin in good standing.
+    /// They may not if such an admin has put them out.
     pub(crate) fn rule_on(
         &self,
-        disputed: &Held,
+        (disputed, opened): (&Held, Option<&Self>),
         real: u32,
         admin: &Address,
         nonce: [u8; 16],
     ) -> Option<Ruling> {
-        let (key, made) = (key(nonce), disputed.leave_notes().first().map_or(disputed.id(), |(id, _)| *id));
-        let sealed = Vec::from_iter(claim_slots(disputed.slots()).flat_map(|slot| slot.data));
-        let claim: Claim = key.open(&made.number, &sealed)?;
+        let key = key(nonce);
+        let claim =
+            opened.map(|group| Claim::of(&group.steps(), &key)).or_else(|| Claim::open(disputed, &key))?;
         let parted = lineage(&self.held).filter(|id| disputed.descends_from(*id)).last()?.number;
 
         let (mut former, mut appointed) = (BTreeSet::new(), BTreeSet::new());
@@ -100,12 +113,15 @@ impl Group {
             match (kind, former.contains(&by)) {
                 (Promoted, true) => former.extend(people.into_iter().filter(|one| !appointed.contains(one))),
                 (Promoted, false) => former.retain(|one| !people.contains(one)),
-                (Removed | Demoted, true) => is_usurped = true,
+                (Removed | Demoted, true) => is_usurped = matches!(disputed.mark(), Some(Mark::Disputed(_))),
                 _ if !names_all => return None,
                 // A leave is its leaver's wish, whoever wrote it down.
                 _ => endings.extend(people.into_iter().map(|person| (kind, person))),
             }
         }
+        let is_former = |admin: &Admin| former.contains(&print(&key, &admin.address));
+        is_usurped |=
+            opened.is_some_and(|group| !group.state.closed && group.state.admins.iter().all(is_former));
         let is_out = endings.iter().any(|(_, person)| *person == print(&key, admin));
         (is_usurped && !is_out && claim.after <= parted).then_some(Ruling { key, parted, endings })
     }
@@ -118,7 +134,8 @@ impl Group {
         nonce: [u8; 16],
     ) -> bool {
         let step = self.steps().into_iter().find(|step| step.number == number);
-        step.is_some_and(|step| self.rule_on(disputed, real.id().number, &step.by, nonce).is_some())
+        let opened = self.overruled.iter().find(|(by, _)| *by == number).map(|(_, group)| group);
+        step.is_some_and(|step| self.rule_on((disputed, opened), real.id().number, &step.by, nonce).is_some())
     }
 }
 

@@ -11,16 +11,16 @@ use swarmpost_base::{MailboxId, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Slots;
 use swarmpost_wire::mail::Era;
-use swarmpost_wire::record::Shelves;
+use swarmpost_wire::record::{self, Shelves};
 
 use crate::draft::Draft;
 use crate::moves::Moved;
 use crate::{MembershipId, Secret};
 
 /// The shelf of the nodes that stand above more than one block.
-pub(crate) const TOP: u8 = 3;
+pub(crate) const TOP: u8 = record::BRIDGE.0;
 /// Those nodes take slots 1 to 63. Every member has the shelf, so it also holds the bridge over a fork, and the roll.
-pub(crate) const BRIDGE: u32 = 0;
+pub(crate) const BRIDGE: u32 = record::BRIDGE.1;
 pub(crate) const ROLL_FIRST: u32 = BLOCKS;
 const FIRST_BLOCK: u8 = 4;
 /// A block is a shelf: 1,024 leaves, and the nodes above them that stand above no others.

@@ -229,6 +229,17 @@ impl Outbox<'_> {
         Ok([count(Stage::Refused)?, count(Stage::Unknown)?, self.0.count("uploads WHERE row > 0")?])
     }
 
+    /// The first two of those, for a mailbox's messages that are only being delivered again.
+    pub fn resent_counts_for(&self, mailbox: &MailboxId) -> Result<[u64; 2]> {
+        let sql = format!(
+            "SELECT {STAGE} FROM outbox WHERE mailbox = ? AND +row > 0
+                 AND EXISTS (SELECT 1 FROM deliveries WHERE deliveries.row = outbox.row AND was_saved)"
+        );
+        let stages: Vec<u8> = self.0.column(&sql, [mailbox.as_bytes()])?;
+        Ok([Stage::Refused, Stage::Unknown]
+            .map(|stage| stages.iter().filter(|one| **one == stage as u8).count() as u64))
+    }
+
     /// Every mailbox with mail here, longest waiting first.
     pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
         let keys = self.0.column("SELECT mailbox FROM outbox GROUP BY mailbox ORDER BY min(place)", [])?;

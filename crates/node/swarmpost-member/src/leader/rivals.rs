@@ -1,11 +1,11 @@
-//! The one case in which a record replaces another that is not its ancestor: a former admin has put the real one out.
+//! The one case in which a record replaces another that is not its ancestor: a former admin has the group in place of the real one.
 
-use swarmpost_base::{MailboxId, PublicKey};
-use swarmpost_wire::held::{Held, Mark};
+use swarmpost_base::{MailboxId, PublicKey, codec};
+use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Receipt;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::overruled::Overruled;
-use swarmpost_wire::record::{Put, SUCCESSIONS, SUMS, Shelves};
+use swarmpost_wire::record::{BRIDGE, Put, SUCCESSIONS, SUMS, Shelves, Succession};
 
 use super::{Desk, Verdict};
 use crate::command::Command;
@@ -13,7 +13,7 @@ use crate::ledger::Fault;
 use crate::note::Note;
 
 impl Desk<'_> {
-    /// Takes a piece of a record that goes on from one before a loss, in place of one that is disputed.
+    /// Takes a piece of a record that goes on from one before a loss, in place of one that a former admin may have made.
     pub(super) fn judge_rival(
         &mut self,
         mailbox: &MailboxId,
@@ -25,11 +25,7 @@ impl Desk<'_> {
         let is_earlier = Note::of(held).is_some_and(|note| receipt.is_made_with(&note.receipt_key, mailbox))
             && receipt.age < self.age();
         let mut next = held.clone();
-        if !is_earlier
-            || signer.is_none()
-            || !matches!(held.mark(), Some(Mark::Disputed(_)))
-            || next.apply_copy(put, true).is_err()
-        {
+        if !is_earlier || signer.is_none() || next.apply_copy(put, true).is_err() {
             return Ok(stale);
         }
         let note = held.note().filter(|_| put.last).cloned();
@@ -61,7 +57,12 @@ fn overrules(rival: &Held, receipt: &Receipt, held: &Held) -> bool {
             .on(SUCCESSIONS)
             .all(|slot| other.slots().get(SUCCESSIONS, slot.index) == Some(&slot.data))
     };
+    // An admin of both lines has merged them already.
+    let bridge =
+        held.slots().get(BRIDGE.0, BRIDGE.1).and_then(|data| codec::decode::<Vec<Succession>>(data).ok());
+    let last = real.slots().on(SUCCESSIONS).next_back().and_then(|slot| codec::decode(&slot.data).ok());
     real.id() == receipt.record
+        && !bridge.zip(last).is_some_and(|(bridge, last)| bridge.contains(&last))
         && !real.lacking().meets(Shelves::default().with(SUMS).with(SUCCESSIONS))
         && has_keys(rival)
         && !has_keys(held)

@@ -59,10 +59,9 @@ impl Story {
                     [tx.members(&self.group, 200)?, tx.admins(&self.group)?].map(BTreeSet::from_iter);
                 Ok((Some(summary), Roll { members, admins }))
             });
-            if summary
-                .as_ref()
-                .is_some_and(|summary| summary.changes_waiting > 0 || summary.waiting.is_some())
-            {
+            if summary.as_ref().is_some_and(|summary| {
+                summary.changes_waiting > 0 || summary.waiting.is_some() && !self.awaits_absent_admin(device)
+            }) {
                 return Err(format!("stuck: {device:?} has {summary:?}"));
             }
             rolls.push((device, summary.map(|summary| summary.state), roll));
@@ -95,6 +94,19 @@ impl Story {
             }
         }
         Ok(agreed.clone())
+    }
+
+    /// Somebody who was out when the admins answered for an undeclared restore must ask again, and an admin is away.
+    /// Their posts must go at the first calm with every admin there.
+    fn awaits_absent_admin(&self, device: Worker) -> bool {
+        let is_away = |admin: &Address| self.present().iter().all(|&one| self.world.address(one) != *admin);
+        self.has_gone_back
+            && self.ever_out.contains(&self.world.address(device))
+            && self.world.look(device, |tx| {
+                let why = tx.conversations()?.into_iter().find_map(|one| one.group?.waiting);
+                Ok(why.is_some_and(|why| why.contains("cannot prove"))
+                    && tx.admins(&self.group)?.iter().any(is_away))
+            })
     }
 
     /// A leaver's membership is freed only when an admin connects.
@@ -146,7 +158,9 @@ impl Story {
         for post in &self.posts {
             let state = self.world.look(post.device, |tx| tx.entry(post.row)).state;
             if state != State::Saved {
-                if members.contains(&(post.device, true)) || state == State::Cancelled {
+                if members.contains(&(post.device, true)) && !self.awaits_absent_admin(post.device)
+                    || state == State::Cancelled
+                {
                     return Err(format!("saved: {:?} of {:?} is {state:?}", post.id, post.device));
                 }
                 continue;

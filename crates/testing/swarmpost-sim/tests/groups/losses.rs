@@ -396,6 +396,36 @@ fn the_real_admin_overrules_after_a_second_loss_and_is_told_of_posts_that_she_ca
     assert_eq!(world.look(ann, |tx| tx.summary()).unreadable, 1);
 }
 
+#[test]
+fn an_heir_takes_the_group_back_from_the_only_admin_whom_a_loss_has_put_back() {
+    for loss in LOSSES {
+        let mut world = network(162);
+        let (group, [founder, heir, bob, away]) = team(&mut world, 0);
+        lose(&mut world, loss, |world| {
+            let laptop = world.restore_from_phrase(founder);
+            world.sync(&[laptop]);
+            make(world, laptop, PROMOTE, group, &[heir]);
+            world.disconnect_workers();
+            world.sync(&[heir]);
+            remove(world, heir, group, founder);
+        });
+        attend(&mut world, &[founder]);
+        let row = post(&mut world, bob, group, "saved");
+        world.sync(&[bob]);
+        assert_eq!(world.look(bob, |tx| tx.entry(row)).state, State::Saved, "{:?}", summaries(&world, bob));
+        world.disconnect_workers();
+
+        attend(&mut world, &[heir]);
+        post(&mut world, bob, group, "not for the founder");
+        [bob, heir, away, founder].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!(
+            [heir, away, founder].map(|worker| texts(&world, worker, group).len()),
+            [2, 2, 1],
+            "{loss:?}"
+        );
+    }
+}
+
 /// Has `admin` put `ousted` out, who has not vouched.
 fn insist(world: &mut World, admin: Worker, group: PublicKey, ousted: &[Worker]) {
     make(world, admin, REMOVE, group, ousted);

@@ -1,9 +1,10 @@
 //! After a restore that nobody declares or proves, whoever has seen it holds their posts, and asks the admins to vouch.
 
 use swarmpost_client::social::Word;
+use swarmpost_sim::NetworkBackup;
 
-use super::losses::{attend, is_held, network};
-use super::standing::{PROMOTE, go_offline, make};
+use super::losses::{Loss, attend, is_held, lose, network};
+use super::standing::{ADD, LEAVE, PROMOTE, go_offline, make};
 use super::*;
 
 /// Bob sees what `seen` does, and not the removal of Carol after it. Both are lost, and Bob has no mail to prove that.
@@ -72,4 +73,96 @@ fn a_new_history_takes_the_place_of_the_members_request() {
     world.run(Duration::from_secs(60));
     [ann, dan, ann, bob, ann, carol].into_iter().for_each(|worker| attend(&mut world, &[worker]));
     assert_eq!([ann, carol].map(|worker| has_secret(&world, worker, group)), [true, false]);
+}
+
+/// Restores `backup` unannounced, once Ann has removed Carol unseen. Bob's next post must wait for Ann's word.
+fn assert_held_after(
+    world: &mut World,
+    backup: &NetworkBackup,
+    group: PublicKey,
+    [ann, bob, carol]: [Worker; 3],
+) {
+    world.disconnect_workers();
+    remove(world, ann, group, carol);
+    world.disconnect_workers();
+    world.restore_everything(backup);
+    world.run(Duration::from_secs(60));
+    world.sync(&[bob]);
+    let row = post(world, bob, group, "secret");
+    [bob, carol].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert!(!has_secret(world, carol, group) && is_held(world, bob, row));
+    [ann, bob, ann, bob, ann, carol].into_iter().for_each(|worker| attend(world, &[worker]));
+    assert_eq!([ann, carol].map(|worker| has_secret(world, worker, group)), [true, false]);
+}
+
+#[test]
+fn a_declared_loss_in_the_backup_does_not_explain_a_later_one() {
+    let mut world = network(195);
+    let (group, all @ [ann, bob, _]) = team(&mut world, 0);
+    lose(&mut world, Loss::Accepted, |_| {});
+    all.into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    let backup = world.backup_everything();
+    rename(&mut world, ann, group);
+    [ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_held_after(&mut world, &backup, group, all);
+}
+
+#[test]
+fn an_era_that_comes_back_holds_posts() {
+    let mut world = network(196);
+    let (group, all @ [ann, bob, _]) = team(&mut world, 0);
+    let backup = world.backup_everything();
+    lose(&mut world, Loss::Accepted, |_| {});
+    // Bob sees the new era and no record of it, so nothing else tells him of the restore.
+    [bob, ann].into_iter().for_each(|worker| {
+        world.disconnect_workers();
+        attend(&mut world, &[worker]);
+    });
+    assert_held_after(&mut world, &backup, group, all);
+}
+
+#[test]
+fn a_lost_post_of_somebody_who_is_out_is_kept_and_counts_against_no_sync() {
+    let mut world = network(194);
+    world.run(Duration::from_secs(120));
+    let (group, [admin, bob]) = team(&mut world, 0);
+    let backup = world.backup_everything();
+    post(&mut world, bob, group, "secret");
+    world.sync(&[bob]);
+    remove(&mut world, admin, group, bob);
+    world.sync(&[bob]);
+    world.disconnect_workers();
+    world.restore_everything(&backup);
+    world.run(Duration::from_secs(60));
+    [admin, bob, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    let (left, kept) = world.look(bob, |tx| Ok((tx.progress()?, tx.summary()?.outbox)));
+    assert_eq!((left.queued + left.refused + left.unknown, kept), (0, 1));
+
+    make(&mut world, admin, ADD, group, &[bob]);
+    [bob, admin, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert_eq!(world.stored_posts(admin).len(), 1);
+}
+
+#[test]
+fn a_leave_does_not_wait_for_an_announcement_that_its_author_may_no_longer_send() {
+    let mut world = network(198);
+    world.run(Duration::from_secs(120));
+    let [ann, bob] = [(); 2].map(|()| world.add_worker());
+    let [own, other] = [ann, bob].map(|worker| world.address(worker));
+    world.command(bob, |tx| tx.add_contact("Ann", &own)).unwrap();
+    let group = world.command(ann, |tx| tx.create_announcement_group("news")).unwrap();
+    [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, ann, change, group, &[bob]));
+    let backup = world.backup_everything();
+    rename(&mut world, ann, group);
+    [ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    world.disconnect_workers();
+    world.restore_everything(&backup);
+    world.run(Duration::from_secs(60));
+    post(&mut world, bob, group, "held");
+    world.sync(&[bob]);
+    world.command(ann, |tx| tx.remove_admins(&group, &[other])).unwrap();
+    [ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    make(&mut world, bob, LEAVE, group, &[]);
+    world.sync(&[ann]);
+    assert_eq!(summaries(&world, ann)[0].member_count, 1);
 }

@@ -34,6 +34,7 @@ impl Tracker {
         }
         if let Some(after) = forked_after {
             self.go_back_to(cx, after);
+            cx.effects.push(Effect::Forked);
         }
         !is_merged
     }
@@ -45,7 +46,7 @@ impl Tracker {
     }
 
     /// Keeps to the record that is held, since a former admin may have made the swarm's, which lacks the shelves `lacking`.
-    /// An admin of both merges them, and one whom the former admin has put out asks the swarm to take theirs instead.
+    /// An admin of both merges them, and one who is no admin of the other asks the swarm to take theirs instead.
     pub(super) fn resist(
         &mut self,
         cx: &mut Context<impl CryptoRng>,
@@ -56,8 +57,9 @@ impl Tracker {
         (self.trouble, self.upload) = (Some(Trouble::FormerAdmin), None);
         let own = self.group(cx.archive, cx.me).filter(|own| own.admin_secret.is_some());
         let Some(own) = own else { return };
-        let Some(fork) = fork.filter(Group::is_admin) else {
-            return self.overrule(cx, &own, swarms, lacking);
+        let fork = match fork {
+            Some(fork) if fork.is_admin() => fork,
+            fork => return self.overrule(cx, &own, (swarms, fork.as_ref()), lacking),
         };
         let mut lost = cx.archive.lost.clone();
         lost.gather(&own, &fork);
@@ -69,8 +71,14 @@ impl Tracker {
         self.doubt();
     }
 
-    fn overrule(&mut self, cx: &mut Context<impl CryptoRng>, own: &Group, swarms: &Held, lacking: Shelves) {
-        let ruling = own.rule_on(swarms, own.held.id().number, &cx.me.address(), self.entry.charter.nonce);
+    fn overrule(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        own: &Group,
+        fork @ (swarms, _): (&Held, Option<&Group>),
+        lacking: Shelves,
+    ) {
+        let ruling = own.rule_on(fork, own.held.id().number, &cx.me.address(), self.entry.charter.nonce);
         let Some((receipt, ruling)) = cx.archive.receipt.zip(ruling) else { return };
         if swarms.lacking().0 & own.shelves().0 & !lacking.0 != 0 {
             self.fetch.whole = Some(own.shelves());
@@ -110,6 +118,7 @@ impl Tracker {
             let shared =
                 lineage(&std::mem::take(&mut cx.archive.held)).filter(|id| rival.descends_from(*id)).last();
             self.go_back_to(cx, shared.unwrap_or_default().number);
+            cx.effects.push(Effect::Overruled);
             self.end_dispute();
         }
         yields
@@ -120,7 +129,6 @@ impl Tracker {
         self.shown_through = self.shown_through.min(Some(after));
         // None of them was made knowing of those.
         cx.archive.intents.iter_mut().for_each(|intent| intent.made_at = intent.made_at.min(after));
-        cx.effects.push(Effect::Forked);
     }
 
     /// Takes the swarm's record as it stands, though a former admin may have made it.

@@ -285,6 +285,8 @@ pub enum Effect {
     Held(Question),
     /// Say that the swarm lost changes, and that others have taken their place.
     Forked,
+    /// Say that a former admin's changes are undone. That shows no loss.
+    Overruled,
 }
 
 /// A request to a group's mailbox.

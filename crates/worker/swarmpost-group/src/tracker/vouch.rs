@@ -171,6 +171,8 @@ impl Tracker {
     /// Hears that the disputed record is gone. Whoever went on with it has not chosen its successor.
     pub(super) fn end_dispute(&mut self) {
         (self.vouching.mark, self.vouching.chosen_in) = (None, None);
+        // Its admins' word says nothing of what the other line has lost.
+        self.vouching.sound_in = Era::default();
     }
 
     /// Has this device's word given again, if the group still waits for it.

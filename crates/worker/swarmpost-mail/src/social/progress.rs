@@ -19,7 +19,7 @@ pub struct Progress {
     pub held: u64,
     /// In the outbox, and refused.
     pub refused: u64,
-    /// In the outbox, with an attempt unanswered.
+    /// In the outbox, with an attempt unanswered. Neither count has the lost posts of somebody who may no longer post.
     pub unknown: u64,
     /// Damaged on this device before they were saved, and not sent again since.
     pub failed: u64,
@@ -65,12 +65,13 @@ impl Tx<'_> {
         let (all, [owed, held]) = (self.summary()?, self.owed_counts()?);
         let unqueued = self.unqueued()?;
         let not_sent = unqueued.iter().filter(|one| one.problem.is_some()).count() as u64;
+        let parked = if all.refused + all.unknown > 0 { self.groups().parked_posts()? } else { [0; 2] };
         Ok(Progress {
             queued: all.outbox - all.refused - all.unknown + owed + unqueued.len() as u64 - not_sent,
             owed,
             held,
-            refused: all.refused + not_sent,
-            unknown: all.unknown,
+            refused: all.refused - parked[0] + not_sent,
+            unknown: all.unknown - parked[1],
             failed: all.failed,
             new: all.new,
             messages_left: all.waiting,

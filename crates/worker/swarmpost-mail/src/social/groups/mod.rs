@@ -133,7 +133,6 @@ impl Groups<'_> {
         self.notice_copy()?;
         let before = (self.archive(&key)?, self.decisions(&key)?);
         let (mut archive, mut decisions) = before.clone();
-        let was_disputed = kept.tracker.is_disputed();
         let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
             (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
@@ -202,12 +201,10 @@ impl Groups<'_> {
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
                 Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,
                 Effect::Forked => {
-                    // A disputed record may give way to the real admin's with no loss.
-                    if !was_disputed {
-                        self.suspect(kept, Evidence::Record)?;
-                    }
+                    self.suspect(kept, Evidence::Record)?;
                     self.log(&key, GroupEventKind::Undone, None)?
                 }
+                Effect::Overruled => self.log(&key, GroupEventKind::Undone, None)?,
             }
         }
         Ok(value)

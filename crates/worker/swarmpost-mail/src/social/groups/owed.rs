@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::Standing;
 use swarmpost_wire::mail::Refusal;
@@ -180,6 +180,17 @@ impl Kept {
 }
 
 impl Groups<'_> {
+    /// How many lost posts are refused, and how many unknown, whose author may no longer post. They are kept in case that
+    /// right comes back, and no sync can do anything for them.
+    pub(crate) fn parked_posts(self) -> Result<[u64; 2]> {
+        let mut all = [0; 2];
+        for kept in self.all()?.iter().filter(|kept| kept.may_post() == Some(false)) {
+            let [refused, unknown] = self.0.db.outbox().resent_counts_for(&MailboxId(kept.key()))?;
+            all = [all[0] + refused, all[1] + unknown];
+        }
+        Ok(all)
+    }
+
     /// Takes back the unsent invitations of people whom the worker removes. A full mailbox would keep them owed.
     pub(super) fn withdraw_invitations(self, key: &PublicKey, people: &[Address]) -> Result<()> {
         for place in self.0.db.groups().unsent_notices_of(key)? {

@@ -302,7 +302,7 @@ impl Groups<'_> {
         let whole_in = pages.last().and_then(RecordPage::keeping).and_then(|keeping| keeping.whole_in);
         // A swarm gives its record only when it is sure of it, and this one was in force before it was asked.
         let has_gone_back = in_force.is_some_and(|id| id.number <= known.id.number && id != known.id);
-        if let Some(kept) = self.get(key)?.filter(|kept| has_gone_back && !kept.tracker.is_disputed()) {
+        if let Some(kept) = self.get(key)?.filter(|_| has_gone_back) {
             self.suspect(&kept, Evidence::Record)?;
         }
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
@@ -379,7 +379,7 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
-            || self.unproved_route(kept)?.is_some()
+            || self.unproved_route(kept)?.is_some() && kept.may_post() != Some(false)
             || kept.tracker.trouble.is_some()
             || kept.tracker.waits_for_admin();
         let is_asked =
