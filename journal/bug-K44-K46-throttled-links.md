@@ -1,6 +1,6 @@
 # K44 to K46: links that are slow, throttled or reordered
 
-Status: open
+Status: fixed
 
 **Found by** a tester of links (a model), on 0.4.0 and real processes. Each showed in three runs of three, and none lost mail. The causes come from reading the code.
 
@@ -12,4 +12,6 @@ Status: open
 | K46 | The rate falls in mid-upload | 0.85 to 1.9 MB for a file of 150 kB | The controller remembers its best rate for ten rounds, whatever is lost |
 | K46 | Packets are delayed by up to 100 ms at random | 25 to 30 s for 1.5 MB, against 7 s in order | Probably QUIC's fixed thresholds for loss |
 
-No fix has been tried, and `regressions/` has no script for them yet.
+**Fix.** See [hostile links](hostile-links.md).
+
+**Tests.** `reaching::hostile` in the simulator, `hostile` in `swarmpost-net`, and in `regressions/links`: `tcp_on_2g_never_connects`, `throttled_udp_never_tries_tcp`, `capped_flow_stops_upload`, `every_flow_is_cut`, `policer_multiplies_bytes` and `reordering_slows_catch_up`.

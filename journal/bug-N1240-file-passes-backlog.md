@@ -1,6 +1,6 @@
 # N1240: over TCP, a large file slows a follower's backlog of texts
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fixes to links (a model).
 
@@ -8,7 +8,6 @@ Status: open
 
 **Cause**, by the code. [N1120's fix](bug-N1120-proxy-holds-a-backlog.md) asks for a backlog in steps. Between two steps no request for it is open, so the guard sends parts.
 
-**Why it is open.** It was found too late for a fix to be tested, and none was tried. Files could wait while a mailbox has a backlog, but one dead swarm must not then hold up all files.
-N1120's fix stays, since without it new mail waits 40 s or more, which is worse.
+**Fix.** [A window from end to end](hostile-links.md#a-window-over-tcp) replaces the steps. Texts whose bytes need 20 s now take 23 beside a file.
 
-**Test**, expected to fail: `regressions/links/file_passes_backlog`.
+**Tests.** `behind_a_proxy_…` in the simulator's `reaching::hostile`, and `regressions/links/file_passes_backlog`.
