@@ -22,9 +22,11 @@ One file for each decision: the problem, the options that were tried with their 
 - [Sends: what an answer may promise](sends.md)
 - [Compression: each message alone](compression.md)
 - [Photos: fewer pixels, a better encoder, and a preview](photos.md)
+- [How a browser reaches its guard](browser-carriers.md)
 
 ## The device
 
+- [A worker's program for other systems](other-systems.md)
 - [The worker's store](client-store.md)
 - [Reshaping the client](client-reshape.md)
 - [One owner for a home](one-owner.md)

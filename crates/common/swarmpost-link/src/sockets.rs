@@ -1,12 +1,15 @@
 //! Where a worker's sockets come from, so that an emulated link can be put underneath.
 
+#[cfg(windows)]
+mod windows;
+
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use quinn::AsyncUdpSocket;
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
@@ -40,6 +43,7 @@ pub trait Sockets: Send + Sync {
 }
 
 /// With its headers it is under 1,280 bytes, so that TCP fits a path that drops larger packets without a word.
+#[cfg(unix)]
 const SEGMENT_BYTES_MAX: u32 = 1200;
 
 /// The operating system's sockets.
@@ -58,6 +62,7 @@ impl SystemSockets {
                 socket.bind((source, 0).into())?;
             }
             // Only a preference. It is set before the handshake, so that the guard keeps to it too.
+            #[cfg(unix)]
             socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX).ok();
             socket2::SockRef::from(&socket).set_linger(linger)?;
             let stream = socket.connect(guard).await?;
@@ -73,7 +78,10 @@ impl Sockets for SystemSockets {
         let bind = || UdpSocket::bind((self.source.unwrap_or(any), 0));
         // quinn hides a missing route. The socket that it gets stays unconnected, so that it follows a change of network.
         bind()?.connect(guard)?;
-        TokioRuntime.wrap_udp_socket(bind()?)
+        #[cfg(windows)]
+        return windows::wrap(bind()?);
+        #[cfg(unix)]
+        quinn::Runtime::wrap_udp_socket(&quinn::TokioRuntime, bind()?)
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
