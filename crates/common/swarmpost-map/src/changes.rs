@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{HostId, NodeId, PublicKey, SwarmId};
+use swarmpost_base::{HostId, NodeId, PublicKey, ShardId, SwarmId, codec};
 
 use crate::annex::Cell;
-use crate::{About, Annex, Departure, Host, Map, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan};
+use crate::pages::{Key, NetworkPages, Pages, Rows, TablePages};
+use crate::{
+    About, Annex, Departure, Host, Map, News, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan,
+};
 
 /// Removals remembered for each table. Whoever is further behind gets the whole table.
 const REMOVALS_MAX: usize = 4096;
@@ -16,6 +19,7 @@ const REMOVALS_MAX: usize = 4096;
 pub(crate) trait Table: Default {
     type Key: Copy + Ord;
     type Value: Clone + PartialEq;
+    const IS_LIST: bool = false;
 
     fn keys(&self) -> impl Iterator<Item = Self::Key>;
     fn entry(&self, key: Self::Key) -> Option<&Self::Value>;
@@ -46,6 +50,7 @@ impl<K: Copy + Ord, V: Clone + PartialEq> Table for BTreeMap<K, V> {
 impl<V: Clone + PartialEq> Table for Vec<V> {
     type Key = u32;
     type Value = V;
+    const IS_LIST: bool = true;
 
     fn keys(&self) -> impl Iterator<Item = u32> {
         0..self.len() as u32
@@ -81,6 +86,16 @@ impl<K: Copy + Ord, V> Patch<K, V> {
         for (key, value) in self.entries {
             table.set(key, value);
         }
+    }
+}
+
+impl<K: Copy, V> Patch<K, V> {
+    fn keys(&self) -> impl Iterator<Item = K> {
+        self.entries.iter().map(|(key, _)| *key)
+    }
+
+    fn is_empty(&self) -> bool {
+        !self.whole && self.entries.is_empty()
     }
 }
 
@@ -134,11 +149,35 @@ impl<K: Copy + Ord> Stamps<K> {
         let wanted = self.changed.iter().filter(|(_, stamp)| self.whole_for(from) || **stamp > from);
         Self { horizon: self.horizon, changed: wanted.map(|(&key, &stamp)| (key, stamp)).collect() }
     }
+}
 
-    fn merge(&mut self, newer: Self, table: &impl Table<Key = K>) {
+impl<K: Key> Stamps<K> {
+    fn pages(&self, table: &impl Rows<K>) -> TablePages<K> {
+        TablePages { rows: Pages::of(table), horizon: self.horizon, stamps: Pages::of(&self.changed) }
+    }
+
+    /// Patches `table`, takes in the stamps that [`Stamps::since`] cut, and keeps `pages` true to both.
+    fn apply<T: Table<Key = K> + Rows<K>>(
+        &mut self,
+        patch: Patch<K, T::Value>,
+        newer: Self,
+        table: &mut T,
+        pages: &mut TablePages<K>,
+    ) {
+        let keys: Vec<K> = patch.keys().chain(newer.changed.keys().copied()).collect();
+        // One removal from a list takes all later rows with it.
+        let cuts_list = T::IS_LIST && patch.entries.iter().any(|(_, value)| value.is_none());
+        let is_sweeping = patch.whole || cuts_list || self.horizon != newer.horizon;
+        patch.apply(table);
         self.horizon = newer.horizon;
         self.changed.extend(newer.changed);
-        self.changed.retain(|&key, stamp| *stamp > self.horizon || table.entry(key).is_some());
+        if is_sweeping {
+            self.changed.retain(|&key, stamp| *stamp > self.horizon || table.entry(key).is_some());
+            *pages = self.pages(table);
+        } else {
+            pages.rows.renew(table, keys.iter().copied());
+            pages.stamps.renew(&self.changed, keys.into_iter());
+        }
     }
 }
 
@@ -198,16 +237,60 @@ impl Changes {
         }
     }
 
-    /// Takes in what [`Changes::since`] cut, once `map` and `roster` are patched.
-    pub fn merge(&mut self, newer: Self, map: &Map, roster: &Roster) {
-        self.placements.merge(newer.placements, &map.shards);
-        self.swarms.merge(newer.swarms, &map.swarms);
-        self.relays.merge(newer.relays, &map.relays);
-        self.onion_keys.merge(newer.onion_keys, &map.onion_keys);
-        self.nodes.merge(newer.nodes, &roster.nodes);
-        self.plans.merge(newer.plans, &roster.shards);
-        self.hosts.merge(newer.hosts, &roster.hosts);
-        self.departed.merge(newer.departed, &roster.departed);
+    pub fn page(&self, map: &Map, roster: &Roster, pages: &mut NetworkPages) {
+        pages.placements = self.placements.pages(&map.shards);
+        pages.swarms = self.swarms.pages(&map.swarms);
+        pages.relays = self.relays.pages(&map.relays);
+        pages.onion_keys = self.onion_keys.pages(&map.onion_keys);
+        pages.nodes = self.nodes.pages(&roster.nodes);
+        pages.plans = self.plans.pages(&roster.shards);
+        pages.hosts = self.hosts.pages(&roster.hosts);
+        pages.departed = self.departed.pages(&roster.departed);
+    }
+
+    /// Appends this one's encoding, whose stamps are taken from `pages`.
+    pub fn write(&self, pages: &NetworkPages, bytes: &mut Vec<u8>) {
+        pages.placements.write_stamps(bytes);
+        pages.swarms.write_stamps(bytes);
+        pages.relays.write_stamps(bytes);
+        pages.onion_keys.write_stamps(bytes);
+        pages.nodes.write_stamps(bytes);
+        pages.plans.write_stamps(bytes);
+        pages.hosts.write_stamps(bytes);
+        pages.departed.write_stamps(bytes);
+        codec::encode_onto(&(self.about, &self.gaps), bytes);
+    }
+
+    pub fn without_stamps(&self) -> Self {
+        Self { about: self.about, gaps: self.gaps.clone(), ..Self::default() }
+    }
+
+    /// Patches `map` and `roster`, and takes in what [`Changes::since`] cut.
+    pub fn apply(
+        &mut self,
+        (of_map, of_roster, newer): (MapPatch, RosterPatch, Self),
+        (map, roster, pages): (&mut Map, &mut Roster, &mut NetworkPages),
+    ) {
+        (map.version, map.salt) = (of_map.version, of_map.salt.unwrap_or(map.salt));
+        if let Some(about) = of_map.about {
+            map.about = about;
+        }
+        self.placements.apply(of_map.placements, newer.placements, &mut map.shards, &mut pages.placements);
+        self.swarms.apply(of_map.swarms, newer.swarms, &mut map.swarms, &mut pages.swarms);
+        self.relays.apply(of_map.relays, newer.relays, &mut map.relays, &mut pages.relays);
+        self.onion_keys.apply(
+            of_map.onion_keys,
+            newer.onion_keys,
+            &mut map.onion_keys,
+            &mut pages.onion_keys,
+        );
+        self.nodes.apply(of_roster.nodes, newer.nodes, &mut roster.nodes, &mut pages.nodes);
+        self.plans.apply(of_roster.plans, newer.plans, &mut roster.shards, &mut pages.plans);
+        self.hosts.apply(of_roster.hosts, newer.hosts, &mut roster.hosts, &mut pages.hosts);
+        self.departed.apply(of_roster.departed, newer.departed, &mut roster.departed, &mut pages.departed);
+        (roster.nodes_admitted, roster.monitor) = (of_roster.nodes_admitted, of_roster.monitor);
+        (roster.policy, roster.passes, roster.founded) =
+            (of_roster.policy, of_roster.passes, of_roster.founded);
         self.about = newer.about;
         let known = self.gaps.last().map_or(0, |&(_, end)| end);
         self.gaps.extend(newer.gaps.into_iter().filter(|&(_, end)| end > known));
@@ -265,11 +348,25 @@ impl AnnexChanges {
         }
     }
 
-    pub fn apply(&mut self, update: AnnexUpdate, map: &mut Map, roster: &mut Roster, from: u64) {
-        update.map.apply(&mut map.annex, from);
-        update.roster.apply(&mut roster.annex, from);
-        self.map.merge(update.changes.map, &map.annex.0);
-        self.roster.merge(update.changes.roster, &roster.annex.0);
+    pub fn page(&self, map: &Map, roster: &Roster, pages: &mut NetworkPages) {
+        pages.map_annex = self.map.pages(&map.annex.0);
+        pages.roster_annex = self.roster.pages(&roster.annex.0);
+    }
+
+    pub fn apply(
+        &mut self,
+        update: AnnexUpdate,
+        (map, roster, pages): (&mut Map, &mut Roster, &mut NetworkPages),
+        from: u64,
+    ) {
+        let AnnexUpdate { map: of_map, roster: of_roster, changes } = update;
+        self.map.apply(of_map.or_implied(from), changes.map, &mut map.annex.0, &mut pages.map_annex);
+        self.roster.apply(
+            of_roster.or_implied(from),
+            changes.roster,
+            &mut roster.annex.0,
+            &mut pages.roster_annex,
+        );
     }
 }
 
@@ -291,7 +388,11 @@ impl AnnexPatch {
     }
 
     pub fn apply(self, annex: &mut Annex, from: u64) {
-        self.0.unwrap_or(Self::implied(from)).apply(&mut annex.0);
+        self.or_implied(from).apply(&mut annex.0);
+    }
+
+    fn or_implied(self, from: u64) -> Patch<Cell, Bytes> {
+        self.0.unwrap_or(Self::implied(from))
     }
 
     fn implied(from: u64) -> Patch<Cell, Bytes> {
@@ -337,13 +438,42 @@ pub(crate) struct RosterPatch {
     founded: bool,
 }
 
-impl RosterPatch {
-    pub fn apply(self, roster: &mut Roster) {
-        self.nodes.apply(&mut roster.nodes);
-        self.plans.apply(&mut roster.shards);
-        self.hosts.apply(&mut roster.hosts);
-        self.departed.apply(&mut roster.departed);
-        (roster.nodes_admitted, roster.monitor) = (self.nodes_admitted, self.monitor);
-        (roster.policy, roster.passes, roster.founded) = (self.policy, self.passes, self.founded);
+/// What these patches would touch in `map` and `roster`, unless they replace a table of places or change the number of shards.
+///
+/// Only what changes by itself is left out of `is_lasting`, and every field is named, so that a new one is not forgotten.
+pub(crate) fn news(
+    (of_map, of_roster, of_annexes): (&MapPatch, &RosterPatch, &AnnexUpdate),
+    (map, roster): (&Map, &Roster),
+) -> Option<News> {
+    let MapPatch { version: _, salt, about, placements, swarms: _, relays, onion_keys } = of_map;
+    let RosterPatch { nodes, plans, hosts, departed, nodes_admitted, monitor, policy, passes, founded } =
+        of_roster;
+    if placements.whole || plans.whole || onion_keys.whole {
+        return None;
     }
+    let are_tables_kept = relays.is_empty() && nodes.is_empty() && hosts.is_empty() && departed.is_empty();
+    let is_rest_kept = (salt.is_none() && about.is_none())
+        && (of_annexes.map.0.is_none() && of_annexes.roster.0.is_none())
+        && (nodes_admitted, monitor, founded) == (&roster.nodes_admitted, &roster.monitor, &roster.founded)
+        && (policy, passes) == (&roster.policy, &roster.passes);
+    let comes_or_goes =
+        |(node, keys): &(NodeId, Option<_>)| keys.is_some() != map.onion_keys.contains_key(node);
+    let mut news = News {
+        has_other_hops: onion_keys.entries.iter().any(comes_or_goes),
+        is_lasting: !(are_tables_kept && is_rest_kept),
+        ..News::default()
+    };
+    for (shard, placement) in &placements.entries {
+        placement.and(map.shards.entry(*shard))?;
+        news.shards.insert(ShardId(*shard));
+        news.members.extend(roster.shards.entry(*shard)?.members());
+    }
+    for (shard, plan) in &plans.entries {
+        let (old, new) = (roster.shards.entry(*shard)?, plan.as_ref()?);
+        let ShardPlan { target: _, holders: _, config_index: _, history, founder } = new;
+        news.is_lasting |= (history, founder) != (&old.history, &old.founder);
+        news.shards.insert(ShardId(*shard));
+        news.members.extend(old.members().chain(new.members()));
+    }
+    Some(news)
 }

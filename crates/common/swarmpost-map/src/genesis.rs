@@ -97,6 +97,21 @@ impl Genesis {
         }
     }
 
+    /// As [`Network::advance`], but only to a map of this network.
+    pub fn advance(
+        &self,
+        held: &mut std::sync::Arc<Network>,
+        update: &[u8],
+        is_welcome: impl FnOnce(&Network) -> bool,
+    ) -> Result<bool, UpdateError> {
+        let mut is_foreign = false;
+        let is_newer = Network::advance(held, update, |next| {
+            is_foreign = next.map.salt != self.salt;
+            !is_foreign && is_welcome(next)
+        })?;
+        if is_foreign { Err(UpdateError::Unsigned) } else { Ok(is_newer) }
+    }
+
     /// The first map and roster. Hosts with relays take each duty in turn, site by site, and no relay is in the map until it starts.
     pub fn first_version(&self) -> (Map, Roster) {
         let about = About { operator: Some(self.operator), ..About::default() };

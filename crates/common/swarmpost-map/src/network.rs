@@ -1,14 +1,21 @@
 //! One signed version of the whole network, and the updates that lead to it.
 
+mod sealing;
+
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, SigningKey, WallTime};
 
-use crate::changes::{AnnexChanges, Changes, MapPatch, RosterPatch};
-use crate::trust::{MAP_PURPOSE, Trust, digest, statement, with_tail};
+use self::sealing::Digests;
+use crate::changes::{self, AnnexChanges, AnnexUpdate, Changes, MapPatch, RosterPatch};
+use crate::news::LastNews;
+use crate::pages::NetworkPages;
+use crate::trust::{MAP_PURPOSE, Trust, statement};
 use crate::worker::{WorkerTail, WorkerUpdate};
 use crate::{
-    Endorsement, FORMAT, Handover, History, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError,
+    Endorsement, FORMAT, Handover, History, Invite, Map, News, NodeRole, Pass, Roster, Signers, UpdateError,
     decode_with_tail, encode_with_tail, released,
 };
 
@@ -28,9 +35,10 @@ pub struct Network {
     chain: Vec<(u64, Handover)>,
     /// The update of format 1 that this was read from. Its signatures hold for no other encoding.
     released: Option<Bytes>,
-    /// Hashes of the map and of all the rest. Neither covers the map's annex.
-    digests: ([u8; 32], [u8; 32]),
+    pages: NetworkPages,
+    digests: Digests,
     endorsements: Vec<Endorsement>,
+    news: LastNews,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,8 +64,10 @@ impl Network {
             first_signers,
             chain: Vec::new(),
             released: None,
-            digests: Default::default(),
+            pages: NetworkPages::default(),
+            digests: Digests::default(),
             endorsements: Vec::new(),
+            news: LastNews::default(),
         }
     }
 
@@ -134,11 +144,10 @@ impl Network {
             from: from_version,
             map: self.changes.map_patch(&self.map, from_version),
             handovers: self.chain_since(from_version).map(|(_, handover)| handover.clone()).collect(),
-            rest_digest: self.digests.1,
+            rest_digest: self.digests.rest,
             endorsements: self.endorsements.clone(),
         };
-        let whole_digest =
-            Some(with_tail(self.digests.1, &self.map.annex)).filter(|whole| *whole != self.digests.1);
+        let whole_digest = Some(self.digests.whole).filter(|whole| *whole != self.digests.rest);
         let tail = WorkerTail { annex: self.annex_changes.for_worker(&self.map, from_version), whole_digest };
         encode_with_tail(FORMAT, &update, &tail).into()
     }
@@ -170,14 +179,42 @@ impl Network {
             return Ok(next.filter(|_| may_follow).map(|next| self.with_released(&next, update)));
         }
         let Some(next) = self.patched(update)? else { return Ok(None) };
-        let handovers: Vec<_> = next.chain_since(0).map(|(_, link)| link.clone()).collect();
-        Trust::of(self.signers(), &self.map).verify(
-            &next.map,
-            &handovers,
-            &next.statement(),
-            &next.endorsements,
-        )?;
+        next.verify(&Trust::of(self.signers(), &self.map))?;
         Ok(Some(next))
+    }
+
+    /// As [`Network::updated`], but in place unless `held` is shared, so that the cost follows the change.
+    ///
+    /// It says whether `held` is now newer. That stays as it was after an error, and if `is_welcome` refuses the verified network.
+    pub fn advance(
+        held: &mut Arc<Self>,
+        update: &[u8],
+        is_welcome: impl FnOnce(&Self) -> bool,
+    ) -> Result<bool, UpdateError> {
+        // Only a network that has been hashed has pages to go back to.
+        let is_paged = held.version > 0 && !held.is_released() && update.first() != Some(&released::FORMAT);
+        let Some(network) = Arc::get_mut(held).filter(|_| is_paged) else {
+            let next = held.updated(update)?.filter(is_welcome);
+            return Ok(next.map(|next| *held = Arc::new(next)).is_some());
+        };
+        let Some(update) = network.decode_update(update)? else { return Ok(false) };
+        let (trust, before) = (Trust::of(network.signers(), &network.map), network.without_tables());
+        network.patch(update);
+        let outcome = network.verify(&trust).map(|()| is_welcome(network));
+        if outcome != Ok(true) {
+            *network = before.with_tables();
+        }
+        outcome
+    }
+
+    /// What differs from `version`, if that is the one that this was patched from, and the difference is known.
+    pub fn news_since(&self, version: u64) -> Option<&News> {
+        self.news.0.as_ref().filter(|news| news.since == version)
+    }
+
+    fn verify(&self, trust: &Trust) -> Result<(), UpdateError> {
+        let handovers: Vec<_> = self.chain_since(0).map(|(_, link)| link.clone()).collect();
+        trust.verify(&self.map, &handovers, &self.statement(), &self.endorsements).map(drop)
     }
 
     /// The version that `old` holds, unverified, with this one's first keys. `whole` is the update that nodes are given.
@@ -190,6 +227,15 @@ impl Network {
 
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
+        Ok(self.decode_update(update)?.map(|update| {
+            let mut next =
+                if update.0.from == 0 { Self::blank(self.first_signers.clone()) } else { self.clone() };
+            next.patch(update);
+            next
+        }))
+    }
+
+    fn decode_update(&self, update: &[u8]) -> Result<Option<(NodeUpdate, AnnexUpdate)>, UpdateError> {
         let (update, tail): (NodeUpdate, _) = decode_with_tail(FORMAT, update)?;
         if update.version <= self.version {
             return Ok(None);
@@ -197,16 +243,29 @@ impl Network {
         if update.from > self.version {
             return Err(UpdateError::Gap);
         }
-        let mut next = if update.from == 0 { Self::blank(self.first_signers.clone()) } else { self.clone() };
-        let known = next.version;
-        next.version = update.version;
-        update.map.apply(&mut next.map);
-        update.roster.apply(&mut next.roster);
-        next.changes.merge(update.changes, &next.map, &next.roster);
-        next.annex_changes.apply(tail, &mut next.map, &mut next.roster, update.from);
-        next.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > known));
-        (next.released, next.endorsements) = (None, update.endorsements);
-        Ok(Some(next.hashed()))
+        Ok(Some((update, tail)))
+    }
+
+    fn patch(&mut self, (update, tail): (NodeUpdate, AnnexUpdate)) {
+        if update.from == 0 {
+            *self = Self::blank(self.first_signers.clone());
+        }
+        let (known, links, was_released) = (self.version, self.chain.len(), self.is_released());
+        let news = changes::news((&update.map, &update.roster, &tail), (&self.map, &self.roster));
+        let Self { map, roster, pages, .. } = self;
+        self.changes.apply((update.map, update.roster, update.changes), (map, roster, pages));
+        self.annex_changes.apply(tail, (map, roster, pages), update.from);
+        self.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > known));
+        (self.version, self.released, self.endorsements) = (update.version, None, update.endorsements);
+        self.news.0 = news.filter(|_| known > 0 && !was_released).map(|news| News {
+            since: known,
+            is_lasting: news.is_lasting || self.chain.len() != links,
+            ..news
+        });
+        if was_released {
+            self.page();
+        }
+        self.hash();
     }
 
     /// Whether this has a later number in the same history, or the same, and yet cannot have come from `earlier`.
@@ -248,7 +307,10 @@ impl Network {
         let mut annex_changes = base.annex_changes.clone();
         annex_changes.record((&base.map, &base.roster), (&map, &roster), version);
         let chain = self.chain.iter().cloned().chain(handover.map(|handover| (version, handover))).collect();
-        Self { version, map, roster, changes, annex_changes, chain, ..blank }.hashed()
+        let mut next = Self { version, map, roster, changes, annex_changes, chain, ..blank };
+        next.page();
+        next.hash();
+        next
     }
 
     /// `key`'s signature on this version, if it is one of the signers.
@@ -268,13 +330,6 @@ impl Network {
     }
 
     fn statement(&self) -> [u8; 64] {
-        statement(self.digests.0, with_tail(self.digests.1, &self.map.annex))
-    }
-
-    fn hashed(mut self) -> Self {
-        let rest = digest(&(self.version, &self.roster, &self.changes, &self.chain));
-        let tail = (self.roster.annex.clone(), self.annex_changes.clone());
-        self.digests = (digest(&self.map), with_tail(rest, &tail));
-        self
+        statement(self.digests.map, self.digests.whole)
     }
 }

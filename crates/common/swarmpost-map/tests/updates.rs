@@ -5,10 +5,10 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
-use swarmpost_base::{NodeId, Random, SigningKey, SwarmId, WallTime, hpke::SealingKey};
+use swarmpost_base::{HostId, NodeId, Random, SigningKey, SwarmId, WallTime, hpke::SealingKey};
 use swarmpost_map::testing::{TestNetwork, node_record};
 use swarmpost_map::{
-    Handover, Map, Network, NodeRole, OnionKey, Pass, Roster, Signers, UpdateError, WorkerMap,
+    Handover, Map, Network, NodeRole, OnionKey, Pass, Roster, ShardPlan, Signers, UpdateError, WorkerMap,
 };
 
 fn worker_at(test: &TestNetwork, network: &Network) -> WorkerMap {
@@ -58,6 +58,53 @@ fn any_version_reaches_any_later_one_through_a_node_that_skipped_versions() {
             assert_eq!(old.updated(&guard.update_for_node(old.version)).unwrap().as_ref(), Some(&guard));
         }
     }
+}
+
+#[test]
+fn a_network_that_advances_in_place_is_the_signed_one_and_its_news_leaves_nothing_out() {
+    let mut random = Random::seed_from_u64(4);
+    let mut test = TestNetwork::new(70, 20, 5, 200);
+    let (mut held, mut told) = (Arc::new(Network::clone(&test.network)), 0);
+    for _ in 0..300 {
+        let old = test.network.clone();
+        for _ in 0..random.random_range(1..3) {
+            test.change(|map, roster| match random.random_range(0..12) {
+                0 => drop((map.shards.pop(), roster.shards.pop())),
+                1 => roster.shards[random.random_range(0..130)].history += 1,
+                2 => roster.set_site(HostId(random.random_range(1..170)), "north"),
+                3..6 => {
+                    roster.shards[random.random_range(0..130)].target[0] = NodeId(random.random_range(1..99))
+                }
+                _ => random_edit(map, roster, &mut random),
+            });
+        }
+        let update = test.network.update_for_node(old.version);
+        assert_eq!(Network::advance(&mut held, &update, |_| false), Ok(false));
+        let mut damaged = update.to_vec();
+        damaged[random.random_range(0..update.len())] ^= 1;
+        let mut tried = Arc::new(Network::clone(&held));
+        let is_taken = Network::advance(&mut tried, &damaged, |_| true) == Ok(true);
+        assert_eq!((&held, &tried), (&old, if is_taken { &test.network } else { &old }));
+
+        assert_eq!(Network::advance(&mut held, &update, |_| true), Ok(true));
+        assert_eq!(held, test.network);
+        let Some(news) = held.news_since(old.version) else { continue };
+        told += 1;
+        let mut expected = (old.map.clone(), old.roster.clone());
+        for place in news.shards.iter().map(|shard| shard.0 as usize) {
+            let (before, after) = (&mut expected.1.shards[place], &held.roster.shards[place]);
+            assert!(before.members().chain(after.members()).all(|member| news.members.contains(&member)));
+            *before = ShardPlan {
+                history: if news.is_lasting { after.history } else { before.history },
+                ..after.clone()
+            };
+            expected.0.shards[place] = held.map.shards[place];
+        }
+        assert_eq!((&expected.0.shards, &expected.1.shards), (&held.map.shards, &held.roster.shards));
+        assert!(news.has_other_hops || old.map.onion_keys.keys().eq(held.map.onion_keys.keys()));
+        assert!(news.is_lasting || (&expected.1, &old.map.relays) == (&held.roster, &held.map.relays));
+    }
+    assert!(told > 200, "{told}");
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::Moment;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_disk::Disk;
-use swarmpost_map::{Genesis, Map, Network, Roster, ShardPlan};
+use swarmpost_map::{Genesis, Map, Network, NodeRole, Roster, ShardPlan};
 use swarmpost_service::{Action, Disks, JobId};
 
 use crate::NEVER;
@@ -14,6 +14,9 @@ use crate::NEVER;
 pub const FILE: &str = "map";
 /// A large map is half a megabyte, and changes every second while shards move.
 const WRITE_GAP: Duration = Duration::from_secs(2);
+/// Moves that a node has no part in wait this much longer for each node of the fleet, so that writing costs the same in any.
+/// A node that restarts meanwhile has them again from its peers.
+const SLACK_PER_NODE: Duration = Duration::from_millis(15);
 
 /// Two copies. The data folder has the newest. The spare, beside the keys, outlives a wiped data folder, and is written
 /// whenever anything changes but where shards are and the onion keys, which the nodes report again.
@@ -25,6 +28,8 @@ pub(crate) struct Cache {
     /// The last version that this process has written.
     pub stored: u64,
     next_write: Moment,
+    /// How long after `next_write` all that is unwritten may wait.
+    slack: Duration,
     failing: bool,
 }
 
@@ -40,14 +45,25 @@ impl Cache {
             writing: None,
             stored: 0,
             next_write: Moment::default(),
+            slack: Duration::ZERO,
             failing: false,
         };
         (cache, main.into_iter().chain(spare).max_by_key(|network| network.version).unwrap_or(blank))
     }
 
-    pub fn note_change(&mut self, old: &Network, new: &Network) {
+    /// `network` has taken the place of version `former`.
+    pub fn note_change(&mut self, former: u64, network: &Network, me: Option<NodeId>) {
+        let (news, nodes) =
+            (network.news_since(former).filter(|news| !news.is_lasting), &network.roster.nodes);
+        let is_bystander = |me: NodeId| {
+            news.is_some_and(|news| !news.members.contains(&me))
+                && nodes.get(&me).is_some_and(|record| record.role != NodeRole::Directory)
+        };
+        let slack =
+            if me.is_some_and(is_bystander) { SLACK_PER_NODE * nodes.len() as u32 } else { Duration::ZERO };
+        self.slack = if self.main_is_stale { self.slack.min(slack) } else { slack };
         self.main_is_stale = true;
-        if outdates(new, old) {
+        if news.is_none() {
             self.spare_is_stale = true;
             self.next_write = Moment::default();
         }
@@ -65,7 +81,7 @@ impl Cache {
             }
             self.main_is_stale = true;
             self.spare_is_stale |= with_spare;
-            self.next_write = now + WRITE_GAP;
+            (self.next_write, self.slack) = (now + WRITE_GAP, Duration::ZERO);
         } else {
             self.stored = version;
         }
@@ -83,8 +99,8 @@ impl Cache {
         if self.writing.is_some() || !self.main_is_stale {
             return NEVER;
         }
-        if now < self.next_write {
-            return self.next_write;
+        if now < self.next_write + self.slack {
+            return self.next_write + self.slack;
         }
         let (network, disks, with_spare) = (network.clone(), disks.clone(), self.spare_is_stale);
         let version = network.version;
@@ -93,6 +109,8 @@ impl Cache {
             *last_job,
             Box::new(move || {
                 let bytes = network.update_for_node(0);
+                // While it is shared, a new version has to copy it.
+                drop(network);
                 let spare = if with_spare { disks.keys.replace(FILE, &bytes) } else { Ok(()) };
                 disks.data.replace(FILE, &bytes).and(spare).map(|()| Bytes::new())
             }),

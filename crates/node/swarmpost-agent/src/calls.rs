@@ -89,7 +89,7 @@ impl<R: Role> Agent<R> {
         }
         if is_new {
             tracing::info!("taking new addresses from the operator");
-            self.network_is_new = true;
+            (self.network_is_new, self.adopted) = (true, 0);
             self.adopt_network(now, out);
             self.gossip.connected().for_each(|peer| self.pass_addresses_on(peer, out));
         }

@@ -58,6 +58,8 @@ pub struct Agent<R> {
     network: Arc<Network>,
     /// Whether the driver and the role have yet to hear of `network`.
     network_is_new: bool,
+    /// The version that `peers` and the like were made from, or 0 to make them afresh.
+    adopted: u64,
     me: Option<NodeId>,
     /// Kept here, because a retired node winds down after it has left the roster.
     my_role: Option<NodeRole>,
@@ -121,6 +123,7 @@ impl<R: Role> Agent<R> {
             random,
             last_job: JobId(0),
             network_is_new: network.version > 0,
+            adopted: 0,
             network: Arc::new(network),
             me: None,
             my_role: None,
@@ -329,21 +332,22 @@ impl<R: Role> Agent<R> {
         from_directory: bool,
         out: &mut Vec<Action>,
     ) -> Result<(), UpdateError> {
-        match self.genesis.updated(&self.network, update)? {
-            Some(network) if !from_directory && self.progress.has_outlived(&self.network, &network) => {
-                tracing::debug!(
-                    version = network.version,
-                    "ignoring a map from a future that a restore gave up"
-                );
-            }
-            Some(network) => {
-                self.cache.note_change(&self.network, &network);
-                self.network = Arc::new(network);
-                self.network_is_new = true;
-                self.set_directory_has_map(from_directory);
-                self.adopt_network(now, out);
-            }
-            None => self.set_directory_has_map(self.directory_has_map || from_directory),
+        let former = self.network.version;
+        let held = (!from_directory && !self.progress.is_empty()).then(|| self.network.clone());
+        let mut is_outlived = false;
+        let is_newer = self.genesis.advance(&mut self.network, update, |next| {
+            is_outlived = held.is_some_and(|held| self.progress.has_outlived(&held, next));
+            !is_outlived
+        })?;
+        if is_newer {
+            self.cache.note_change(former, &self.network, self.me);
+            self.network_is_new = true;
+            self.set_directory_has_map(from_directory);
+            self.adopt_network(now, out);
+        } else if is_outlived {
+            tracing::debug!("ignoring a map from a future that a restore gave up");
+        } else {
+            self.set_directory_has_map(self.directory_has_map || from_directory);
         }
         Ok(())
     }
@@ -357,11 +361,29 @@ impl<R: Role> Agent<R> {
         if !std::mem::take(&mut self.network_is_new) {
             return;
         }
+        let former = std::mem::replace(&mut self.adopted, self.network.version);
+        let is_as_it_was = |me: NodeId| {
+            let news = self.network.news_since(former);
+            news.is_some_and(|news| !news.is_lasting && !news.has_other_hops && !news.members.contains(&me))
+        };
+        if self.me.is_some_and(is_as_it_was) {
+            self.liaison.stir(now.moment);
+        } else if !self.find_place(now, out) {
+            self.adopted = 0;
+            return;
+        }
+        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
+        self.pass_confirmation_on();
+        self.start_role_if_due(now, out);
+    }
+
+    /// Works out who this node is and whom it talks to. It says whether the node is on the roster.
+    fn find_place(&mut self, now: Now, out: &mut Vec<Action>) -> bool {
         let Some(me) = self.network.node_with(self.key) else {
             if self.me.is_some() {
                 self.leave(now, Exit::Retired, out);
             }
-            return;
+            return false;
         };
         if self.me.is_some_and(|former| former != me) {
             self.end_former_role(me, out);
@@ -375,9 +397,7 @@ impl<R: Role> Agent<R> {
         }
         self.liaison.learn(now.moment, &self.network, &self.addresses);
         self.soundings.learn(now.moment, &self.network, me);
-        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
-        self.pass_confirmation_on();
-        self.start_role_if_due(now, out);
+        true
     }
 
     /// A network that was restored gives numbers out again. A role votes under its number and writes it into its logs, so

@@ -81,6 +81,10 @@ impl ProgressRecord {
         later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.known.shards.is_empty()
+    }
+
     /// All of it, for another directory node.
     pub fn all(&self) -> Vec<Control> {
         self.frames(self.known.clone())

@@ -405,8 +405,8 @@ impl Role for Member {
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {
-        self.told_lost.clear();
-        placement::announce(cx, &mut self.shards.replicas);
+        let was_told_lost = !std::mem::take(&mut self.told_lost).is_empty();
+        placement::announce(cx, &mut self.shards.replicas, was_told_lost);
         self.shards.network_changed(cx);
     }
 

@@ -6,15 +6,26 @@ use swarmpost_replica::{Plan, Replicas};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Refusal;
 
-/// Tells the replicas where each shard should be.
-pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
+/// Tells the replicas where each shard should be. Whoever was lost only by hearsay no longer is.
+pub fn announce(cx: &Context<'_>, replicas: &mut Replicas, was_told_lost: bool) {
     let (map, roster) = (&cx.network.map, &cx.network.roster);
-    name_the_lost(cx, replicas, &[]);
+    let news = cx.network.news_since(replicas.plan_version());
     replicas.set_plan_version(cx.network.version);
-    replicas.set_hosts(roster.with_role(NodeRole::Storage).map(|(id, node)| (id, node.host.0)).collect());
-    replicas.set_sites(roster.nodes.keys().filter_map(|&id| Some((id, roster.site(id)?.0))).collect());
+    if news.is_none_or(|news| news.is_lasting) {
+        replicas.set_hosts(roster.with_role(NodeRole::Storage).map(|(id, node)| (id, node.host.0)).collect());
+        replicas.set_sites(roster.nodes.keys().filter_map(|&id| Some((id, roster.site(id)?.0))).collect());
+    }
+    if was_told_lost || news.is_none_or(|news| news.is_lasting) {
+        name_the_lost(cx, replicas, &[]);
+    }
     replicas.set_copy_pace(cx.network.copy_pace(cx.me));
-    for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
+    let shards = news.map_or_else(
+        || (0..roster.shards.len() as u32).map(ShardId).collect(),
+        |news| Vec::from_iter(news.shards.iter().copied()),
+    );
+    for shard in shards {
+        let place = shard.0 as usize;
+        let Some((plan, placement)) = roster.shards.get(place).zip(map.shards.get(place)) else { continue };
         let plan = Plan {
             reserves: Vec::new(),
             target: plan.target.clone(),

@@ -302,6 +302,11 @@ impl Replicas {
         self.node.plan_version = version;
     }
 
+    /// What [`Replicas::set_plan_version`] last said, or 0.
+    pub fn plan_version(&self) -> u64 {
+        self.node.plan_version
+    }
+
     /// Says whether the directory has yet to show that it has the plans. Until then no copy gives way to a history that they name.
     pub fn set_plans_secondhand(&mut self, are_secondhand: bool) {
         self.node.are_plans_secondhand = are_secondhand;
