@@ -36,6 +36,8 @@ pub enum Outcome {
 }
 
 pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
+    // The guard may say anything.
+    let strain = Strain { shared_rtt: strain.shared_rtt.map(|rtt| rtt.min(HANDSHAKE_WAIT)), ..strain };
     let start = Instant::now();
     let connecting =
         timeout(strain.shared_rtt.unwrap_or(HANDSHAKE_WAIT), dial.sockets.connect_for_trial(guard.address));
@@ -60,7 +62,8 @@ pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
     {
         return Outcome::Won;
     }
-    let rtt = rtt.max(handshake / 2);
+    // The first packet may have been sent twice, or answered nearby.
+    let rtt = rtt.clamp(handshake / 2, handshake);
     let bytes = if is_policed { strain.rate.saturating_mul(2) } else { strain.rate / 2 };
     let bytes = bytes.clamp(FILLER_BYTES_MIN, FILLER_BYTES_MAX);
     let (up_bytes, down_bytes) = if strain.is_upload { (bytes, 1) } else { (0, bytes) };

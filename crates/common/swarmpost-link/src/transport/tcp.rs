@@ -25,6 +25,7 @@ pub struct TcpMux<S> {
     began: Instant,
     writing: Bytes,
     timer: Pin<Box<Sleep>>,
+    pub(super) on_welcome: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
@@ -36,6 +37,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             began: Instant::now(),
             writing: Bytes::new(),
             timer: Box::pin(sleep(KEEP_ALIVE_GAP)),
+            on_welcome: None,
         }
     }
 
@@ -89,6 +91,10 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
 
     fn rtt(&self) -> Duration {
         self.slices.rtt()
+    }
+
+    fn welcome(&mut self) {
+        self.on_welcome.take().into_iter().for_each(|act| act());
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::{Chain, Connection, FILLER_BYTES_MAX, Joined, MARK, Opening, SPARES_MAX, Token};
 use crate::transport::{End, TcpMux, Wire};
-use crate::{frame, lock, violation};
+use crate::{frame, lock};
 
 const OPENING_BYTES_MAX: usize = 64;
 
@@ -18,7 +18,7 @@ const OPENING_BYTES_MAX: usize = 64;
 #[derive(Clone, Default)]
 pub struct Chains(Arc<Mutex<HashMap<Token, mpsc::Sender<Joined>>>>);
 
-/// Lets connections join one chain, until it is dropped.
+/// Connections may join one chain until this is dropped.
 pub(super) struct Listing(Chains, Token);
 
 impl Drop for Listing {
@@ -41,11 +41,15 @@ impl Chains {
         match frame::read(&mut stream, OPENING_BYTES_MAX).await? {
             Opening::Begin { token, rtt } => {
                 let (joiners, joins) = mpsc::channel(SPARES_MAX);
-                if lock(&self.0).insert(token, joiners).is_some() {
-                    return Err(violation("a token is used twice"));
-                }
-                let chain = Chain::at_guard(Box::new(stream), rtt, joins, Listing(self.clone(), token));
-                return Ok(Some(Wire::new(TcpMux::new(chain, End::Guard, Duration::ZERO))));
+                let (chains, listing) = (self.clone(), Listing(self.clone(), token));
+                let mut mux = TcpMux::new(
+                    Chain::at_guard(Box::new(stream), rtt, joins, listing),
+                    End::Guard,
+                    Duration::ZERO,
+                );
+                // A stranger must not tie up handles.
+                mux.on_welcome = Some(Box::new(move || drop(lock(&chains.0).insert(token, joiners))));
+                return Ok(Some(Wire::new(mux)));
             }
             Opening::Join { token, number } => {
                 let handle = handles.clone().try_acquire_owned().map_err(io::Error::other)?;

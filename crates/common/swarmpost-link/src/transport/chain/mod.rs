@@ -5,6 +5,8 @@
 //! again. An onion of any size crosses in pieces that fit. If a connection fails all the same, so does the link.
 
 mod guard;
+#[cfg(test)]
+mod tests;
 mod window;
 mod worker;
 
@@ -34,8 +36,8 @@ use crate::violation;
 const MARK: u8 = 0;
 /// The most that anyone can have a guard send or read, to time TCP.
 pub(crate) const FILLER_BYTES_MAX: u32 = 32 * 1024;
-/// Connections that a guard holds for one link, beyond the one that it writes to or reads.
-const SPARES_MAX: usize = 8;
+/// Connections that one link holds beyond its oldest. One direction may run a whole window ahead of the other.
+const SPARES_MAX: usize = 32;
 const DATA_BYTES_MAX: usize = 2 * TCP_BATCH_BYTES;
 /// What a write adds to a flow: TLS's header, a packet's, and an acknowledgment.
 const WRITE_BYTES: u64 = 130;
