@@ -48,3 +48,18 @@ While a group awaits its admins after a loss, no note is written. Posts wait for
 So an admin's device replaces such a record when it first connects. An altered program can keep any key that it makes itself.
 
 **Tests.** `standing::posts_to_a_large_group_wait_…` and `leave_note::tests::a_leaver_who_cannot_change_the_key_…`.
+
+## Ending the wait: three designs, by arithmetic only
+One leave holds a large group while every admin is away, which is bad where somebody leaves daily. None of these is built.
+
+| design | for each member | a removal from 20,000 | note | fault |
+|---|---|---|---|---|
+| Labels from a tree of hashes, under the tree's keys at levels 0, 1, 3 and 6 | 60 B | 276 B more, past the tests' 1,600 | 100 B | A member who is added again at another leaf has seen its label. A full group needs 20 MiB |
+| The same under keys that never change | 74 B | the same as now | 100 B | That too, and joining passes the tests' 400 kB |
+| **A threshold PRF, two of n.** Each member has the point, at their address, of a line that only admins know. The leaver gives their share of its value for this record, with a proof | 37 B | the same as now | 200 B | It needs a verifiable PRF (RFC 9497). The `voprf` crate brings a second curve library |
+
+The third is the one to build. Every other member has two shares and the leaver one, no leaf is named, and the proof stops a leaver from giving members different keys.
+
+Two costs come with any of them. A leaver's copy together with any former member's has the new key, until an admin connects; the wait has no such gap.
+And 0.4.0 passes over a note that it does not know, so it would count the later posts as unreadable and lose them. The note must be a new type of extra, which that release finds unsigned, and so stops at.
+Its members and admins then read nothing until an admin of this release connects.

@@ -40,3 +40,27 @@ Each cost is deliberate, and in the changelog.
 - The audit's stories no longer check where a message that a loss may have taken stands among other authors' mail. Two devices can now differ on that.
 - `links/tcp_without_bbr_crawls` is unchanged, but a warning in the log satisfies it. A relay without BBR is no faster.
 - The other ceilings of the [tests that judged luck](limits-and-luck.md) are higher for a single run. 0.4.0 breaks the old ones on other seeds, and the means now have limits.
+
+## A later reading: groups, devices, nodes and retries
+
+Each change was read against its diff, by a model that had not made it.
+
+| change | verdict |
+|---|---|
+| The stories excuse an abandoned post as they do a cancelled one | **Weaker, and mended.** It may have been stored, and had left the check that no removed person can open it. It stays there now |
+| The stories count a demotion in an announcement group as having been out | As strict: the protocol holds such posts |
+| Two tests of undeclared restores have the admins vouch | The same verdicts. One also asserts the hold |
+| `open_k40_…` and `three_of_200_…` | The second is covered. The first asked for a new key with no admin in a large group; that is still not built, and no test now says so |
+| `open_k36_…` | Weaker than the wish, which no reader can meet. A script checks that the reader is told |
+| The merges' fixed seed | As many cases in a run, but no new ones |
+| A page that waited is judged by the reply that brought it | Right. One that was kept ahead takes the last held page's reply, only for that mailbox and step |
+| `old_posts_counted_for_newcomer`; the two scripts on contacts; `account.rs` | Set-up only; the same as before they were loosened; more seeds, and a guard against passing idly |
+| The trial of a large file | Stricter: six cases for three, and none is delivered untried |
+| Damage that blocks a refill | Stricter: both halves of the promise have a test |
+| Later disks, with 32 jumps kept | As in 0.4.0. No story now runs a log past the shipped 256, and the unit test names that number itself |
+| `open_k20_…tombstone` and `open_k15_…` | Both were expected to fail, so nothing that passed is lost. Their successors hold the safe behaviour |
+| A guard's `Busy` lie | As strict: an exact outcome, in which nothing that was called refused is stored |
+| `floods` | Stricter: the same 1 MB, with no expected failure and no allowance |
+| The relay's bench waits 4 s | Set-up only |
+| The engine's retries | The old test went with its mechanism. The new one bounds a crowd's tries |
+| `each_of_thousands_of_full_mailboxes_…` | New, and bounds only time: its spending has no limit at all |

@@ -35,6 +35,8 @@ until it has seen that thing whole again. Any other is news, and holds posts in 
 | The admin's device answers unasked | It cannot know what their other devices did |
 | **Each request has a token, and `group vouch` answers those that have come** | Chosen. An admin is asked again for each latecomer, until the operator runs `new-history` |
 
+Each way has a test: in `undeclared` for a backup with a declared loss and an era that comes back, and in the mail crate's `lost` for the other two, since a simulated shard always has a key.
+
 **Wrong guess.** A record that goes back always means a loss. A disputed one also gives way to the real admin's, and that held posts for nothing.
 New seeds also found two devices that were held and asked nobody: they were out when their proof went unanswered, and were added again. Any held group now asks.
 

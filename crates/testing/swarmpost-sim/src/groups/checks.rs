@@ -155,7 +155,7 @@ impl Story {
             .into_iter()
             .filter_map(|device| Some((device, is_member(device)?.may_post)))
             .collect();
-        for post in &self.posts {
+        for post in self.posts.iter().filter(|post| !post.is_abandoned) {
             let state = self.world.look(post.device, |tx| tx.entry(post.row)).state;
             if state != State::Saved {
                 if members.contains(&(post.device, true)) && !self.awaits_absent_admin(post.device)

@@ -82,12 +82,10 @@ impl Story {
                     }
                     self.posts.retain_mut(|post| {
                         post.is_refused &= post.device != device || !is_confirmed;
-                        // One whose attempt had no answer is abandoned instead.
-                        !matches!(
-                            self.world.look(post.device, |tx| tx.entry(post.row)).state,
-                            State::Cancelled | State::Abandoned
-                        ) || post.device != device
-                            || is_confirmed
+                        let state = self.world.look(post.device, |tx| tx.entry(post.row)).state;
+                        let is_given_up = post.device == device && !is_confirmed;
+                        post.is_abandoned |= is_given_up && state == State::Abandoned;
+                        !(is_given_up && state == State::Cancelled)
                     });
                 }
                 is_answered = true;

@@ -57,6 +57,8 @@ pub(super) struct Post {
     pub is_copied: bool,
     /// Whether it was unsent at a calm when its device could not post.
     pub is_refused: bool,
+    /// Whether its author gave it up after an attempt with no answer. It may be stored all the same.
+    pub is_abandoned: bool,
 }
 
 pub(super) struct Story {
@@ -327,6 +329,7 @@ impl Story {
             behind,
             is_copied: false,
             is_refused: false,
+            is_abandoned: false,
         });
     }
 

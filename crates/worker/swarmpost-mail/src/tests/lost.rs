@@ -1,6 +1,7 @@
-//! The order in which lost mail goes again.
+//! The order in which lost mail goes again, and the posts that it holds.
 
-use swarmpost_map::EpochName;
+use swarmpost_group::{Charter, MembershipId};
+use swarmpost_map::{Epoch, EpochName, Epochs, Kept, LossKind, ServedTime};
 use swarmpost_wire::custody::Stub;
 
 use super::urgent::long_text;
@@ -34,6 +35,17 @@ impl Device {
                 more => saved.extend(more),
             }
         }
+    }
+
+    fn hear_of_group(&self) {
+        let invite =
+            (0u8, Charter::new(&peer(), [3; 16]), "team", MembershipId { joined: 1, leaf: 1 }, None::<()>);
+        let notice = swarmpost_base::codec::encode_versioned(2, &invite);
+        self.with(|tx| crate::social::testing::hear_notice(tx, peer().address(), &notice));
+    }
+
+    fn holds_posts(&self) -> bool {
+        self.with(|tx| tx.conversations()).into_iter().find_map(|one| one.group).unwrap().awaits_admins
     }
 
     fn find_nothing(&self) {
@@ -95,4 +107,30 @@ fn a_queued_repeat_of_a_lost_text_moves_up_to_its_place() {
         device.lose(&[one, two]);
         assert_eq!(device.heal(), [one, two, new]);
     }
+}
+
+#[test]
+fn a_group_that_is_first_heard_of_after_an_unproved_loss_is_held() {
+    for is_lost in [false, true] {
+        let device = Device::new();
+        device.queue(Message::text("1"));
+        device.lose(&device.send_all()[..usize::from(is_lost)]);
+        device.hear_of_group();
+        assert_eq!(device.holds_posts(), is_lost);
+    }
+}
+
+#[test]
+fn a_loss_that_the_shard_lists_does_not_explain_lost_mail_to_a_group_that_has_not_had_it() {
+    let (device, map, mut epochs) =
+        (Device::new(), TestNetwork::new(4, 1, 5, 1).network.map.clone(), Epochs::default());
+    let (name, kept, loss) = (EpochName([1; 4]), Kept::new(1, None), Some(LossKind::Proven));
+    epochs.begin(Epoch { name, kept, began: ServedTime(1), loss }, std::time::Duration::from_hours(24));
+    let mut stub = Stub::default();
+    stub.saved.epoch = EpochName([7; 4]);
+    assert!(epochs.has_lost(stub.saved) && !epochs.is_news_of_loss(stub.saved));
+    device.hear_of_group();
+    assert!(!device.holds_posts());
+    device.with(|tx| tx.groups().hear_of_lost_mail(&map, swarmpost_base::ShardId(0), &epochs, &[stub]));
+    assert!(device.holds_posts());
 }
