@@ -59,6 +59,10 @@ add(bound, "app/wasm");
 files.set("app/wasm/rtc.js", readFileSync(join(import.meta.dirname, "../swarmpost-carriers/js/rtc.js")));
 take("secret.js");
 put("shell.js", 'export { shell } from "./app/shell.js";\n');
+for (const path of [...files.keys()].filter((path) => path.endsWith(".js"))) {
+  // Only comments that have their lines to themselves, which needs no parser.
+  put(path, take(path).replace(/^ *(\/\/.*|\/\*\*((?!\*\/)[^])*\*\/)\n/gm, ""));
+}
 const [head, body] = take("app/screens.html").split("<!-- The body -->");
 const preloads = [...imports("main.js")].map((path) => `<link rel="modulepreload" href="${path}" />\n`).join("");
 put(

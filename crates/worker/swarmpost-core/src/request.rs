@@ -98,7 +98,30 @@ fn bad_call(ciborium::value::Error::Custom(why): ciborium::value::Error) -> Erro
 /// A request's name, and how to carry it out when it is encoded.
 pub(crate) type Named = (&'static str, Kind, fn(&mut Core, &Context, &Value) -> Result<Value>);
 
+/// Whether a request can be made by name. The web app's build lists those that its page makes, so that its first load
+/// has no code for the others.
+const fn is_listed(name: &str) -> bool {
+    let Some(list) = option_env!("SWARMPOST_REQUESTS") else { return true };
+    let mut rest = list.as_bytes();
+    while let Some((start, _)) = rest.split_at_checked(name.len() + 2) {
+        if let [b'"', quoted @ .., b'"'] = start
+            && quoted.eq_ignore_ascii_case(name.as_bytes())
+        {
+            return true;
+        }
+        rest = rest.split_at(1).1;
+    }
+    false
+}
+
+fn left_out(_: &mut Core, _: &Context, _: &Value) -> Result<Value> {
+    Err(Error::BadCall("this build leaves it out".into()))
+}
+
 pub(crate) const fn named<R: Request>() -> Named {
+    if !is_listed(R::NAME) {
+        return (R::NAME, R::KIND, left_out);
+    }
     (R::NAME, R::KIND, |core, context, with| encode(&decode::<R>(with)?.carry_out(core, context)?))
 }
 

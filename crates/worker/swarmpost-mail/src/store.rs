@@ -97,16 +97,25 @@ impl Store {
         if store.own_version() == before && !store.read(WallTime(0), is_upgraded)? {
             store.read(WallTime(0), |tx| tx.check_integrity())?;
         }
-        if store.read(WallTime(0), |tx| tx.setting(DERIVED))?.is_none() {
-            store.write(WallTime(0), |tx| tx.derive())?;
-        }
-        if !store.read(WallTime(0), |tx| tx.groups().has_decisions())? {
-            store.write(WallTime(0), |tx| tx.groups().adopt_leaves())?;
-        }
-        if !store.read(WallTime(0), |tx| tx.groups().has_account())? {
-            store.write(WallTime(0), |tx| tx.groups().adopt_account())?;
+        // No browser has an earlier release's store, and the web app's first load is spared the code.
+        if !cfg!(target_family = "wasm") {
+            store.adopt_earlier_releases()?;
         }
         Ok(store)
+    }
+
+    /// What a store from before 0.5.0 needs beyond its tables' migrations.
+    fn adopt_earlier_releases(&self) -> Result<()> {
+        if self.read(WallTime(0), |tx| tx.setting(DERIVED))?.is_none() {
+            self.write(WallTime(0), |tx| tx.derive())?;
+        }
+        if !self.read(WallTime(0), |tx| tx.groups().has_decisions())? {
+            self.write(WallTime(0), |tx| tx.groups().adopt_leaves())?;
+        }
+        if !self.read(WallTime(0), |tx| tx.groups().has_account())? {
+            self.write(WallTime(0), |tx| tx.groups().adopt_account())?;
+        }
+        Ok(())
     }
 
     /// A store in an empty database, for [`Tx::create`] or [`Tx::salvage`] to fill.

@@ -126,6 +126,7 @@ async function away(isApp, link) {
  */
 async function timeCatchUp(name, { come, end }) {
   const { page, began } = await come();
+  await page.locator("nav li").waitFor();
   /** @type {Record<string, number>} */
   const marks = {};
   for (; !marks[lastMark]; await setTimeout(marks.newest ? 1000 : 100)) {
@@ -133,8 +134,8 @@ async function timeCatchUp(name, { come, end }) {
     const stretch = { conversation: keyBytes(conversations[0].key), at: null, before: 50, from: 0, text_bytes: 9 };
     const newest = marks.newest ? [] : await askCore(page, "Thread", stretch);
     const seconds = Math.round((Date.now() - began) / 100) / 10;
-    if (newest.filter((/** @type {{text: string}} */ { text }) => parseInt(text) >= 2450).length === 50)
-      marks.newest = seconds;
+    // They come newest first.
+    if (newest.length === 50) marks.newest = seconds;
     if (marks.newest && progress.messages_left === 0 && !marks.overview) {
       marks.overview = seconds;
       console.log(name, JSON.stringify(marks));

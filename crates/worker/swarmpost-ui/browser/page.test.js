@@ -413,7 +413,9 @@ test("mail that expired unread is counted", async () => {
     if (fetched(worker).length > 0) continue;
     const other = await browser.newPage();
     await other.goto(await world.serve(worker.home));
-    return other.getByText("1 message expired").waitFor();
+    await other.getByText("1 message expired").waitFor();
+    await other.getByRole("button", { name: "Dismiss" }).click();
+    return other.getByText("1 message expired").waitFor({ state: "hidden" });
   }
   assert.fail("nothing expired");
 });

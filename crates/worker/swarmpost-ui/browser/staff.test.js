@@ -69,7 +69,7 @@ test("the phrase signs out a thief who was first", async (context) => {
   await page.getByText("Another device has signed this one out").waitFor();
   await button("Me").click();
   await button("Sign out other devices").click();
-  await page.getByLabel("Recovery phrase").fill(phrase);
+  await page.getByRole("textbox", { name: "Recovery phrase" }).fill(phrase);
   await button("Sign them out").click();
   await page.getByText("Your other devices are signed out.").waitFor();
   await screenshot("signed-out");

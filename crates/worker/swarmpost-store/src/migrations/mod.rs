@@ -90,7 +90,9 @@ pub(crate) fn all() -> impl DoubleEndedIterator<Item = Migration> {
         to: Layout { steps: &STEPS[..=at], ..CURRENT },
         convert: step.convert,
     });
-    MIGRATIONS.into_iter().chain([begun]).chain(steps)
+    // No browser has a store from before version 7, and the web app's first load is spared the code.
+    let earlier = if cfg!(target_family = "wasm") { Vec::new() } else { MIGRATIONS.into() };
+    earlier.into_iter().chain([begun]).chain(steps)
 }
 
 impl Database {

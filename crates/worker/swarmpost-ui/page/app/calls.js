@@ -73,16 +73,21 @@ export class Thread {
 /**
  * Answers a `Thread`'s calls.
  * @param {Record<string, (...args: any[]) => unknown>} methods
- * @param {Promise<unknown>} ready Calls wait for it, and keep their order.
+ * @param {Promise<unknown>} ready Calls wait for it, and keep their order. If it fails, the thread is ended.
  */
 export function answer(methods, ready) {
-  ready.catch(() => {});
+  let isBroken = false;
+  ready.catch(() => (isBroken = true));
   self.onmessage = async ({ data: { id, method, args } }) => {
     try {
       await ready;
       self.postMessage({ id, value: await methods[method](...args) });
     } catch (error) {
-      self.postMessage({ id, error: error instanceof Error ? error.message : String(error), isFatal: isPanic(error) });
+      self.postMessage({
+        id,
+        error: error instanceof Error ? error.message : String(error),
+        isFatal: isBroken || isPanic(error),
+      });
     }
   };
 }
