@@ -56,6 +56,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [One state for a worker's devices](account-state.md)
 - [Enrolling an organisation](enrolment.md)
 - [Signing devices out, and revoking a mailbox](signing-out.md)
+- [Disappearing messages, and wiping](disappearing.md)
 - [Blocks that a worker's devices share](shared-blocks.md)
 - [A change that waited assumes nothing](intents.md)
 - [Checking a post's author](authors.md)

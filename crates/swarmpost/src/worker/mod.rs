@@ -17,6 +17,7 @@ mod people_file;
 mod printer;
 mod repair;
 mod secrets;
+mod seizure;
 mod send;
 mod session;
 mod staff;
@@ -92,6 +93,10 @@ pub enum Command {
     TcpOnly { mode: Switch },
     /// Delete a message, its file or a conversation from this device
     Delete(disk::Delete),
+    /// Show or set the time after which a conversation's messages disappear
+    Timer(seizure::Timer),
+    /// Destroy this device's key and mail
+    Wipe(seizure::Wipe),
     /// Show or set how much room received files may take
     DiskBudget(disk::Budget),
     /// Delete from the swarm what this device has fetched, to free your quota
@@ -175,6 +180,8 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::TcpOnly { mode } => link::tcp_only(session, mode == Switch::On),
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),
         Command::Delete(delete) => disk::delete(session, delete),
+        Command::Timer(given) => seizure::timer(session, given),
+        Command::Wipe(given) => seizure::wipe(session, given),
         Command::DiskBudget(budget) => disk::budget(session, budget),
         Command::Drop { unopened, patience } => {
             if unopened {

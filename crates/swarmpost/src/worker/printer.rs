@@ -245,6 +245,8 @@ impl Writer {
     /// Writes the message's file out too.
     fn render(&self, line: &Line, mark: Mark, token: Token) -> anyhow::Result<String> {
         let path = match &line.file {
+            // A copy in the home would outlast it.
+            _ if line.disappears_after.is_some() && self.downloads.is_none() => None,
             Some(file) if mark.is_whole() && file.state == FileState::Here && self.folder().is_some() => {
                 self.write_file(line.row, &file.name)?.map(|path| path.to_string_lossy().into_owned())
             }

@@ -23,6 +23,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());
         heading += &format!("you to {}  ({})", to.map_or("a group", String::as_str), state(line));
     }
+    heading.extend(line.disappears_after.map(|seconds| format!("  (disappears after {})", period(seconds))));
     heading += if line.urgent { "  URGENT" } else { "" };
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {
@@ -44,6 +45,13 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     });
     heading.extend(line.text.lines().map(|text| format!("\n    {text}")).chain(file));
     heading
+}
+
+/// In the largest unit that is exact.
+pub fn period(seconds: u32) -> String {
+    let mut units = [(86_400, "day"), (3600, "hour"), (60, "minute")].into_iter();
+    let (size, unit) = units.find(|(size, _)| seconds.is_multiple_of(*size)).unwrap_or((1, "second"));
+    count(u64::from(seconds / size), unit)
 }
 
 pub fn state(line: &Line) -> String {

@@ -195,6 +195,12 @@ impl Running {
             .collect()
     }
 
+    /// Waits for it to end by itself, and returns its exit code.
+    pub fn end(mut self) -> Option<i32> {
+        eventually(|| self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap().code()
+    }
+
     pub fn next_line(&self) -> Value {
         serde_json::from_str(&self.lines.recv_timeout(PATIENCE).unwrap()).unwrap()
     }

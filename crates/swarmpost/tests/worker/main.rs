@@ -24,6 +24,7 @@ mod printing;
 mod remembering;
 mod resuming;
 mod routes;
+mod seizure;
 mod sharing;
 mod staff;
 mod telling;

@@ -27,7 +27,9 @@ impl Office {
         let workers =
             std::array::from_fn(|place| office.join(&format!("E{}", place + 1), &place.to_string()));
         office.registrar.ok(&["sync"]);
-        workers.iter().for_each(|worker| _ = worker.ok(&["sync"]));
+        for ran in workers.iter().map(|worker| worker.run(&["sync"])) {
+            assert!(ran.code == 0 && !ran.stderr.contains("all-staff: registrar added"), "{ran:?}");
+        }
         (office, workers)
     }
 

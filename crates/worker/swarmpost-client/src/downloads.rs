@@ -173,7 +173,7 @@ fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 /// Removing alone would leave the contents in free blocks. A file that has another name too, or is read-only, is spared.
-fn erase(path: &Path) -> io::Result<()> {
+pub(crate) fn erase(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path);
     let file = file.ok().filter(|file| swarmpost_system::names_of(file).is_ok_and(|names| names == 1));
     fs::remove_file(path)?;

@@ -15,17 +15,17 @@ use crate::{Error, Founder, Options, Result, Salvage, Store, StoreMode, Tx};
 use crate::{database, machine};
 
 /// Two copies, so that damage to one file cannot cost the key.
-const KEY_FILES: [&str; 2] = ["key", "key.copy"];
+pub(crate) const KEY_FILES: [&str; 2] = ["key", "key.copy"];
 /// Locked while the key files are rewritten, the log is checked or the store is rebuilt.
 const TURN_FILE: &str = "turn.lock";
-const STORE_FILE: &str = "mail.db";
+pub(crate) const STORE_FILE: &str = "mail.db";
 const LOG_FILE: &str = "mail.db-wal";
 /// A store that is being made. It is whole before the one that it replaces is touched.
 const NEXT_STORE_FILE: &str = "mail.db.next";
 /// What SQLite adds to a store's name for its files. The store goes first, since it must not be opened without its log.
 const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
-const INVITE_FILE: &str = "invite";
+pub(crate) const INVITE_FILE: &str = "invite";
 /// Locked by the process that owns the home, or is making it.
 pub(crate) const OWNER_FILE: &str = "owner.lock";
 /// There until a new home has its key. Only then is a store without a key known to hold nothing.
@@ -382,7 +382,7 @@ impl Home {
 }
 
 /// Whether a folder holds a store that has ever had a key beside it.
-fn has_store(folder: &Path) -> bool {
+pub(crate) fn has_store(folder: &Path) -> bool {
     [STORE_FILE, LOG_FILE].iter().any(|name| folder.join(name).symlink_metadata().is_ok())
         && !folder.join(UNFINISHED_FILE).exists()
 }

@@ -40,6 +40,7 @@ mod owner;
 mod preparing;
 mod printed;
 mod trial;
+mod wipe;
 mod wiping;
 mod wreck;
 

@@ -76,6 +76,8 @@ impl Core {
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
+        // A store that cannot be written must still be read.
+        self.engine.erase_expired(wall).ok();
         if self.store_printed(wall).is_ok() {
             return self.engine.store().read(wall, work);
         }

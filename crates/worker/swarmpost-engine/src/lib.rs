@@ -214,6 +214,8 @@ pub struct Engine {
     work_at: Moment,
     /// The device's clock when the work last ran.
     wall: WallTime,
+    /// No message's timer ends before this, as far as the work has seen.
+    next_expiry: Option<WallTime>,
     revision: u64,
 }
 
@@ -264,6 +266,7 @@ impl Engine {
             rest_until: Moment::default(),
             work_at: Moment::default(),
             wall: WallTime(0),
+            next_expiry: Some(WallTime(0)),
             revision: 0,
         })
     }
@@ -287,6 +290,18 @@ impl Engine {
         let (value, changes) = self.store.write(wall, work)?;
         self.take_changes(changes);
         Ok(value)
+    }
+
+    /// Deletes the messages whose time is up. A flush does so too, but may not have run since a start or a sleep.
+    pub fn erase_expired(&mut self, wall: WallTime) -> Result<()> {
+        let is_due = |next: Option<WallTime>| next.is_some_and(|at| at <= wall);
+        if is_due(self.next_expiry) {
+            self.next_expiry = self.store.read(wall, |tx| tx.next_expiry())?;
+        }
+        if is_due(self.next_expiry) {
+            self.next_expiry = self.write(wall, |tx| tx.erase_expired())?;
+        }
+        Ok(())
     }
 
     /// Connects, or hangs up.
@@ -425,7 +440,12 @@ impl Engine {
         }
         if now.moment >= self.rest_until && (now.moment >= self.work_at || self.work.network.has_news()) {
             match self.work_through(now, out) {
-                Ok(()) => self.work_at = self.work.next_timer(now.moment),
+                Ok(()) => {
+                    let expiry = self
+                        .next_expiry
+                        .map(|at| now.moment + Duration::from_millis(at.0.saturating_sub(now.wall.0)));
+                    self.work_at = expiry.into_iter().fold(self.work.next_timer(now.moment), Moment::min);
+                }
                 Err(error) => self.fail(now.moment, error),
             }
             self.tick(now.moment, out);
@@ -463,7 +483,9 @@ impl Engine {
     fn work_through(&mut self, now: Now, out: &mut Vec<Output>) -> Result<()> {
         self.wall = now.wall;
         loop {
-            let ((), changes) = self.store.write(now.wall, |tx| self.work.run(tx, now.moment))?;
+            let work = |tx: &Tx| self.work.run(tx, now.moment).and_then(|()| tx.erase_expired());
+            let (next_expiry, changes) = self.store.write(now.wall, work)?;
+            self.next_expiry = next_expiry;
             self.work.network.note_commit();
             self.work.network.take_outputs(out);
             let again = changes.mailboxes

@@ -52,8 +52,19 @@ pub struct Opened {
     pub message: Option<MessageId>,
     /// The key that its sender has moved to, if that has signed it too. Devices that were signed out lack it.
     pub endorser: Option<PublicKey>,
+    /// Its conversation's timer, as its sender knew it, if one has ever been set.
+    pub timer: Option<Timer>,
     /// What it says.
     pub content: Content,
+}
+
+/// How long a conversation's messages are kept. Of two, the greater is in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub struct Timer {
+    /// When it was set, in seconds since 1970.
+    pub set_at: u64,
+    /// With 0 they stay.
+    pub seconds: u32,
 }
 
 /// What a letter says after its content.
@@ -65,6 +76,8 @@ pub struct Postscript {
     pub lag_seconds: u32,
     /// See [`Opened::message`]. The two IDs must share their first [`MessageId::CONTENT_BYTES`].
     pub message: Option<MessageId>,
+    /// See [`Opened::timer`].
+    pub timer: Option<Timer>,
 }
 
 /// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.

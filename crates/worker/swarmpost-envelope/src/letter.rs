@@ -8,7 +8,7 @@ use swarmpost_base::{
 };
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
-use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Postscript, Stamp};
+use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Postscript, Stamp, Timer};
 
 /// How many variants [`Said`] has.
 const KINDS: u8 = 6;
@@ -34,6 +34,8 @@ const IS_URGENT: u8 = 0x40;
 const MESSAGE: Extra<[u8; 16 - MessageId::CONTENT_BYTES]> = Extra::new(0);
 /// See [`Opened::endorser`].
 const ENDORSEMENT: Extra<Endorsement> = Extra::new(1);
+/// See [`Opened::timer`].
+const TIMER: Extra<Timer> = Extra::new(2);
 
 type Endorsement = (PublicKey, Signature);
 
@@ -95,7 +97,7 @@ struct FirstVersion {
 pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
-    Postscript { record, lag_seconds, message }: Postscript,
+    Postscript { record, lag_seconds, message, timer }: Postscript,
     endorsement: Option<Endorsement>,
     content: &Content,
     overhead: usize,
@@ -131,9 +133,10 @@ pub(crate) fn encode(
         extras.set(MESSAGE, id.0.last_chunk().expect("an ID is longer than its end"));
     }
     let around = overhead + heading.len() + said.len();
-    // The fullest text, beside a long label and a long file name, leaves no room for it.
-    let endorsed = endorsement.map(|endorsement| extras.clone().with(ENDORSEMENT, &endorsement));
+    // The fullest text, beside a long label and a long file name, leaves no room for these.
     let fits = |extras: &Extras| around + codec::encoded_len(&(record, 0, extras)) <= HEAD_BYTES_MAX;
+    let extras = timer.map(|timer| extras.clone().with(TIMER, &timer)).filter(fits).unwrap_or(extras);
+    let endorsed = endorsement.map(|endorsement| extras.clone().with(ENDORSEMENT, &endorsement));
     let extras = endorsed.filter(fits).unwrap_or(extras);
     // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
     let end = |lag_seconds: u32| match (record, lag_seconds) {
@@ -175,7 +178,7 @@ pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<(Opened, Optio
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
     let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
-    Ok((Opened { record, lag_seconds, message, ..opened }, extras.get(ENDORSEMENT)))
+    Ok((Opened { record, lag_seconds, message, timer: extras.get(TIMER), ..opened }, extras.get(ENDORSEMENT)))
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -283,6 +286,7 @@ impl Heading {
             lag_seconds: 0,
             message: None,
             endorser: None,
+            timer: None,
             content,
         }
     }

@@ -22,7 +22,7 @@ pub use content::{Content, HEAD_CONTENT_BYTES_MAX};
 pub use device_keys::DeviceKeys;
 pub use group::{GroupId, GroupKeys};
 pub use head::{
-    Destination, KNOWN_FORMATS, MailboxKeys, Opened, Postscript, open, seal, seal_head, seal_letter,
+    Destination, KNOWN_FORMATS, MailboxKeys, Opened, Postscript, Timer, open, seal, seal_head, seal_letter,
 };
 pub use identity::{Identity, StoreKey};
 pub use key_file::KeyFileError;

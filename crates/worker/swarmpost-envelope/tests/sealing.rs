@@ -80,7 +80,7 @@ fn a_post_names_its_groups_record_even_in_the_fullest_head() {
         let (content, _) =
             Packed::with_compression(&message, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
         for end in [(0, 0), (1, 0), (u32::MAX, 0), (0, 1), (u32::MAX, u32::MAX)] {
-            let postscript = Postscript { record: end.0, lag_seconds: end.1, message: None };
+            let postscript = Postscript { record: end.0, lag_seconds: end.1, ..Postscript::default() };
             let head = seal_letter(&alice(), &to, postscript, ID, stamp, &content).unwrap();
             let opened = open(&keys, &head).unwrap();
             assert!(head.body.len() <= HEAD_BYTES_MAX && (opened.record, opened.lag_seconds) == end);
@@ -98,7 +98,12 @@ fn a_further_delivery_names_its_message_even_in_the_fullest_head() {
     for ((to, keys), record) in [(bob(), 0), (group(1), u32::MAX)] {
         let (content, _) =
             Packed::with_compression(&fullest, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
-        let postscript = Postscript { record, lag_seconds: u32::MAX, message: Some(ID) };
+        let postscript = Postscript {
+            record,
+            lag_seconds: u32::MAX,
+            message: Some(ID),
+            timer: Some(swarmpost_envelope::Timer { set_at: u64::MAX, seconds: u32::MAX }),
+        };
         let head = seal_letter(&alice(), &to, postscript, item, stamp, &content).unwrap();
         assert!(head.body.len() <= HEAD_BYTES_MAX);
         assert_eq!(open(&keys, &head).unwrap().message, Some(ID));
@@ -178,5 +183,18 @@ proptest! {
             let damaged = Item { body, ..head.clone() };
             prop_assert!(open(&keys, &damaged).is_err());
         }
+    }
+}
+
+#[test]
+fn a_timer_travels_as_the_protocol_says() {
+    let timer = swarmpost_envelope::Timer { set_at: 1_800_000_000, seconds: 3600 };
+    assert_eq!(swarmpost_base::codec::encode(&timer), b"\x80\xa4\xa7\xda\x06\x90\x1c");
+    for (to, keys) in [bob(), group(1)] {
+        let (content, _) =
+            Packed::new(&Message::text("hello")).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
+        let postscript = Postscript { timer: Some(timer), ..Postscript::default() };
+        let head = seal_letter(&alice(), &to, postscript, ID, STAMP, &content).unwrap();
+        assert_eq!(open(&keys, &head).unwrap().timer, Some(timer));
     }
 }

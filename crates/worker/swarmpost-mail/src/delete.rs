@@ -42,6 +42,7 @@ impl Tx<'_> {
     pub(crate) fn erase(&self, row: Row) -> Result<()> {
         self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;
+        self.timers().forget(row)?;
         self.leave_outbox(row)?;
         self.drop_parts(row)?;
         Ok(self.db.messages().remove(row)?)

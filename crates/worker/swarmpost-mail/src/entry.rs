@@ -186,12 +186,14 @@ impl Tx<'_> {
 
     /// Takes a message out of [`Tx::new_messages`]. Returns whether it was still there.
     pub fn mark_shown(&self, row: Row) -> Result<bool> {
-        Ok(self.db.messages().mark_shown(row)?)
+        let was_new = self.db.messages().mark_shown(row)?;
+        if was_new { self.timers().start(row).map(|()| true) } else { Ok(false) }
     }
 
     /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].
     pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
-        Ok(self.db.messages().mark_read(conversation, row)?)
+        self.db.messages().mark_read(conversation, row)?;
+        self.timers().start_read()
     }
 
     /// The first `limit` messages of the outbox.

@@ -205,7 +205,8 @@ impl Outgoing<'_> {
         let (row, tried, keys) = (queued.row, queued.stage == Stage::Unknown, self.0.keys()?);
         self.unless_damaged(row, |record, id| {
             let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
-            let item = Self::seal(&keys, record, id, group, has_checked_address, lag_seconds)
+            let timer = self.0.timers().to_send(row, record)?;
+            let item = Self::seal(&keys, record, id, group, has_checked_address, lag_seconds, timer)
                 .filter(|_| record.mailbox == *mailbox);
             Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled, is_question: false }))
         })
@@ -237,14 +238,15 @@ impl Outgoing<'_> {
         group: Option<(Destination, u32)>,
         has_checked_address: bool,
         lag_seconds: u32,
+        timer: Option<swarmpost_envelope::Timer>,
     ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
         let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
-        let postscript =
-            Postscript { record: group_record, lag_seconds, message: (id != record.id).then_some(record.id) };
+        let message = (id != record.id).then_some(record.id);
+        let postscript = Postscript { record: group_record, lag_seconds, message, timer };
         seal_letter(keys, &to, postscript, id, stamp, &content).ok()
     }
 

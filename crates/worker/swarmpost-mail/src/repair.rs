@@ -134,6 +134,7 @@ impl Tx<'_> {
         self.list_nameless_people()?;
         if !whole.settings || !is_whole("people")? {
             self.staff().mend()?;
+            self.timers().mend()?;
         }
         (salvage.lost_keys, salvage.lost_members) = self.groups().mend(whole)?;
         db.messages()

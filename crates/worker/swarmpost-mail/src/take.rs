@@ -54,7 +54,7 @@ impl Tx<'_> {
         if !is_new {
             return Ok(());
         }
-        let endorser = opened.endorser;
+        let (endorser, timer) = (opened.endorser, opened.timer);
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
         if let Some(conversation) = &conversation {
@@ -67,6 +67,7 @@ impl Tx<'_> {
         };
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.timers().note_received(row, &conversation, &record, timer)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
@@ -86,10 +87,12 @@ impl Tx<'_> {
             return Ok(());
         }
         let (digest, follows, endorser) = (opened.content.digest(), Follows::of(&opened), opened.endorser);
+        let timer = opened.timer;
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.timers().note_received(row, &conversation, &record, timer)?;
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;
         }

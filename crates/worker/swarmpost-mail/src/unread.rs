@@ -39,12 +39,16 @@ impl Tx<'_> {
     pub fn mark_read_but_urgent(&self, conversation: &PublicKey, row: Row) -> Result<()> {
         match social::is_request(self, conversation)? {
             true => self.mark_read(conversation, row),
-            false => Ok(self.db.messages().mark_read_but_urgent(conversation, row)?),
+            false => {
+                self.db.messages().mark_read_but_urgent(conversation, row)?;
+                self.timers().start_read()
+            }
         }
     }
 
     /// Counts one message as read.
     pub fn mark_one_read(&self, row: Row) -> Result<()> {
-        Ok(self.db.messages().mark_one_read(row)?)
+        self.db.messages().mark_one_read(row)?;
+        self.timers().start_if_read(row)
     }
 }

@@ -20,6 +20,7 @@ import { shell } from "./shell.js";
  * @property {string | null} from_name
  * @property {"revoked" | "signed_out" | null} [doubt] Why it does not bear its sender's name.
  * @property {string | null} [doubted_name]
+ * @property {number | null} [disappears_after] Seconds from when it is read, or has been sent.
  * @property {string} text
  * @property {number} written_at
  * @property {"received" | "queued" | "unknown" | "refused" | "saved" | "cancelled" | "failed"} state
@@ -64,6 +65,7 @@ import { shell } from "./shell.js";
  * @property {boolean} request
  * @property {string | null} inviter Who brought the worker into a group.
  * @property {boolean} blocked
+ * @property {number | null} [disappears_after] That of its new messages.
  * @property {string | null} [revoked] Whose address this was, before the organisation revoked it.
  * @property {number} unread
  * @property {boolean} urgent
@@ -138,6 +140,7 @@ import { shell } from "./shell.js";
  * @property {(row: number) => Promise<ArrayBuffer>} fileOf
  * @property {(id: number) => Promise<ArrayBuffer>} unqueuedFile
  * @property {(row: number) => Promise<string[]>} erase Answers with the files that may still hold the message.
+ * @property {() => Promise<void>} wipe Destroys this device's key and mail, and leaves the page.
  */
 
 /** What the page shows, and one more at each end. */

@@ -26,6 +26,16 @@ export function count(number, noun) {
 }
 
 /**
+ * In the largest unit that is exact.
+ * @param {number} seconds
+ */
+export function period(seconds) {
+  const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
+  const [unit, size] = units.find(([, size]) => seconds % size === 0) ?? ["second", 1];
+  return count(seconds / size, unit);
+}
+
+/**
  * @param {string | null | undefined} name
  * @param {string | null} address
  */

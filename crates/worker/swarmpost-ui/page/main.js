@@ -9,6 +9,7 @@ import "./focus.js";
 import { go, openKey, whenMoved } from "./navigation.js";
 import { loadNotes } from "./notes.js";
 import { showOwed } from "./owed.js";
+import { showTimer } from "./seizure.js";
 import { shell } from "./shell.js";
 import { showStaff } from "./staff.js";
 import { showLink, showStatus } from "./status.js";
@@ -38,6 +39,7 @@ const draw = attempt(async () => {
   showStatus(state, trouble);
   showDialogs(state, open);
   showDevices(state);
+  showTimer(open);
   await Promise.all([showThread(open, state.address), showOwed(state, open), showStaff(state)]);
 });
 

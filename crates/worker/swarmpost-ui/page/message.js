@@ -2,7 +2,7 @@
 
 import { call, fileOf, previewOf } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
-import { isolated, nameOr, size, time } from "./format.js";
+import { isolated, nameOr, period, size, time } from "./format.js";
 import { picture } from "./picture.js";
 import { shell } from "./shell.js";
 
@@ -60,6 +60,7 @@ export function drawMessage(entry, where) {
       "p",
       { className: "meta" },
       time(written_at),
+      !!entry.disappears_after && ` · Disappears after ${period(entry.disappears_after)}`,
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
       unsent
         ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, "Cancel")

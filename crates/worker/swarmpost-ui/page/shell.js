@@ -32,6 +32,15 @@ export const shell = {
   unqueuedFile: async (id) => (await request(`unqueued/${id}/file`)).arrayBuffer(),
   erase: async (row) => (await request(`messages/${row}`, { method: "DELETE" })).json(),
 
+  async wipe() {
+    /** @type {string[]} */
+    const staying = await (await request("wipe", { method: "POST" })).json();
+    const text = ["This device is wiped.", ...staying.map((path) => `${path} stays.`)].join("\n");
+    // What was shown is still in this page's memory.
+    window.onbeforeunload = null;
+    location.replace(URL.createObjectURL(new Blob([text], { type: "text/plain;charset=utf-8" })));
+  },
+
   async call(name, fields) {
     const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify({ name, with: fields })];
     return (await request("call", { method: "POST", headers, body })).json();

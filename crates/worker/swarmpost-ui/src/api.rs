@@ -12,12 +12,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_client::requests::{self as ask, Overview, Who};
 use swarmpost_client::social::{Preparation, parse_key};
 use swarmpost_client::{Call, Downloads, Error, Handle, Home, Message, PHOTO_FILE_BYTES_MAX, Row, Value};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 /// How long a request for the state waits for a change.
 const CHANGE_WAIT: Duration = Duration::from_secs(25);
 /// How many requests may wait so. A browser opens six connections for all its tabs, and sending needs some.
 const WAITING_REQUESTS_MAX: usize = 3;
+/// For the answer to a wipe to leave.
+const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 /// Room for a form's boundaries and headers.
 const FORM_OVERHEAD_BYTES: usize = 64 * 1024;
 
@@ -28,16 +30,22 @@ struct App {
     waiting_room: Semaphore,
     /// Counts the client's changes, so that a page can say which it has seen.
     change: watch::Receiver<u64>,
+    wiped: Arc<Notify>,
 }
 
 type Shared = State<Arc<App>>;
 
-/// The routes, and the task that must run beside them.
+/// The routes, and the task that must run beside them. It ends once the home has been wiped.
 pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Output = ()>) {
     let ((counter, change), mut changes) = (watch::channel(0), client.changes());
+    let wiped = Arc::new(Notify::new());
+    let ending = wiped.clone();
     let counting = async move {
-        while changes.changed().await.is_ok() {
-            counter.send_modify(|count| *count += 1);
+        loop {
+            tokio::select! {
+                Ok(()) = changes.changed() => counter.send_modify(|count| *count += 1),
+                () = ending.notified() => return tokio::time::sleep(LAST_ANSWER_WAIT).await,
+            }
         }
     };
     let router = Router::new()
@@ -47,12 +55,14 @@ pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Ou
         .route("/api/unqueued/{id}/file", get(unqueued_file))
         .route("/api/messages/{row}", axum::routing::delete(delete))
         .route("/api/files/{row}", get(file))
+        .route("/api/wipe", post(wipe))
         .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
         .with_state(Arc::new(App {
             client,
             folder,
             waiting_room: Semaphore::new(WAITING_REQUESTS_MAX),
             change,
+            wiped,
         }));
     (router, counting)
 }
@@ -119,6 +129,16 @@ async fn delete(State(app): Shared, Path(row): Path<Row>) -> Result<Json<Vec<Str
         let mut staying = Downloads::of(&app.folder).remove_copies(&app.client, Some(&[row]))?;
         app.client.call(ask::DeleteEvenUnsent { row })?;
         staying.extend(Home::set_aside(&app.folder));
+        Ok(Json(staying.iter().map(|path| path.display().to_string()).collect()))
+    })
+    .await
+}
+
+/// Answers with the files that stay. This process holds the key too, so it ends.
+async fn wipe(State(app): Shared) -> Result<Json<Vec<String>>, Failure> {
+    blocking(move || {
+        let staying = Home::wipe(&app.folder)?;
+        app.wiped.notify_one();
         Ok(Json(staying.iter().map(|path| path.display().to_string()).collect()))
     })
     .await

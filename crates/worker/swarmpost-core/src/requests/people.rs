@@ -65,6 +65,11 @@ queries!(
         tx.own_address_text()
     }
 
+    /// The seconds after which a conversation's new messages disappear.
+    fn GetTimer(tx: &Tx, conversation: PublicKey) -> Result<Option<u32>> {
+        tx.timer(&conversation)
+    }
+
     /// The conversation that a name or an address stands for.
     fn LookUp(tx: &Tx, name: String) -> Result<PublicKey> {
         tx.look_up(&name)
@@ -100,6 +105,11 @@ commands!(
     /// Forgets a person's name, and keeps their messages.
     fn RemoveContact(tx: &Tx, person: String) -> Result<Address> {
         tx.resolve_person(&person).and_then(|key| tx.remove_contact(&key).map(|()| key))
+    }
+
+    /// Sets [`GetTimer`] for everybody in a conversation. With 0, messages stay.
+    fn SetTimer(tx: &Tx, conversation: PublicKey, seconds: u32) -> Result<()> {
+        tx.set_timer(&conversation, seconds)
     }
 
     /// Passes over what a person sends from now on, or stops doing so.

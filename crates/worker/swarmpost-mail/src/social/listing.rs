@@ -35,6 +35,8 @@ pub struct Conversation {
     pub request: bool,
     /// For a group, the address of the admin who brought the worker in.
     pub inviter: Option<String>,
+    /// See [`Tx::timer`].
+    pub disappears_after: Option<u32>,
     /// Whether the person is blocked.
     pub blocked: bool,
     /// Messages after [`Tx::mark_read`], up to 100.
@@ -109,6 +111,8 @@ pub struct Line {
     pub text: String,
     /// Whether its sender marked it urgent.
     pub urgent: bool,
+    /// The seconds that it stays once it is read, or has left the outbox.
+    pub disappears_after: Option<u32>,
     /// By the sender's clock.
     pub written_at: WallTime,
     /// How far it has come.
@@ -247,6 +251,7 @@ impl Tx<'_> {
             urgent: !request && self.db.messages().has_unread_urgent(&key)?,
             name: if about.name.is_some() { about.name } else { self.staff().name_of(&Address(key))? },
             revoked: self.staff().former_name(&Address(key))?,
+            disappears_after: self.timer(&key)?,
             blocked: about.blocked,
             unread,
             last: last.transpose()?,
@@ -309,6 +314,7 @@ impl Tx<'_> {
             request,
             text: entry.message.text,
             urgent: entry.message.urgent && doubt != Some(Doubt::Revoked),
+            disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
             resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),

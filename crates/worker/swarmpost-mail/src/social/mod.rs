@@ -17,6 +17,7 @@ mod table;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod timers;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -96,6 +97,7 @@ pub(crate) fn is_stranger(tx: &Tx, person: &Address) -> Result<bool> {
 pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()> {
     if tx.about(conversation)?.is_some_and(|about| about.name.is_none() && !about.blocked) {
         tx.db.conversations().remove(conversation)?;
+        tx.timers().forget_conversation(conversation)?;
     }
     Ok(())
 }

@@ -21,6 +21,9 @@ pub(super) enum Kind {
     Lock,
     Errand,
     Moves,
+    Timer,
+    Timed,
+    Unstarted,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

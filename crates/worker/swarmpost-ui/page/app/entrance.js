@@ -8,6 +8,8 @@ import { demandPhrase } from "./phrase.js";
 /** @typedef {{has_passphrase: boolean, is_phrase_written: boolean}} Account */
 
 const SCREENS = ["opening", "joining", "restoring", "unlocking"];
+const WIPE_TRIES = 100;
+const WIPE_GAP_MILLISECONDS = 100;
 const UNFIT =
   "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.";
 
@@ -81,10 +83,28 @@ export function lock() {
   return leave();
 }
 
-async function leave() {
+/** Removes the key and the store, once every tab has let them go. */
+export async function wipe() {
+  tabs.postMessage("close");
+  await close();
+  const root = await navigator.storage.getDirectory();
+  for (let tries = 1; ; tries++) {
+    const error = await root.removeEntry("home", { recursive: true }).catch((error) => error);
+    if (!error || error.name === "NotFoundError") return lock();
+    if (tries === WIPE_TRIES)
+      return showFailure("This device is not wiped. Close Swarmpost’s other tabs, and try again.");
+    await new Promise((resolve) => setTimeout(resolve, WIPE_GAP_MILLISECONDS));
+  }
+}
+
+function close() {
   document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   show("opening");
-  await owner.close();
+  return owner.close();
+}
+
+async function leave() {
+  await close();
   // What was shown is still in this page's memory.
   window.onbeforeunload = null;
   location.reload();
@@ -106,7 +126,7 @@ function showFailure(error) {
 const start = () => begin().catch(showFailure);
 
 tabs.onmessage = (/** @type {MessageEvent} */ { data }) =>
-  (data === "lock" || document.body.classList.contains("outside")) && leave();
+  data === "close" ? close() : (data === "lock" || document.body.classList.contains("outside")) && leave();
 
 opens("joining", () => found({ name: "Join", with: { invite: invites[0].value } }));
 opens("restoring", () =>

@@ -3,7 +3,7 @@
 import { keyBytes } from "../api.js";
 import { showAccount } from "./account.js";
 import { Ended } from "./calls.js";
-import { entered } from "./entrance.js";
+import { entered, wipe } from "./entrance.js";
 import { showKeeping } from "./keeping.js";
 import { notify } from "./notifications.js";
 import * as owner from "./owner.js";
@@ -21,6 +21,7 @@ async function call(name, fields) {
 /** @type {import("../api.js").Shell} */
 export const shell = {
   call,
+  wipe,
   fileOf: (row) => owner.call("fileOf", row),
   unqueuedFile: async (id) => (await call("GetUnqueued", { id })).data.buffer,
   erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),

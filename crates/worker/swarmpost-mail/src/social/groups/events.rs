@@ -192,8 +192,11 @@ impl Groups<'_> {
     }
 
     pub(super) fn log_step(self, key: &PublicKey, step: Step) -> Result<()> {
+        let is_all_staff = self.0.staff().is_all_staff(key)?;
         for swarmpost_group::Event { kind, people, others } in step.events {
             let kind = match kind {
+                // An organisation's comings and goings would bury its announcements.
+                EventKind::Joined | EventKind::Removed if is_all_staff => continue,
                 EventKind::Created => GroupEventKind::Created,
                 EventKind::Joined => GroupEventKind::Joined,
                 EventKind::Left => GroupEventKind::Left,

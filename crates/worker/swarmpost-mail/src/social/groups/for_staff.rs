@@ -59,6 +59,10 @@ impl Groups<'_> {
         Ok(self.get(key)?.is_some_and(|kept| kept.is_administered()))
     }
 
+    pub(in crate::social) fn check_administered(self, key: &PublicKey) -> Result<()> {
+        self.0.administered(key).map(drop)
+    }
+
     pub(in crate::social) fn is_changing(self, key: &PublicKey) -> Result<bool> {
         Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_changing()))
     }

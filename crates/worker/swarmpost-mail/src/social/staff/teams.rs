@@ -38,6 +38,10 @@ impl Staff<'_> {
         UNSETTLED.put(self.0, subject.as_bytes(), &(entry.id.clone(), has_left || had_left))
     }
 
+    pub(in crate::social) fn is_all_staff(self, group: &PublicKey) -> Result<bool> {
+        Ok(self.organisation()?.is_some_and(|by| all_staff(&by) == *group))
+    }
+
     /// A device that was restored from a registrar's phrase finds the all-staff list among its groups.
     pub(super) fn recognise_own_list(self, group: &PublicKey) -> Result<()> {
         let own = GroupId::new(&self.0.identity().address(), &nonce(ALL_STAFF)).conversation();

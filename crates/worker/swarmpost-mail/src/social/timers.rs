@@ -1,0 +1,177 @@
+//! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, PublicKey, WallTime};
+use swarmpost_envelope::{Address, Timer};
+use swarmpost_store::{Record, Setting};
+
+use super::table::{Kind, Table};
+use crate::{Error, Result, Row, Tx};
+
+const TIMERS: Table<Timer> = Table::new(Kind::Timer);
+const TIMED: Table<Timed> = Table::new(Kind::Timed);
+/// Those of them that have yet to be read, or to leave the outbox.
+const UNSTARTED: Table<Row> = Table::new(Kind::Unstarted);
+/// No message is due before it.
+const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
+/// A timer that claims to be set later than that could not be changed again.
+const AHEAD_SECONDS_MAX: u64 = 24 * 60 * 60;
+
+#[derive(Serialize, Deserialize)]
+struct Timed {
+    row: Row,
+    /// After a repair, a lost message's row may be another's.
+    id: MessageId,
+    timer: Timer,
+    ends_at: Option<WallTime>,
+}
+
+fn subject(row: Row) -> [u8; 8] {
+    row.0.to_le_bytes()
+}
+
+impl Tx<'_> {
+    /// Has a conversation's messages from now on disappear after so many seconds, or with 0 stay. The others hear of
+    /// that with the next one. In a group, it takes an admin.
+    pub fn set_timer(&self, conversation: &PublicKey, seconds: u32) -> Result<()> {
+        if self.admin_of(conversation)?.is_some() {
+            self.groups().check_administered(conversation)?;
+        }
+        let after = TIMERS.get(self, &conversation.0)?.map_or(0, |old| old.set_at + 1);
+        TIMERS.put(self, &conversation.0, &Timer { set_at: after.max(self.wall().0 / 1000), seconds })
+    }
+
+    /// The seconds after which a conversation's new messages disappear.
+    pub fn timer(&self, conversation: &PublicKey) -> Result<Option<u32>> {
+        Ok(TIMERS.get(self, &conversation.0)?.map(|timer| timer.seconds).filter(|seconds| *seconds > 0))
+    }
+
+    /// When [`Tx::erase_expired`] may next have work.
+    pub fn next_expiry(&self) -> Result<Option<WallTime>> {
+        Ok(self.setting(NEXT)?.flatten())
+    }
+
+    /// Deletes the messages whose time is up, and returns [`Tx::next_expiry`].
+    pub fn erase_expired(&self) -> Result<Option<WallTime>> {
+        match self.next_expiry()? {
+            Some(at) if at <= self.wall() => {}
+            later => return Ok(later),
+        }
+        let mut next = None;
+        for timed @ Timed { row, id, ends_at, .. } in TIMED.all(self)? {
+            let Some(at) = ends_at else { continue };
+            if at > self.wall() {
+                next = Some(next.map_or(at, |next| at.min(next)));
+            } else if self.db.messages().id(row)? != Some(id) {
+                self.timers().forget(row)?;
+            } else if !self.delete_unless_unsent(row)? {
+                self.timers().add(Timed { ends_at: None, ..timed })?;
+            }
+        }
+        self.set_setting(NEXT, &next).map(|()| next)
+    }
+
+    pub(crate) fn timers(&self) -> Timers<'_> {
+        Timers(self)
+    }
+}
+
+/// What the rest of this crate needs of timers.
+#[derive(Clone, Copy)]
+pub(crate) struct Timers<'a>(&'a Tx<'a>);
+
+impl Timers<'_> {
+    /// A message's own, in seconds.
+    pub(crate) fn of(self, row: Row, id: MessageId) -> Result<Option<u32>> {
+        Ok(self.timed(row, id)?.map(|timed| timed.timer.seconds))
+    }
+
+    /// What a message's letter says. One that was queued before a timer was set says nothing.
+    pub(crate) fn to_send(self, row: Row, record: &Record) -> Result<Option<Timer>> {
+        match self.timed(row, record.id)? {
+            Some(timed) => Ok(Some(timed.timer)),
+            None => Ok(TIMERS.get(self.0, &record.mailbox.0.0)?.filter(|timer| timer.seconds == 0)),
+        }
+    }
+
+    pub(crate) fn note_queued(self, row: Row, conversation: &PublicKey, id: MessageId) -> Result<()> {
+        let timer = TIMERS.get(self.0, &conversation.0)?.filter(|timer| timer.seconds > 0);
+        timer.map_or(Ok(()), |timer| self.add(Timed { row, id, timer, ends_at: None }))
+    }
+
+    /// A message gets the shorter of the timer that it has `brought` and its conversation's.
+    pub(crate) fn note_received(
+        self,
+        row: Row,
+        conversation: &PublicKey,
+        record: &Record,
+        brought: Option<Timer>,
+    ) -> Result<()> {
+        let (tx, mut known) = (self.0, TIMERS.get(self.0, &conversation.0)?);
+        if let Some(timer) = brought.filter(|_| brought > known)
+            && timer.set_at <= tx.wall().0 / 1000 + AHEAD_SECONDS_MAX
+            && self.may_set(conversation, record)?
+        {
+            TIMERS.put(tx, &conversation.0, &timer)?;
+            known = brought;
+        }
+        let in_force = known.filter(|timer| timer.set_at < record.written_at.0 / 1000);
+        let timers = in_force.into_iter().chain(brought).filter(|timer| timer.seconds > 0);
+        let Some(timer) = timers.min_by_key(|timer| timer.seconds) else { return Ok(()) };
+        self.add(Timed { row, id: record.id, timer, ends_at: None })?;
+        self.start_if_read(row)
+    }
+
+    /// Starts a message's timer, if it has one that is not running.
+    pub(crate) fn start(self, row: Row) -> Result<()> {
+        let tx = self.0;
+        let Some(timed @ Timed { ends_at: None, .. }) = TIMED.get(tx, &subject(row))? else { return Ok(()) };
+        let at = WallTime(tx.wall().0 + u64::from(timed.timer.seconds) * 1000);
+        tx.set_setting(NEXT, &Some(tx.next_expiry()?.map_or(at, |next| next.min(at))))?;
+        TIMED.put(tx, &subject(row), &Timed { ends_at: Some(at), ..timed })?;
+        UNSTARTED.remove(tx, &subject(row))
+    }
+
+    /// Starts those of all the messages that have been read.
+    pub(crate) fn start_read(self) -> Result<()> {
+        UNSTARTED.all(self.0)?.into_iter().try_for_each(|row| self.start_if_read(row))
+    }
+
+    pub(crate) fn forget(self, row: Row) -> Result<()> {
+        TIMED.remove(self.0, &subject(row))?;
+        UNSTARTED.remove(self.0, &subject(row))
+    }
+
+    pub(super) fn forget_conversation(self, conversation: &PublicKey) -> Result<()> {
+        TIMERS.remove(self.0, &conversation.0)
+    }
+
+    /// A repair may have lost the note of what is due.
+    pub(crate) fn mend(self) -> Result<()> {
+        if TIMED.is_empty(self.0)? { Ok(()) } else { self.0.set_setting(NEXT, &Some(WallTime(0))) }
+    }
+
+    pub(crate) fn start_if_read(self, row: Row) -> Result<()> {
+        let listed = match self.0.listed(row) {
+            Err(Error::NoMessage | Error::Damaged(_)) => return Ok(()),
+            listed => listed?,
+        };
+        let is_read = listed.record.to.is_none() && !listed.unread;
+        if is_read { self.start(row) } else { Ok(()) }
+    }
+
+    fn may_set(self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let (tx, from) = (self.0, Address(record.from));
+        let is_entitled = tx.admin_of(conversation)?.is_none() || tx.admins(conversation)?.contains(&from);
+        Ok(is_entitled && tx.staff().doubt(&from, record.id, record.stored_at)?.is_none())
+    }
+
+    fn timed(self, row: Row, id: MessageId) -> Result<Option<Timed>> {
+        Ok(TIMED.get(self.0, &subject(row))?.filter(|timed| timed.id == id))
+    }
+
+    fn add(self, timed: Timed) -> Result<()> {
+        TIMED.put(self.0, &subject(timed.row), &timed)?;
+        UNSTARTED.put(self.0, &subject(timed.row), &timed.row)
+    }
+}

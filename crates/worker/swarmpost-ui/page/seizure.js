@@ -1,0 +1,30 @@
+// Leaving less to seize: a conversation's timer, and wiping this device.
+
+import { call, keyBytes } from "./api.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
+import { period } from "./format.js";
+import { shell } from "./shell.js";
+
+const CHOICES = [0, 3600, 86_400, 7 * 86_400, 28 * 86_400];
+
+/** @param {import("./api.js").Conversation | undefined} open */
+export function showTimer(open) {
+  if (!open) return;
+  const { key, group } = open;
+  const now = open.disappears_after ?? 0;
+  const [choice, banner] = [find("select", "timer"), find("p", "disappearing")];
+  banner.hidden = !now;
+  banner.textContent = `New messages disappear ${period(now)} after they are read.`;
+  showAll(choice, [...new Set([...CHOICES, now])], (seconds) =>
+    make("option", { value: String(seconds) }, seconds ? `After ${period(seconds)}` : "Never"),
+  );
+  choice.value = String(now);
+  choice.disabled = !!group && !(group.you_are_admin && group.state === "active");
+  choice.onchange = attempt(() => call("SetTimer", { conversation: keyBytes(key), seconds: Number(choice.value) }));
+}
+
+find("button", "wipe").onclick = attempt(async () => {
+  const question =
+    "Destroy the key and all mail on this device, sent or not? Only your recovery phrase brings the address back.";
+  if (await ask(question, "Wipe")) await shell.wipe();
+});
