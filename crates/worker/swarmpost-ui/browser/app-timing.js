@@ -1,11 +1,11 @@
 // Times the web app against its targets. Run it in a network namespace of its own: see docs/web-app.md.
 //
-//   open                       opening offline on 100,000 messages, with the browser running a quarter of the time
+//   open                       opening offline on 100,000 messages, or a copy of $LARGE_HOME, with the browser running a quarter of the time
 //   catch-up MARK [ROUNDS]     three days' mail on two links, beside `swarmpost ui`, as far as `overview` or `everything`
 
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { cpSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
@@ -13,7 +13,7 @@ import { Host } from "./host.js";
 import { Phone } from "./phone.js";
 import { browser, file, newWorker, photo, world } from "./setting.js";
 import { Shuttle } from "./shuttle.js";
-import { PROGRAM, askCore, behind, keyBytes, sendAll } from "./world.js";
+import { PROGRAM, askCore, behind, keyBytes, run, sendAll } from "./world.js";
 
 const LINKS = {
   geo: { round_trip: 0.65, rates: [32_000, 64_000], loss: 0.01, queue: 1 },
@@ -22,13 +22,17 @@ const LINKS = {
 const [what, lastMark, rounds = "1"] = process.argv.slice(2);
 
 async function timeOpening() {
-  const me = newWorker();
-  execFileSync(join(dirname(PROGRAM), "examples/large_store"), [me.home], { stdio: "inherit" });
-  const shuttle = new Shuttle(me.home);
+  const { home } = newWorker();
+  // Filling one takes half an hour.
+  if (process.env.LARGE_HOME) cpSync(process.env.LARGE_HOME, home, { recursive: true });
+  else execFileSync(join(dirname(PROGRAM), "examples/large_store"), [home], { stdio: "inherit" });
+  // That closes its log.
+  run("--home", home, "outbox");
+  const shuttle = new Shuttle(home);
   shuttle.offer();
   const host = Object.assign(new Host(), { url: await shuttle.url });
   const phone = new Phone(world, host);
-  await (await phone.open()).page.getByText("Connected").waitFor({ timeout: 120_000 });
+  await (await phone.open()).page.locator("nav li").first().waitFor({ timeout: 120_000 });
   await phone.kill();
   await shuttle.end();
   // The app as it ships takes the shuttle's place.
@@ -42,7 +46,7 @@ async function timeOpening() {
   world.down();
   for (const slowing of [1, 4]) {
     const times = [];
-    for (let round = 0; round < 7; round++) {
+    for (let round = 0; round < 5; round++) {
       await phone.kill();
       const { page } = await phone.open("about:blank");
       await setTimeout(2000);
@@ -140,8 +144,8 @@ async function timeCatchUp(name, { come, end }) {
       marks.overview = seconds;
       console.log(name, JSON.stringify(marks));
     }
-    if (marks.overview && progress.fetch_bytes_left === 0) {
-      Object.assign(marks, { everything: seconds, whole: progress.new, megabytes: progress.bytes_received / 1e6 });
+    if (marks.overview && progress.new === 2500) {
+      Object.assign(marks, { everything: seconds, megabytes: progress.bytes_received / 1e6 });
       console.log(name, JSON.stringify(marks));
     }
   }

@@ -11,16 +11,19 @@ import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { postAll, refuseNext } from "./posting.js";
-import { IN_APP, UI_ONLY, World, apiOf, hands, launchBrowser, run } from "./world.js";
+import { IN_APP, UI_ONLY, World, apiOf, hands, launchBrowser, launchWithProfile, run } from "./world.js";
 
 const browser = await launchBrowser();
 const world = new World();
-after(() => browser.close().finally(() => world.end()));
+const lasting = IN_APP ? await launchWithProfile(join(world.folder, "profile")) : undefined;
+after(() => Promise.all([browser.close(), lasting?.close()]).finally(() => world.end()));
 world.up();
 const [me, amina, jonas, stranger] = ["me", "amina", "jonas", "stranger"].map((name) => world.worker(name));
 const url = await world.serve(me.home);
 
-const page = await browser.newPage({ viewport: { width: 1100, height: 760 } });
+// The other pages are private windows, whose files are too slow for the app's largest messages.
+const page = await (lasting ?? browser).newPage();
+await page.setViewportSize({ width: 1100, height: 760 });
 /** @type {string[]} */
 const troubles = [];
 page.on("pageerror", (error) => troubles.push(error.message));

@@ -265,3 +265,8 @@ export const browserProgram = () => process.env.CHROMIUM ?? onPath("chromium");
 export function launchBrowser() {
   return chromium.launch({ executablePath: browserProgram(), args: BROWSER_FLAGS });
 }
+
+/** @param {string} folder */
+export function launchWithProfile(folder) {
+  return chromium.launchPersistentContext(folder, { executablePath: browserProgram(), args: BROWSER_FLAGS });
+}
