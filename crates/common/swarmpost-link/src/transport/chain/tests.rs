@@ -38,10 +38,13 @@ async fn only_a_link_that_is_welcome_can_be_joined_and_by_so_many() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn filler_has_a_limit() {
+async fn filler_has_a_limit_and_a_guard_that_is_behind_sends_none() {
     let asked = Opening::Measure { up_bytes: 0, down_bytes: u32::MAX }.encode();
     let (_, mut near) = open(&Chains::default(), &asked).await;
     assert_eq!(near.read_to_end(&mut Vec::new()).await.unwrap(), FILLER_BYTES_MAX as usize);
+    let chains = Chains::default();
+    chains.note_backlog();
+    assert_eq!(open(&chains, &asked).await.1.read_to_end(&mut Vec::new()).await.unwrap(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,10 +18,12 @@ use super::super::port::{self, Source};
 use super::super::{Flight, QuicMux, now, settings};
 use super::Switch;
 use crate::lock;
-use crate::transport::{End, Wire};
+use crate::transport::{Chains, End, Wire};
 
 /// Packets that a lane has not looked at. More are dropped, as a socket drops them.
 const PACKETS_QUEUED_MAX: usize = 16_384;
+/// So many at once have waited for the lane, and not for the network.
+const BACKLOG_PACKETS: usize = 256;
 /// A worker who has waited this long may have gone elsewhere. One who has not sends its first packets again.
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -35,6 +37,7 @@ pub struct Lane {
     /// Handshakes that have not begun, with when each came.
     waiting: VecDeque<(Instant, Incoming)>,
     gauges: Arc<Gauges>,
+    chains: Chains,
 }
 
 /// The port's end of a lane.
@@ -74,12 +77,22 @@ impl Lane {
         socket: Arc<dyn AsyncUdpSocket>,
         endpoint: Endpoint,
         server: ServerConfig,
+        chains: Chains,
     ) -> (Self, Inlet) {
         let ((sender, packets), gauges) = (mpsc::channel(PACKETS_QUEUED_MAX), Arc::<Gauges>::default());
         let inlet = Inlet { packets: sender, gauges: gauges.clone() };
         let switch = Arc::new(Mutex::new(Switch::new(endpoint)));
         (
-            Self { socket, server, switch, packets, arrived: Vec::new(), waiting: VecDeque::new(), gauges },
+            Self {
+                socket,
+                server,
+                switch,
+                packets,
+                arrived: Vec::new(),
+                waiting: VecDeque::new(),
+                gauges,
+                chains,
+            },
             inlet,
         )
     }
@@ -123,6 +136,9 @@ impl Lane {
         {
             if count == 0 {
                 return false;
+            }
+            if count >= BACKLOG_PACKETS {
+                self.chains.note_backlog();
             }
             for (meta, packet) in self.arrived.drain(..) {
                 match port::route(&mut switch.endpoint, &*self.socket, &meta, packet) {

@@ -17,6 +17,7 @@ use quinn::udp::RecvMeta;
 use swarmpost_base::{Random, SigningKey};
 
 use super::{port, settings};
+use crate::transport::Chains;
 use lane::Inlet;
 pub use lane::Lane;
 use steering::{Addressee, Newcomers, Steering};
@@ -39,6 +40,7 @@ pub struct Port {
     newcomers: Newcomers,
     /// The lanes that have been opened.
     inlets: Vec<Inlet>,
+    chains: Chains,
 }
 
 impl Port {
@@ -64,7 +66,13 @@ impl Port {
             steering,
             newcomers: Newcomers::default(),
             inlets: Vec::new(),
+            chains: Chains::default(),
         })
+    }
+
+    /// What takes the same guard's connections by TCP.
+    pub fn chains(&self) -> Chains {
+        self.chains.clone()
     }
 
     /// Deals packets until the socket fails. Each lane goes to `run` with its number when it is first needed. Lane 0 is
@@ -122,7 +130,7 @@ impl Port {
             self.steering.generator(number),
             &mut self.random,
         )?;
-        let (lane, inlet) = Lane::new(self.socket.clone(), endpoint, server);
+        let (lane, inlet) = Lane::new(self.socket.clone(), endpoint, server, self.chains());
         run(number, lane)?;
         self.inlets.push(inlet);
         Ok(())
