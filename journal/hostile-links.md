@@ -5,6 +5,22 @@
 Figures are of three kinds. *Rehearsed* ones are `swarmpost-lab rehearse`, seeds 0..3, 16 workers each, with each class of `hostile-links` in a file of its own, so that all get the same backlog.
 *Link* ones are `cargo test -p swarmpost-net --test links hostile -- --nocapture`, medians of 15 seeds. *Simulated* ones are the simulator's `reaching::hostile`. Scripts ran on real processes, on a busy machine.
 
+| class | rehearsed before: median / p99, s | after, on a larger backlog | kB down, after | one run on real processes, 6 workers |
+|---|---|---|---|---|
+| `control` | 21.8 / 25.5 | 29.3 / 32.1 | 1,389 | 24.1 / 29.8 |
+| `tcp-only` | 27.2 / 34.8 | 32.8 / 36.9 | 1,386 | 25.0 / 34.0 |
+| `policed` | 21.8 / 25.2 | 29.1 / 31.3 | 1,708 | 21.7 / 24.3 |
+| `bloated` | 21.6 / 25.6 | 29.0 / 31.7 | 1,385 | 23.6 / 25.0 |
+| `reordered` | 25.0 / 27.9 | 30.7 / 34.4 | 1,392 | 25.6 / **45.0** |
+| `udp-throttled` | over 130 | 37.7 / 44.9 | 1,422 | 30.6 / 36.4 |
+| `udp-capped` | 64.8 / 82.3 | 34.2 / 42.2 | 1,432 | 28.4 / 31.2 |
+| `all-capped` | over 130 | 15.3 / 23.8 | 229 | 15.6 / 20.1 |
+
+The one slow `reordered` worker was not traced, and the scenario has not run at full size on real processes.
+
+**What it costs.** With the ceiling, the trials, the new gains and the threshold switched off and on in one build (80 workers), `edge`, `crowded-cell` and `flapping` have medians within 3%.
+`rough-links`' `throttled`, whose rate changes every 15 s, goes from 25.4 s to 28.5 at the same p99, and its slowest send from 12 s to 25. The likely cause is a ceiling that outlasts the fall which set it.
+
 ## A ceiling on the pace
 The window cannot answer a policer: no queue shows, and even the least window, four packets a round trip, is twelve times 32 kbit/s. So the pace gets a ceiling of 1.15 times what arrives.
 Random loss is told apart by trying: if the loss stays the same while less arrives, the ceiling goes. Alone, it took `policed` from 1.50 times `control`'s bytes to 1.27.
@@ -40,6 +56,7 @@ On a link that is only slow the first packet waits in QUIC's queue, and the tria
 - **Failed:** judging by the controller's rounds. They last over 2 s on such a link, and few are busy throughout: the switch came after 14 s. By time it comes after 5 to 7.
 - **False wins**, each found by an existing test: a rate that one lost packet had halved; a first packet that had queued, followed by a handshake that did not; a policer's burst; a link that recovered in mid-trial.
   They matter, since Linux's BBR sends four times what a policer of 32 kbit/s passes.
+- A guard that is short of CPU looks like a throttle too. One that is behind with its packets now sends no filler.
 - A dropped trial's filler went on being repeated, 45 kB for 9. It is now reset.
 
 ## Cut flows

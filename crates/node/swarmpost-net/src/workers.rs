@@ -111,7 +111,7 @@ impl WorkerLinks {
             closing: Arc::default(),
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
-            chains: Chains::default(),
+            chains: port.chains(),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
