@@ -1,13 +1,16 @@
 //! The backend on AWS-LC.
 
 use aws_lc_rs::aead::{self, Aad, Algorithm, LessSafeKey, UnboundKey};
-use aws_lc_rs::agreement::{PrivateKey, X25519};
+use aws_lc_rs::agreement::{self, PrivateKey, X25519};
 use aws_lc_rs::digest::{SHA512, digest};
+use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk};
+use aws_lc_rs::hmac::{self, HMAC_SHA256, Tag};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as SUITE;
-use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
+use zeroize::Zeroizing;
 
-use super::{Nonce, TAG_BYTES};
+use super::{Cipher, Nonce, TAG_BYTES};
 
 pub(super) struct Aead(LessSafeKey);
 
@@ -70,24 +73,69 @@ pub(crate) fn ed25519_verify(public: &[u8; 32], message: &[u8], signature: &[u8]
     UnparsedPublicKey::new(&ED25519, public).verify(message, signature).is_ok()
 }
 
-pub(crate) struct HpkeSecret(HpkePrivateKey);
+/// The library's own `open` works the public key out again, twice, for every message. So this keeps it, and follows
+/// RFC 9180's base mode with the library's X25519, HKDF and AES-GCM.
+pub(crate) struct HpkeSecret {
+    secret: PrivateKey,
+    public: [u8; 32],
+}
+
+const KEM_SUITE: &[u8] = b"KEM\x00\x20";
+const HPKE_SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
 
 impl HpkeSecret {
     pub(crate) fn new(secret: [u8; 32]) -> Self {
-        Self(secret.to_vec().into())
+        let secret = PrivateKey::from_private_key(&X25519, &secret).expect("any 32 bytes are an X25519 key");
+        let public = secret.compute_public_key().expect("every X25519 key has a public half");
+        Self { public: public.as_ref().try_into().expect("X25519 keys have 32 bytes"), secret }
     }
 
     pub(crate) fn public(&self) -> [u8; 32] {
-        let public = PrivateKey::from_private_key(&X25519, self.0.secret_bytes())
-            .ok()
-            .and_then(|key| key.compute_public_key().ok())
-            .expect("any 32 bytes are an X25519 key");
-        public.as_ref().try_into().expect("X25519 keys have 32 bytes")
+        self.public
     }
 
     pub(crate) fn open(&self, encapsulated: &[u8], info: &[u8], ciphertext: &[u8]) -> Option<Vec<u8>> {
-        SUITE.open(&EncapsulatedSecret(encapsulated.to_vec()), info, &[], ciphertext, &self.0).ok()
+        let theirs = agreement::UnparsedPublicKey::new(&X25519, encapsulated);
+        // It refuses a point of small order.
+        let agreed = agreement::agree(&self.secret, theirs, (), |point| {
+            Ok(labeled_extract(KEM_SUITE, &[], b"eae_prk", point))
+        });
+        let shared: Zeroizing<[u8; 32]> =
+            labeled_expand(KEM_SUITE, &agreed.ok()?, b"shared_secret", [encapsulated, &self.public, &[]]);
+        let psk_id_hash = labeled_extract(HPKE_SUITE, &[], b"psk_id_hash", &[]);
+        let info_hash = labeled_extract(HPKE_SUITE, &[], b"info_hash", info);
+        let context = [&[0][..], psk_id_hash.as_ref(), info_hash.as_ref()];
+        let secret = labeled_extract(HPKE_SUITE, &*shared, b"secret", &[]);
+        let cipher = Cipher::aes_128_gcm(&labeled_expand(HPKE_SUITE, &secret, b"key", context));
+        cipher.open(*labeled_expand(HPKE_SUITE, &secret, b"base_nonce", context), &[], ciphertext)
     }
+}
+
+/// HKDF-Extract is HMAC, whose result the library lets out.
+fn labeled_extract(suite: &[u8], salt: &[u8], label: &[u8], material: &[u8]) -> Tag {
+    let mut mac = hmac::Context::with_key(&hmac::Key::new(HMAC_SHA256, salt));
+    [b"HPKE-v1", suite, label, material].into_iter().for_each(|piece| mac.update(piece));
+    mac.sign()
+}
+
+fn labeled_expand<const N: usize>(
+    suite: &[u8],
+    key: &Tag,
+    label: &[u8],
+    [a, b, c]: [&[u8]; 3],
+) -> Zeroizing<[u8; N]> {
+    struct Length(usize);
+    impl KeyType for Length {
+        fn len(&self) -> usize {
+            self.0
+        }
+    }
+    let (mut output, length) = (Zeroizing::new([0; N]), (N as u16).to_be_bytes());
+    Prk::new_less_safe(HKDF_SHA256, key.as_ref())
+        .expand(&[&length, b"HPKE-v1", suite, label, a, b, c], Length(N))
+        .and_then(|expanded| expanded.fill(&mut *output))
+        .expect("the output is short");
+    output
 }
 
 /// Returns the encapsulated key followed by the ciphertext.
@@ -96,4 +144,30 @@ pub(crate) fn hpke_seal(public: &[u8; 32], info: &[u8], plaintext: &[u8]) -> Opt
         SUITE.seal(info, &[], plaintext, &HpkePublicKey(public.to_vec())).ok()?;
     sealed.extend_from_slice(&ciphertext);
     Some(sealed)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::crypto::hpke::HpkePrivateKey;
+
+    use super::*;
+
+    #[test]
+    fn a_kept_key_opens_and_refuses_what_the_library_does() {
+        for seed in 0..100u8 {
+            let (secret, info) = (*blake3::hash(&[seed]).as_bytes(), vec![seed; seed.into()]);
+            let (key, plaintext) = (HpkeSecret::new(secret), vec![7; usize::from(seed) * 9]);
+            let sealed = hpke_seal(&key.public(), &info, &plaintext).unwrap();
+            let (mut flipped, mut small_order) = (sealed.clone(), sealed.clone());
+            flipped[usize::from(seed) % sealed.len()] ^= 0x80;
+            small_order[..32].fill(0);
+            for (bytes, expected) in [(sealed, Some(plaintext)), (flipped, None), (small_order, None)] {
+                let (encapsulated, ciphertext) = bytes.split_at(32);
+                let theirs =
+                    (EncapsulatedSecret(encapsulated.to_vec()), HpkePrivateKey::from(secret.to_vec()));
+                assert_eq!(SUITE.open(&theirs.0, &info, &[], ciphertext, &theirs.1).ok(), expected);
+                assert_eq!(key.open(encapsulated, &info, ciphertext), expected);
+            }
+        }
+    }
 }
