@@ -28,6 +28,7 @@ One file for each decision: the problem, the options that were tried with their 
 
 - [A worker's program for other systems](other-systems.md)
 - [The worker's store](client-store.md)
+- [The web app: one page, and the core in a browser](web-app.md)
 - [Reshaping the client](client-reshape.md)
 - [One owner for a home](one-owner.md)
 - [One feed of news, and tokens](feed.md)
