@@ -27,6 +27,7 @@ One file for each decision: the problem, the options that were tried with their 
 ## The device
 
 - [A worker's program for other systems](other-systems.md)
+- [Python: a wheel around the program](python.md)
 - [The worker's store](client-store.md)
 - [The web app: one page, and the core in a browser](web-app.md)
 - [Reshaping the client](client-reshape.md)

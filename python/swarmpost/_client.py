@@ -1,0 +1,111 @@
+"""A home's mail."""
+
+import json
+import os
+from collections.abc import Generator, Iterable
+from contextlib import closing
+from pathlib import Path
+from typing import Self
+
+from ._errors import BadInput, Error, OutcomeUnknown, PartlyQueued
+from ._groups import Groups
+from ._program import Program, options
+from ._values import Batch, Draft, Message, Received, StrPath, new_id, typed
+
+
+class Client:
+    """One home. It holds nothing open, and threads, processes and the command line may use the home at once.
+
+    A `timeout` is in whole seconds, and by default the command line's. `program` replaces the one in the wheel.
+    """
+
+    def __init__(
+        self, home: StrPath, *, passphrase_file: StrPath | None = None, program: StrPath | None = None
+    ) -> None:
+        self._program = Program(home, passphrase_file, program)
+        self.groups = Groups(self._program)
+
+    @classmethod
+    def create(
+        cls, home: StrPath, invite: StrPath, *, passphrase_file: StrPath | None = None, program: StrPath | None = None
+    ) -> Self:
+        """Makes a new identity. `invite` is a file or its text."""
+        client = cls(home, passphrase_file=passphrase_file, program=program)
+        client._program.run("init", *options(invite=invite))
+        return client
+
+    def address(self) -> str:
+        return str(self._program.run("address").of("address")[0]["address"])
+
+    def add_contact(self, name: str, address: str) -> None:
+        self._program.run("contact", "add", "--", name, address)
+
+    def send(
+        self,
+        to: str,
+        text: str = "",
+        *,
+        file: StrPath | None = None,
+        id: str | None = None,
+        urgent: bool = False,
+        keep_location: bool = False,
+        wait: bool = True,
+        timeout: int | None = None,
+    ) -> Message:
+        """Returns once the message is saved, or with `wait=False` once it is queued and has been tried."""
+        id = new_id() if id is None else id
+        given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
+        try:
+            # Other users can read a command line, so the text goes by standard input, and that rules `--` out.
+            # A space, which the program trims, keeps a name from being taken for an option.
+            return typed(Message, self._program.run("send", f" {to}", "-", *given, stdin=text).of("sent")[0])
+        except Error as error:
+            error.id = id
+            raise
+
+    def send_many(
+        self, drafts: Iterable[Draft], *, keep_location: bool = False, wait: bool = True, timeout: int | None = None
+    ) -> Batch:
+        """Like `send`, and far faster. A bad draft costs no other. `timeout` counts from the last progress."""
+        lines = "".join(json.dumps(vars(draft), default=os.fspath) + "\n" for draft in drafts)
+        given = options(json_lines=True, keep_location=keep_location, wait=wait, timeout=timeout)
+        outcome = self._program.attempt("send", *given, stdin=lines)
+        if not (totals := outcome.of("batch")):
+            error = outcome.error()
+            raise OutcomeUnknown(f"some are queued: {error}") if outcome.of("queued") else error
+        bad = {line["line"] - 1: line["message"] for line in outcome.bad_lines}
+        batch = Batch(totals[0]["queued"], totals[0]["saved"], bad)
+        if not outcome.code:
+            return batch
+        error = outcome.error()
+        # The exit code tells only of the bad lines, and `BadInput` would say that nothing was changed.
+        if isinstance(error, BadInput):
+            is_in_doubt = wait and batch.saved < batch.queued
+            error = OutcomeUnknown(f"not all are saved yet; {error}") if is_in_doubt else PartlyQueued(str(error))
+        error.batch = batch
+        raise error
+
+    def follow(self, after: str = "start", *, downloads: StrPath | None = None) -> Generator[Received, None, None]:
+        """All mail after that token, and then each message as it arrives. It waits out any outage."""
+        return self._read(options(follow=True, after=after, downloads=downloads), endless=True)
+
+    def fetch(
+        self, after: str = "start", *, downloads: StrPath | None = None, timeout: int | None = None
+    ) -> Generator[Received, None, None]:
+        """Like `follow`, but ends once it has caught up."""
+        return self._read(options(after=after, downloads=downloads, timeout=timeout), endless=False)
+
+    def save(self, row: int, *, downloads: StrPath | None = None, timeout: int | None = None) -> Path:
+        """Writes a message's file, fetching it if it is held."""
+        outcome = self._program.run("save", *options(downloads=downloads, timeout=timeout), "--", str(row))
+        return Path(outcome.lines[-1]["path"])
+
+    def outbox(self) -> list[Message]:
+        """The messages that are not saved, each with its state. They go at any later call that connects."""
+        return [typed(Message, line) for line in self._program.run("outbox").of("message")]
+
+    def _read(self, given: list[str], *, endless: bool) -> Generator[Received, None, None]:
+        with closing(self._program.stream("fetch", *given, endless=endless)) as lines:
+            for line in lines:
+                if line["type"] in ("message", "preview"):
+                    yield typed(Received, line | {"preview": line["type"] == "preview"})

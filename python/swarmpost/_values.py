@@ -1,0 +1,127 @@
+"""The program's JSON lines, as types. Times are milliseconds since 1970."""
+
+import secrets
+from dataclasses import KW_ONLY, dataclass, field, fields
+from os import PathLike
+from typing import Any, Literal, TypeVar
+
+Line = dict[str, Any]
+StrPath = str | PathLike[str]
+State = Literal["received", "queued", "unknown", "refused", "saved", "cancelled", "failed"]
+
+
+def new_id() -> str:
+    return secrets.token_hex(16)
+
+
+@dataclass(frozen=True)
+class Draft:
+    """A message for `send_many`. It has its ID from the start, so the same draft can be sent again."""
+
+    to: str
+    text: str = ""
+    _: KW_ONLY
+    file: StrPath | None = None
+    id: str = field(default_factory=new_id)
+    urgent: bool = False
+
+
+@dataclass(frozen=True)
+class Batch:
+    queued: int
+    saved: int
+    bad: dict[int, str]
+    """Why each draft that was not queued was not, by its index."""
+
+
+@dataclass(frozen=True)
+class File:
+    name: str
+    """The sender's word: never use it as a path."""
+    bytes: int
+    state: Literal["here", "fetching", "waiting", "lost", "deleted"]
+    reason: str | None
+    expires_at: int | None
+
+
+@dataclass(frozen=True)
+class Message:
+    row: int
+    id: str
+    sender: str
+    sender_name: str | None
+    doubt: Literal["revoked", "signed_out"] | None
+    to: str | None
+    group: str | None
+    request: bool
+    """Whether it is from a stranger."""
+    text: str
+    urgent: bool
+    written_at: int
+    disappears_after: int | None
+    state: State
+    resend: State | None
+    reason: str | None
+    file: File | None
+
+
+@dataclass(frozen=True)
+class Received(Message):
+    token: str
+    """Give it as `after` to go on from this message."""
+    path: str | None
+    """Where its file was written."""
+    preview: bool
+    """Its file is held or lost. If `Client.save` gets the file, the same `row` comes again, whole."""
+
+
+@dataclass(frozen=True)
+class Group:
+    name: str
+    key: str
+    state: Literal["active", "invited", "left", "removed", "closed"]
+    admins: list[str]
+    you_are_admin: bool
+    announce: bool
+    may_post: bool
+    member_count: int
+    changes_waiting: int
+    questions: list[str]
+    waiting: str | None
+    """Why posts cannot go for now."""
+
+
+@dataclass(frozen=True)
+class Member:
+    address: str
+    name: str | None
+    admin: bool
+
+
+@dataclass(frozen=True)
+class GroupChange:
+    in_force: bool
+    unsent: int
+    uninvited: list[str]
+    """The addresses whose invitation is not saved."""
+
+
+@dataclass(frozen=True)
+class GroupEvent:
+    event: str
+    by: str | None
+    people: list[str]
+    others: int
+    text: str
+    at: int
+
+
+Value = TypeVar("Value", File, Message, Received, Group, Member, GroupChange, GroupEvent)
+
+
+def typed(kind: type[Value], line: Line) -> Value:
+    """Leaves out the fields that `kind` lacks, since the program may add some."""
+    if issubclass(kind, Message):
+        file = line["file"] and typed(File, line["file"])
+        line = line | {"sender": line["from"], "sender_name": line["from_name"], "file": file}
+    return kind(**{one.name: line[one.name] for one in fields(kind)})
