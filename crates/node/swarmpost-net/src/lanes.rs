@@ -30,7 +30,8 @@ pub fn count() -> usize {
 pub async fn run(links: &WorkerLinks, port: Port) -> io::Result<()> {
     let lobby = Lobby::new(GREETINGS_MAX);
     port.deal(|number, lane| {
-        let admitting = admit(links.clone(), lane, lobby.clone());
+        let links = if number == 0 { links.clone() } else { links.for_another_thread() };
+        let admitting = admit(links, lane, lobby.clone());
         if number == 0 {
             tokio::spawn(admitting);
         } else {

@@ -19,6 +19,7 @@ use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamI
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::lag::Lag;
 use crate::stalls::Stalls;
 use crate::udp::{self, GuardSocket};
 use crate::{lanes, lock, violation};
@@ -59,6 +60,8 @@ pub struct WorkerLinks {
     lingering_strangers: Arc<Semaphore>,
     partials: Arc<Partials>,
     stalls: Arc<Stalls>,
+    /// That of the thread on which this copy's links run.
+    lag: Arc<Lag>,
 }
 
 #[derive(Default)]
@@ -115,6 +118,7 @@ impl WorkerLinks {
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
+            lag: Arc::default(),
         };
         tokio::spawn(pass_on(queued, node_events));
         tokio::spawn(links.clone().serve_quic(port));
@@ -141,6 +145,11 @@ impl WorkerLinks {
     /// Tells every worker on QUIC that its link has ended, and takes no more.
     pub fn close_all(&self) {
         self.closing.notify_one();
+    }
+
+    /// A copy for the links of another thread.
+    pub(crate) fn for_another_thread(&self) -> Self {
+        Self { lag: Arc::default(), ..self.clone() }
     }
 
     /// Whether events wait for the relay's thread.
@@ -210,6 +219,12 @@ impl WorkerLinks {
             let has_onions = news.iter().any(|event| matches!(event, LinkEvent::Onion(..)));
             let is_stale = has_onions && self.stalls.count() != stalls;
             news.retain(|event| !(is_stale && matches!(event, LinkEvent::Onion(..))));
+            if has_onions
+                && is_welcome
+                && let Some(lag) = self.lag.look()
+            {
+                news.insert(0, LinkEvent::Lagging(lag));
+            }
             for event in std::mem::take(&mut news) {
                 session.wire.meanwhile(self.events.send(Event::Link(id, event))).await.ok();
             }

@@ -1,18 +1,21 @@
 //! The first hop: passes each onion to a middle, fails over to its spare routes, and paces replies to the worker's link.
 
+mod asking;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
-use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
+use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::Duty;
-use swarmpost_service::{Action, Context, LinkAction, stall_limit};
-use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, Route, StreamId};
-use swarmpost_wire::peer::{Back, CircuitId, Forward, Reach};
+use swarmpost_service::{Action, Context, LinkAction};
+use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, StreamId};
+use swarmpost_wire::peer::{Back, Forward, Reach};
 
 use crate::circuits::{Leg, forward, legs_with};
-use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
+use crate::habit::Habit;
+use crate::lines::{Lines, Rank};
+use crate::{flow::Flow, links::Allowance, neighbours::Neighbours, peers::Peers, spare_timer::SpareTimer};
+use asking::Asking;
 
 /// A worker opens 512 at most, and some that it has given up may not have ended here.
 const STREAMS_PER_LINK_MAX: usize = 768;
@@ -22,16 +25,9 @@ const UNANSWERED_BYTES_MAX: usize = 64 << 20;
 const LINK_SHARE_DIVISOR: usize = 4;
 /// Past this, the source with the most waiting loses its fullest link, so slow readers cannot exhaust the relay.
 const QUEUED_BYTES_MAX: u64 = 512 << 20;
-const WINDOW_BYTES_MAX: u32 = 2 << 20;
-const CREDIT_STEP_BYTES: u32 = 32 * 1024;
 const BUSY: Breakage = Breakage::Busy { retry_after_ms: 250 };
-/// Workers give up sooner. This only frees what a vanished one left behind.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(30);
-/// Each onion earns one point and each timed spare costs this many, so overload cannot double itself.
-const SPARE_COST: u32 = 5;
-const SPARE_DEBT_MAX: u32 = 50 * SPARE_COST;
 
-type StreamKey = (LinkId, StreamId);
+pub type StreamKey = (LinkId, StreamId);
 
 #[derive(Default)]
 pub struct Guard {
@@ -39,6 +35,8 @@ pub struct Guard {
     loads: BTreeMap<LinkId, Load>,
     legs: BTreeMap<Leg, Attempt>,
     timers: BTreeSet<(Moment, StreamKey)>,
+    lines: Lines,
+    neighbours: Neighbours,
     spare_timer: SpareTimer,
     spare_debt: u32,
     unanswered_bytes: usize,
@@ -46,6 +44,7 @@ pub struct Guard {
     circuit_base: u64,
     circuits_total: u64,
     spares_total: u64,
+    excused_total: u64,
     busy_total: u64,
     /// Those of them that found the guard short of room, and not just their own link.
     pub crowded_total: u64,
@@ -59,12 +58,15 @@ struct Load {
     streams: usize,
     unanswered: usize,
     unanswered_bytes: usize,
+    habit: Habit,
 }
 
 struct Attempt {
     stream: StreamKey,
     route: u8,
     sent_at: Moment,
+    /// Its place among all that went to its middle.
+    place: u64,
 }
 
 enum Stream {
@@ -72,27 +74,6 @@ enum Stream {
     Flowing(Flow),
     /// The last reply is with the transport, which has yet to take this many bytes.
     Ending(u32),
-}
-
-struct Asking {
-    payload: Bytes,
-    /// Routes not yet tried, with their places, last first.
-    untried: Vec<(u8, Route)>,
-    legs: Vec<Leg>,
-    has_left: bool,
-    /// No route is tried after this. Only a stall takes so long, and the mail may have come and gone meanwhile.
-    stale_at: Moment,
-    timer: Moment,
-}
-
-struct Flow {
-    leg: Leg,
-    window_bytes: u32,
-    queued_bytes: u32,
-    /// Drained, but not yet given back as credit.
-    owed_bytes: u32,
-    /// Drained since the window last grew.
-    drained_bytes: u32,
 }
 
 impl Stream {
@@ -131,51 +112,41 @@ impl Guard {
             self.crowded_total += u64::from(is_past_share && is_crowded);
             return down(cx, key, Down::Broken(BUSY));
         }
+        let rank = Rank::new(load.unanswered, onion.priority);
+        let must_rest = load.habit.note_onion(cx.now.moment, cx.random);
         load.streams += 1;
         load.unanswered += 1;
         load.unanswered_bytes += onion.payload.len();
         self.spare_debt = self.spare_debt.saturating_sub(1);
         self.unanswered_bytes += onion.payload.len();
-        let untried =
-            onion.routes.into_iter().enumerate().map(|(place, route)| (place as u8, route)).rev().collect();
-        let stale_at = cx.now.moment + stall_limit(cx.network.roster.policy.retention);
-        let asking = Asking {
-            payload: onion.payload,
-            untried,
-            legs: Vec::new(),
-            has_left: false,
-            stale_at,
-            timer: NEVER,
-        };
-        self.streams.insert(key, Stream::Asking(asking));
-        self.try_next_route(cx, peers, key);
+        self.streams.insert(key, Stream::Asking(Asking::new(cx, onion, rank)));
+        if must_rest { self.push_back(cx, key) } else { self.start(cx, peers, key) }
+    }
+
+    pub fn note_lag(&mut self, link: LinkId, lag: Duration) {
+        self.loads.entry(link).and_modify(|load| load.habit.lag = lag);
     }
 
     pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, frame: Back) {
         let Back::Reply { sealed, last } = frame else { return self.leg_failed(cx, peers, leg) };
-        let Some(&Attempt { stream: key, route, sent_at }) = self.legs.get(&leg) else { return };
+        let Some(&Attempt { stream: key, route, sent_at, place }) = self.legs.get(&leg) else { return };
         if let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) {
             self.spare_timer.observe(
                 asking.payload.len(),
                 (cx.now.moment - sent_at).saturating_sub(peers.round_trip(leg.0)),
             );
             asking.legs.retain(|&other| other != leg);
-            let flow = Flow {
-                leg,
-                window_bytes: CIRCUIT_WINDOW_BYTES,
-                queued_bytes: 0,
-                owed_bytes: 0,
-                drained_bytes: 0,
-            };
-            let asked = self.streams.insert(key, Stream::Flowing(flow)).expect("found above");
+            asking
+                .left
+                .into_iter()
+                .for_each(|(_, number)| self.neighbours.note_answer(cx.now.moment, number));
+            peers.note_reply(leg.0, place);
+            let asked = self.streams.insert(key, Stream::Flowing(Flow::new(leg))).expect("found above");
             self.release(cx, key, asked);
         }
         let Some(stream) = self.streams.get_mut(&key) else { return };
         let Stream::Flowing(flow) = stream else { return };
-        // A member may finish the frame that uses up its credit, and a middle may add its own last word.
-        if sealed.len() > REPLY_FRAME_BYTES_MAX
-            || flow.queued_bytes > flow.window_bytes + REPLY_FRAME_BYTES_MAX as u32
-        {
+        if !flow.allows(sealed.len()) {
             return self.break_stream(cx, key, Breakage::Lost);
         }
         flow.queued_bytes += sealed.len() as u32;
@@ -235,29 +206,6 @@ impl Guard {
         }
     }
 
-    /// Sends the spares that are due, and returns when the next is.
-    pub fn run_timers(&mut self, cx: &mut Context<'_>, peers: &mut Peers) -> Moment {
-        while let Some(&(at, key)) = self.timers.first() {
-            if at > cx.now.moment {
-                return at;
-            }
-            let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else {
-                unreachable!("timers end with the asking")
-            };
-            if asking.untried.is_empty() {
-                self.break_stream(cx, key, Breakage::Lost);
-                continue;
-            }
-            if self.spare_debt >= SPARE_DEBT_MAX {
-                asking.untried.clear();
-            } else {
-                self.spare_debt += SPARE_COST;
-            }
-            self.try_next_route(cx, peers, key);
-        }
-        NEVER
-    }
-
     /// The link to close, if replies that workers are not taking have outgrown their limit.
     pub fn link_to_shed(&self) -> Option<LinkId> {
         if self.queued_bytes <= QUEUED_BYTES_MAX {
@@ -283,59 +231,16 @@ impl Guard {
         self.timers.len()
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+    pub fn metrics(&self) -> [(&'static str, u64); 7] {
         [
             ("guard_streams", self.streams.len() as u64),
             ("guard_queued_bytes", self.queued_bytes),
             ("guard_circuits_opened_total", self.circuits_total),
             ("guard_spare_routes_total", self.spares_total),
+            ("guard_onions_held_total", self.lines.joined_total),
+            ("guard_waits_extended_total", self.excused_total),
             ("guard_onions_pushed_back_total", self.busy_total),
         ]
-    }
-
-    /// Sends the payload by the next usable route. With none left, waits for those under way or gives up.
-    fn try_next_route(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
-        let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
-        let now = cx.now.moment;
-        if now >= asking.stale_at {
-            asking.untried.clear();
-        }
-        let mut wait = ANSWER_WAIT_MAX;
-        // Such a middle would say that the swarm is out, and the worker would believe it.
-        let is_dead_end = |middle| peers.reach(middle) == Reach::Nothing && self.reach > Reach::Nothing;
-        let usable = |&(_, Route { middle, .. }): &(u8, Route)| {
-            may_be_middle(cx, middle) && peers.usable(middle) && !is_dead_end(middle)
-        };
-        if let Some((route, Route { middle, header })) =
-            std::iter::from_fn(|| asking.untried.pop()).find(usable)
-        {
-            self.circuits_total += 1;
-            let leg = (middle, CircuitId(self.circuit_base + self.circuits_total));
-            self.legs.insert(leg, Attempt { stream: key, route, sent_at: now });
-            asking.legs.push(leg);
-            peers.expect(middle, now);
-            let is_hedge = asking.legs.len() > 1;
-            forward(cx, leg, Forward::Open { header, payload: asking.payload.clone(), is_hedge });
-            if !asking.untried.is_empty() {
-                wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
-            }
-            if std::mem::replace(&mut asking.has_left, true) {
-                self.spares_total += 1;
-                down(cx, key, Down::Spare);
-            } else if !asking.untried.is_empty() {
-                down(
-                    cx,
-                    key,
-                    Down::Taken { spare_after_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) },
-                );
-            }
-        } else if asking.legs.is_empty() {
-            let why = if asking.has_left { Breakage::Lost } else { Breakage::NoRoute };
-            return self.break_stream(cx, key, why);
-        }
-        self.timers.remove(&(asking.timer, key));
-        asking.timer = now + wait;
-        self.timers.insert((asking.timer, key));
     }
 
     fn leg_failed(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg) {
@@ -369,6 +274,7 @@ impl Guard {
         let legs = match &stream {
             Stream::Asking(asking) => {
                 self.timers.remove(&(asking.timer, key));
+                asking.ticket.into_iter().for_each(|ticket| self.lines.leave(ticket));
                 self.unanswered_bytes -= asking.payload.len();
                 self.loads.entry(key.0).and_modify(|load| {
                     load.unanswered -= 1;
@@ -385,29 +291,6 @@ impl Guard {
             }
         }
     }
-}
-
-impl Flow {
-    fn drain(&mut self, cx: &mut Context<'_>, bytes: u32) {
-        self.queued_bytes -= bytes;
-        self.owed_bytes += bytes;
-        self.drained_bytes = self.drained_bytes.saturating_add(bytes);
-        // A link that has emptied its queue after taking a whole window is waiting for the member, so the window doubles.
-        if self.queued_bytes == 0 && self.drained_bytes >= self.window_bytes {
-            let growth = self.window_bytes.min(WINDOW_BYTES_MAX - self.window_bytes);
-            self.window_bytes += growth;
-            self.owed_bytes += growth;
-            self.drained_bytes = 0;
-        }
-        if self.owed_bytes >= CREDIT_STEP_BYTES {
-            forward(cx, self.leg, Forward::Credit(std::mem::take(&mut self.owed_bytes)));
-        }
-    }
-}
-
-/// A worker cannot use a guard to reach anything else.
-fn may_be_middle(cx: &Context<'_>, node: NodeId) -> bool {
-    cx.network.roster.duty(node) == Some(Duty::Middle)
 }
 
 fn down(cx: &mut Context<'_>, (link, stream): StreamKey, frame: Down) {

@@ -4,9 +4,14 @@
 //! worker. Neither holds mail, and this crate is never told a worker's address.
 
 mod circuits;
+mod flow;
 mod guard;
+mod habit;
+mod lines;
 mod links;
 mod middle;
+mod neighbours;
+mod pace;
 mod peers;
 mod reach;
 mod spare_timer;
@@ -111,6 +116,7 @@ impl Relay {
                 }
                 self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
             }
+            LinkEvent::Lagging(lag) => self.guard.note_lag(link, lag),
             LinkEvent::Drained(stream, bytes) => {
                 self.guard.drained(cx, (link, stream), bytes);
                 self.links.release_map(cx, link);

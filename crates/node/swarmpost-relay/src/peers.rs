@@ -8,7 +8,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
 
-use crate::{NEVER, reach, role_of};
+use crate::{NEVER, pace::Pace, reach, role_of};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
@@ -42,18 +42,18 @@ struct Peer {
     reach: Reach,
     /// When it was last heard, or began to be watched.
     quiet_since: Moment,
+    heard_at: Moment,
     owing_since: Option<Moment>,
     /// When the ping was sent that nothing has followed yet.
     pinged_at: Option<Moment>,
-    /// The same, but only a pong clears it.
-    timing_since: Option<Moment>,
+    pace: Pace,
     round_trip: Option<Duration>,
 }
 
 impl Peer {
     fn ping(&mut self, cx: &mut Context<'_>, node: NodeId) {
         self.pinged_at = Some(cx.now.moment);
-        self.timing_since.get_or_insert(cx.now.moment);
+        self.pace.note_ping(cx.now.moment);
         cx.send(node, PeerFrame::Ping);
     }
 }
@@ -111,6 +111,36 @@ impl Peers {
         self.watch(node, now);
     }
 
+    /// An onion has just been sent to `middle`. Returns its place, for [`Peers::note_reply`].
+    pub fn note_onion(&mut self, cx: &mut Context<'_>, middle: NodeId, work: u64) -> u64 {
+        let pace = &mut self.all.entry(middle).or_default().pace;
+        let place = pace.note_onion(work);
+        if pace.wants_ping(cx.now.moment) {
+            pace.note_ping(cx.now.moment);
+            cx.send(middle, PeerFrame::Ping);
+        }
+        place
+    }
+
+    pub fn note_reply(&mut self, middle: NodeId, place: u64) {
+        self.all.entry(middle).or_default().pace.note_reply(place);
+    }
+
+    pub fn has_room(&self, middle: NodeId, now: Moment) -> bool {
+        self.all.get(&middle).is_none_or(|peer| peer.pace.has_room(now))
+    }
+
+    /// See [`Pace::wait_for`].
+    pub fn wait_for(&self, middle: NodeId, now: Moment, work: u64) -> Duration {
+        self.all.get(&middle).map(|peer| peer.pace.wait_for(now, work)).unwrap_or_default()
+    }
+
+    /// Whether `node` has sent anything that it wrote after `at`.
+    pub fn has_spoken_since(&self, node: NodeId, at: Moment) -> bool {
+        self.usable(node)
+            && self.all.get(&node).is_some_and(|peer| peer.heard_at > at + self.round_trip(node))
+    }
+
     /// A circuit depends on `node`.
     pub fn watch(&mut self, node: NodeId, now: Moment) {
         if self.watched.is_empty() {
@@ -124,9 +154,10 @@ impl Peers {
     pub fn heard(&mut self, node: NodeId, now: Moment, pong: bool) {
         let peer = self.all.entry(node).or_default();
         self.has_changed |= peer.avoided;
+        peer.heard_at = now;
         (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
-        if let Some(since) = peer.timing_since.take_if(|_| pong) {
-            peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(now - since));
+        if pong && let Some(took) = peer.pace.note_pong(now) {
+            peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(took));
         }
     }
 

@@ -550,8 +550,7 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
 
 /// As when relays are short of CPU: the middle answers its pings, and far too few onions.
 #[test]
-#[should_panic(expected = "a guard that is seconds behind takes more")]
-fn open_k31_a_guard_whose_onions_have_waited_for_seconds_pushes_back() {
+fn a_guard_whose_onions_have_waited_for_seconds_pushes_back() {
     let mut bench = Bench::new();
     let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
@@ -735,4 +734,195 @@ fn a_middle_tells_the_guards_when_a_swarm_that_it_called_out_is_back() {
     assert!(reader.is_swarm_out() && reader.will_tell());
     assert_eq!(told(bench.event(isolated(2, false))), 3);
     assert_eq!(told(bench.event(isolated(3, false))), 0);
+}
+
+impl Bench {
+    /// An onion from a worker who has sent nothing before.
+    fn ask_anew(&mut self, link: u64, priority: Priority, middles: &[u32]) -> Output {
+        self.greet(link, self.network.invite.pass, Duty::Read, None);
+        self.ask_on(link, 0, priority, middles)
+    }
+
+    /// The payload names the link.
+    fn ask_on(&mut self, link: u64, stream: u64, priority: Priority, middles: &[u32]) -> Output {
+        let routes = middles.iter().map(|&middle| Route { middle: NodeId(middle), header: Bytes::new() });
+        let payload = link.to_le_bytes().to_vec().into();
+        let onion = Onion { priority, twice: false, routes: routes.collect(), payload };
+        self.event(Event::Link(LinkId(link), LinkEvent::Onion(StreamId(stream), onion)))
+    }
+
+    fn pong(&mut self, middle: u32) -> Output {
+        self.event(Event::Peer(NodeId(middle), PeerFrame::Pong))
+    }
+
+    /// Middle 7 is near, and has left 64 onions and the pings among them unanswered for 200 ms.
+    fn with_late_middle() -> Self {
+        let mut bench = Self::new();
+        bench.event(Event::PeerUp(NodeId(7)));
+        bench.pong(7);
+        (0..64).for_each(|stream| assert_eq!(bench.ask(stream, &[7]).opened().len(), 1));
+        bench.wait(200);
+        bench
+    }
+}
+
+fn told_ms(output: &Output) -> u16 {
+    let [Down::Taken { spare_after_ms }] = output.downs[..] else { panic!("{output:?}") };
+    spare_after_ms
+}
+
+#[test]
+fn onions_wait_for_a_late_middle_and_leave_with_the_urgent_first_and_a_flood_last() {
+    let mut bench = Bench::with_late_middle();
+    assert!(told_ms(&bench.ask(64, &[7])) > 1000);
+    let priorities = [Priority::Part, Priority::Backlog, Priority::Group, Priority::Newest, Priority::Text];
+    for (link, priority) in (2..).zip(priorities) {
+        let output = bench.ask_anew(link, priority, &[7]);
+        assert!(output.opened().is_empty() && told_ms(&output) > 1000);
+    }
+    let link_of = |(_, frame): (u32, PeerFrame)| match frame {
+        PeerFrame::Forward(_, Forward::Open { payload, .. }) => Some(payload[0]),
+        _ => None,
+    };
+    assert_eq!(Vec::from_iter(bench.pong(7).sent.into_iter().filter_map(link_of)), [6, 5, 4, 3, 2, 0]);
+}
+
+#[test]
+fn an_onion_passes_a_late_middle_by_its_other_route() {
+    assert_eq!(Bench::with_late_middle().ask(64, &[7, 8]).opened()[0].0, 8);
+}
+
+#[test]
+fn an_urgent_onion_is_pushed_back_after_two_seconds_and_a_backlog_waits_on() {
+    let mut bench = Bench::with_late_middle();
+    bench.ask_anew(2, Priority::Backlog, &[7]);
+    bench.ask_anew(3, Priority::Text, &[7]);
+    bench.wait(1000);
+    // The middle is alive.
+    bench.event(Event::Peer(NodeId(7), PeerFrame::Reach(Reach::Most)));
+    assert_eq!(bench.wait(990).downs, []);
+    assert_eq!(bench.wait(10).downs, [Down::Broken(Breakage::Busy { retry_after_ms: 1000 })]);
+    assert_eq!(bench.pong(7).opened().len(), 1);
+}
+
+#[test]
+fn a_long_line_has_each_link_told_once_to_rest_and_keeps_what_was_on_its_way() {
+    let mut bench = Bench::with_late_middle();
+    bench.wait(500);
+    let told = bench.ask_anew(2, Priority::Text, &[7]);
+    assert_eq!(told.downs, [Down::Broken(Breakage::Busy { retry_after_ms: 1000 })]);
+    assert!(told_ms(&bench.ask_on(2, 1, Priority::Text, &[7])) > 2000);
+    assert_eq!(bench.pong(7).opened().len(), 1);
+}
+
+#[test]
+fn onions_that_wait_for_a_middle_that_is_lost_are_told_so_and_one_that_is_given_up_never_leaves() {
+    let mut bench = Bench::with_late_middle();
+    bench.ask_anew(2, Priority::Text, &[7]);
+    bench.event(Event::Link(LinkId(2), LinkEvent::Cancelled(StreamId(0))));
+    assert_eq!(bench.pong(7).opened(), []);
+    let mut bench = Bench::with_late_middle();
+    bench.ask_anew(2, Priority::Text, &[7]);
+    assert_eq!(bench.event(Event::PeerDown(NodeId(7))).downs.last(), Some(&Down::Broken(Breakage::NoRoute)));
+    assert_eq!(bench.metric("guard_streams"), 0);
+}
+
+/// Middle 7 takes so many onions a second, behind a round trip that has grown from nothing to `rtt_ms`. Each of 3,000 workers
+/// asks once a second. Returns how many it has served in the last 5 s of 20, and its longest queue then, in ms.
+fn offer_3000_a_second(per_second: u64, rtt_ms: u64) -> (u64, u64) {
+    let mut bench = Bench::new();
+    bench.event(Event::PeerUp(NodeId(7)));
+    bench.pong(7);
+    (2..3002).for_each(|link| drop(bench.greet(link, bench.network.invite.pass, Duty::Read, None)));
+    let (mut coming, mut free_at) = (std::collections::VecDeque::new(), bench.now);
+    let (mut served, mut longest) = (0, Duration::ZERO);
+    for step in 0..60_000 {
+        bench.now = bench.now + Duration::from_secs(1) / 3000;
+        let mut sent = bench.ask_on(2 + step % 3000, step / 3000, Priority::Text, &[7]).sent;
+        while let Some((_, frame)) = coming.pop_front_if(|(at, _)| *at <= bench.now) {
+            served += u64::from(step >= 45_000 && frame != PeerFrame::Pong);
+            sent.extend(bench.event(Event::Peer(NodeId(7), frame)).sent);
+        }
+        for (_, frame) in sent {
+            free_at = free_at.max(bench.now);
+            let answer = match frame {
+                PeerFrame::Forward(circuit, Forward::Open { .. }) => {
+                    free_at = free_at + Duration::from_micros(1_000_000 / per_second);
+                    PeerFrame::Back(circuit, Back::Reply { sealed: vec![0; 128].into(), last: true })
+                }
+                PeerFrame::Ping => PeerFrame::Pong,
+                _ => continue,
+            };
+            coming.push_back((free_at + Duration::from_millis(rtt_ms), answer));
+        }
+        longest = if step < 45_000 { Duration::ZERO } else { longest.max(free_at - bench.now) };
+    }
+    (served, longest.as_millis() as u64)
+}
+
+#[test]
+fn a_middle_that_is_offered_three_times_its_rate_stays_busy_with_a_short_queue() {
+    for rtt_ms in [0, 100] {
+        let (served, queue_ms) = offer_3000_a_second(1000, rtt_ms);
+        assert!(served >= 4950 && queue_ms <= 300, "{served} {queue_ms}");
+    }
+}
+
+#[test]
+fn a_path_that_has_only_grown_longer_is_soon_given_all_that_comes() {
+    let (served, _) = offer_3000_a_second(20_000, 900);
+    assert!(served >= 14_500, "{served}");
+}
+
+/// Forty workers ask at once. The middle is alive, and answers the first `answered` after 100 ms.
+fn ask_as_a_crowd(answered: usize) -> (Bench, Output) {
+    let mut bench = Bench::new();
+    bench.event(Event::PeerUp(NodeId(7)));
+    bench.pong(7);
+    let legs =
+        Vec::from_iter((2..42).map(|link| bench.ask_anew(link, Priority::Newest, &[7, 8]).opened()[0]));
+    bench.wait(100);
+    bench.event(Event::Peer(NodeId(7), PeerFrame::Reach(Reach::Most)));
+    legs[..answered].iter().for_each(|&leg| drop(bench.reply(leg, 128, true)));
+    let output = bench.wait(250);
+    (bench, output)
+}
+
+#[test]
+fn when_all_onions_are_slow_their_workers_are_told_to_wait_and_a_lone_loss_still_gets_its_spare() {
+    assert_eq!(ask_as_a_crowd(39).1.downs, [Down::Spare]);
+    let (mut bench, output) = ask_as_a_crowd(0);
+    // The first few have too few before them to tell.
+    assert_eq!(output.opened().len(), 8);
+    assert_eq!(output.downs[8..], vec![Down::Taken { spare_after_ms: 1400 }; 32]);
+    let mut spares_in = |seconds| -> usize {
+        let second = |_| {
+            [7, 8].into_iter().for_each(|middle| drop(bench.pong(middle)));
+            bench.wait(1000).opened().len()
+        };
+        (0..seconds).map(second).sum()
+    };
+    assert_eq!([spares_in(7), spares_in(3)], [0, 32]);
+}
+
+#[test]
+fn a_crowd_that_waits_for_a_silent_middle_gets_its_spares() {
+    let mut bench = Bench::new();
+    (2..42).for_each(|link| drop(bench.ask_anew(link, Priority::Newest, &[7, 8])));
+    assert_eq!(bench.wait(350).opened().len(), 40);
+}
+
+#[test]
+fn a_guard_that_lags_tells_a_link_that_keeps_asking_to_rest_and_refuses_no_waker() {
+    let mut bench = Bench::new();
+    let ask = |bench: &mut Bench, stream, lag_ms| {
+        bench.event(Event::Link(LINK, LinkEvent::Lagging(Duration::from_millis(lag_ms))));
+        let output = bench.ask(stream, &[7]);
+        output.opened().into_iter().for_each(|leg| drop(bench.reply(leg, 128, true)));
+        output.downs == [Down::Broken(Breakage::Busy { retry_after_ms: 1000 })]
+    };
+    assert!((0..100).all(|stream| !ask(&mut bench, stream, 5000)));
+    bench.wait(1500);
+    assert!((100..200).all(|stream| !ask(&mut bench, stream, 100)));
+    assert_eq!((200..300).filter(|&stream| ask(&mut bench, stream, 1000)).count(), 1);
 }

@@ -68,6 +68,8 @@ pub enum Event {
 pub enum LinkEvent {
     /// Always the first.
     Opened(Hello),
+    /// The thread that serves the link is so far behind. An onion follows.
+    Lagging(Duration),
     /// A whole onion has arrived.
     Onion(StreamId, Onion),
     /// The transport has taken this many more sealed reply bytes, within its own bounded buffer.

@@ -12,7 +12,7 @@ use quinn::{
     AsyncUdpSocket, UdpPoller,
     udp::{RecvMeta, Transmit},
 };
-use swarmpost_link::{ByteStream, Connecting, Sockets};
+use swarmpost_link::{ByteStream, Connecting, Sockets, SystemSockets};
 use tokio::{io::ReadBuf, net::TcpSocket};
 
 use crate::unreachable::{self, is_unreachable};
@@ -41,6 +41,20 @@ impl Sockets for RealSockets {
             stream.set_nodelay(true)?;
             Ok(Box::new(unreachable::Stream::new(stream, guard)) as Box<dyn ByteStream>)
         })
+    }
+}
+
+/// For a load that must keep its links. A worker might leave a saturated guard's QUIC for TCP.
+#[derive(Default)]
+pub struct UdpOnly(SystemSockets);
+
+impl Sockets for UdpOnly {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        self.0.packet_socket(guard)
+    }
+
+    fn connect(&self, _guard: SocketAddr) -> Connecting {
+        Box::pin(std::future::ready(Err(io::ErrorKind::ConnectionRefused.into())))
     }
 }
 

@@ -57,6 +57,8 @@ enum Command {
     Capacity(capacity::Arguments),
     /// Wake a crowd of readers through one guard of the shipped binary, and measure each role's CPU for a reader
     Storm(capacity::storm::Arguments),
+    /// Starve one tier of the shipped binary, offer it more than it can take, and see who is told to wait
+    Surge(capacity::surge::Arguments),
     /// Measure one swarm and a NATS JetStream cluster in turn, on the same cores
     VersusNats(capacity::VersusArguments),
     /// Measure what deep stores, idle nodes, copies and old maps cost the shipped binary
@@ -95,6 +97,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => block_on(run::main(arguments)),
         Command::Capacity(arguments) => block_on(capacity::main(arguments)),
         Command::Storm(arguments) => block_on(capacity::storm::main(arguments)),
+        Command::Surge(arguments) => block_on(capacity::surge::main(arguments)),
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),
         Command::Sim { seeds, groups } => Ok(simulate(seeds, groups)),

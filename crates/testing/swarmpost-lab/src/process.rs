@@ -72,6 +72,19 @@ pub fn cpu_seconds(pid: Pid) -> f64 {
     stat.map_or(0.0, |stat| (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }
 
+/// The same by the process's own clock, which does not count in ticks.
+pub fn exact_cpu_seconds(pid: Pid) -> f64 {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: each call writes only to the variable that it is given.
+    #[expect(unsafe_code, reason = "rustix cannot name another process's clock")]
+    unsafe {
+        if libc::clock_getcpuclockid(pid.as_raw_pid(), &mut clock) == 0 {
+            libc::clock_gettime(clock, &mut time);
+        }
+    }
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 /// Whether a thread of the process may still be changing its files.
 pub fn is_running(pid: Pid) -> bool {
     let threads = Process::new(pid.as_raw_pid()).and_then(|process| process.tasks());

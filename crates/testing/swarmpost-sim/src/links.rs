@@ -67,7 +67,7 @@ impl World {
             LinkEvent::Onion(stream, _) | LinkEvent::Drained(stream, _) | LinkEvent::Cancelled(stream) => {
                 Some(*stream)
             }
-            LinkEvent::Opened(_) | LinkEvent::Closed => None,
+            LinkEvent::Opened(_) | LinkEvent::Lagging(_) | LinkEvent::Closed => None,
         };
         let is_last = matches!(event, LinkEvent::Closed);
         self.cross(link, (true, stream), is_last, move |world, _, guard| {

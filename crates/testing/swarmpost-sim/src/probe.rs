@@ -127,7 +127,9 @@ impl World {
         let Some((_, reader)) = &mut self.probes[exchange.0].open else { return };
         match arrival {
             Arrival::Notice(_) | Arrival::Delivered(_) | Arrival::Echo => return,
-            Arrival::Down(_, Down::Spare | Down::Taken { .. }) => {
+            // A busy guard says how long to wait.
+            Arrival::Down(_, Down::Taken { .. }) => return,
+            Arrival::Down(_, Down::Spare) => {
                 self.fail("a guard used a spare route that it was not given".into())
             }
             Arrival::Down(_, Down::Reply { route, sealed, last }) => {

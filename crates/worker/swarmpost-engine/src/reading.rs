@@ -56,7 +56,7 @@ struct Stream {
     exchange: Exchange,
     /// Present while the exchange is open.
     open: Option<Open>,
-    /// An earlier try at a subscription, which may only be slow. The first to bring an answer is kept.
+    /// An earlier try, which may only be slow. The first to bring an answer is kept.
     late: Option<(StreamId, Open)>,
 }
 
@@ -440,11 +440,11 @@ impl Stream {
         self.late.take().into_iter().for_each(|(stream, _)| network.close(stream));
     }
 
-    /// Gives a subscription that is late with its first answer, if none is kept yet.
+    /// Gives a read that is late with its first answer, if none is kept yet.
     fn set_aside(&mut self, network: &mut Network, now: Moment, report: &Report) -> Option<Open> {
         let is_late = matches!(report.news, News::Late) && !self.exchange.retry.is_answered();
         let is_kept = is_late && self.exchange.awaits(report) && self.late.is_none();
-        let open = self.open.take_if(|open| is_kept && open.fetch.follow)?;
+        let open = self.open.take_if(|_| is_kept)?;
         self.exchange.set_aside(network, now, report);
         Some(open)
     }

@@ -90,6 +90,8 @@ pub(crate) struct Request {
 
 struct Flight {
     request: Request,
+    /// The request's wait before the guard changed it. A busy guard names a long one, and later a shorter.
+    own_wait: Duration,
     route: usize,
     spares: u32,
     stage: Stage,
@@ -174,6 +176,7 @@ impl Requests {
         self.flights.insert(
             stream,
             Flight {
+                own_wait: request.wait,
                 request,
                 route: 0,
                 spares: 0,
@@ -260,11 +263,8 @@ impl Requests {
             Down::Taken { spare_after_ms } => {
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
                     // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
-                    let least = if was_awaited {
-                        flight.least_wait(link, ANSWER_WAIT_MIN)
-                    } else {
-                        flight.request.wait
-                    };
+                    let least =
+                        if was_awaited { flight.least_wait(link, ANSWER_WAIT_MIN) } else { flight.own_wait };
                     flight.request.wait =
                         (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SLACK / 2)
                             .clamp(least, HOLD.max(least));

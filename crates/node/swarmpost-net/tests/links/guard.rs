@@ -41,6 +41,7 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
                         endings.try_send(LinkEvent::Drained(stream, bytes)).ok();
                     }
                 }
+                LinkEvent::Lagging(_) => {}
                 ending => drop(endings.try_send(ending)),
             }
             for (&(link, stream), (left, credit)) in &mut owed {

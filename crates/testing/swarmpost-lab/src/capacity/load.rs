@@ -31,6 +31,7 @@ use super::{
     overdue::{Overdue, Trip},
     resets::{Layer, Tally},
 };
+use crate::link::UdpOnly;
 
 /// A link carries this many streams at once.
 pub const STREAMS_MAX: usize = 128;
@@ -80,7 +81,7 @@ pub enum Pace {
     PerSecond(f64),
 }
 
-enum Answer {
+pub(super) enum Answer {
     Reply(Reply),
     /// Certainly not stored: try again after this many milliseconds.
     Busy(u32),
@@ -89,7 +90,7 @@ enum Answer {
     Failed(String),
 }
 
-struct Link {
+pub(super) struct Link {
     target: Arc<Target>,
     link: GuardLink,
     events: mpsc::Receiver<(LinkId, GuardEvent)>,
@@ -100,11 +101,13 @@ struct Link {
 }
 
 #[derive(Clone, Copy)]
-struct Asked {
+pub(super) struct Asked {
     mailbox: usize,
     /// How far back from the end a read begins.
     newest: u64,
-    due: Instant,
+    pub due: Instant,
+    /// When a guard or a member first said that it must wait.
+    pub told_at: Option<Instant>,
     trip: Trip,
 }
 
@@ -217,7 +220,6 @@ impl Target {
         let (mut link, mut counts) = (Link::dial(self.clone(), self.work.duty(), number)?, Counts::default());
         let mut due = Instant::now() + Duration::from_secs_f64(link.random.random());
         let is_over = || window.is_over() || self.stopped.load(Relaxed);
-        let stores = u64::from(matches!(self.work, Work::Sends(_)));
         while !(is_over() && link.open.is_empty()) {
             let may_ask = !is_over() && !matches!(pace, Pace::InFlight(most) if link.open.len() >= most);
             if may_ask && due <= Instant::now() {
@@ -243,22 +245,14 @@ impl Target {
                 () = sleep_until(due.into()), if may_ask => continue,
                 () = sleep_until(window.deadline()) => break,
             };
-            let mailbox = &self.mailboxes[asked.mailbox];
-            match answer {
-                Answer::Reply(reply) if self.work.is_done_by(&reply, &asked, mailbox) => {
-                    mailbox.acknowledged.fetch_add(stores, Relaxed);
-                    counts.waits.extend(window.is_open().then(|| asked.due.elapsed().as_secs_f64()));
+            if let Answer::Busy(wait_ms) = answer {
+                counts.pushed_back += u64::from(window.is_open());
+                if let Pace::InFlight(_) = pace {
+                    due = Instant::now() + Duration::from_millis(wait_ms.into());
                 }
-                Answer::Reply(reply) => counts.fail(|| format!("{reply:?}")),
-                Answer::Lost => counts.lost += 1,
-                Answer::Failed(why) => counts.fail(|| why),
-                Answer::Busy(wait_ms) => {
-                    mailbox.maybe_stored.fetch_sub(stores, Relaxed);
-                    counts.pushed_back += u64::from(window.is_open());
-                    if let Pace::InFlight(_) = pace {
-                        due = Instant::now() + Duration::from_millis(wait_ms.into());
-                    }
-                }
+            }
+            if self.settle(&asked, answer, &mut counts) {
+                counts.waits.extend(window.is_open().then(|| asked.due.elapsed().as_secs_f64()));
             }
         }
         for (_, asked) in link.open.values() {
@@ -266,6 +260,27 @@ impl Target {
             counts.fail(|| "no answer came".into());
         }
         Ok(counts)
+    }
+
+    pub(super) fn duty(&self) -> Duty {
+        self.work.duty()
+    }
+
+    /// Checks an answer and keeps count for the audit. Returns whether the request was served.
+    pub(super) fn settle(&self, asked: &Asked, answer: Answer, counts: &mut Counts) -> bool {
+        let (mailbox, stores) =
+            (&self.mailboxes[asked.mailbox], u64::from(matches!(self.work, Work::Sends(_))));
+        match answer {
+            Answer::Reply(reply) if self.work.is_done_by(&reply, asked, mailbox) => {
+                mailbox.acknowledged.fetch_add(stores, Relaxed);
+                return true;
+            }
+            Answer::Reply(reply) => counts.fail(|| format!("{reply:?}")),
+            Answer::Lost => counts.lost += 1,
+            Answer::Failed(why) => counts.fail(|| why),
+            Answer::Busy(_) => _ = mailbox.maybe_stored.fetch_sub(stores, Relaxed),
+        }
+        false
     }
 
     /// Compares each mailbox's count with its acknowledgments.
@@ -299,14 +314,14 @@ impl Target {
 }
 
 impl Link {
-    fn dial(target: Arc<Target>, duty: Duty, number: usize) -> Result<Self> {
+    pub fn dial(target: Arc<Target>, duty: Duty, number: usize) -> Result<Self> {
         let map = &target.map;
         let (_, relay) =
             map.relays_with(duty).cycle().nth(number).with_context(|| format!("the map has no {duty}"))?;
         let middles =
             map.relays_with(Duty::Middle).filter_map(|(middle, _)| Hop::from_map(map, middle)).collect();
         let (heard, events) = mpsc::channel(4 * STREAMS_MAX);
-        let link = Dialer::default().dial(
+        let link = Dialer::new(Arc::new(UdpOnly::default())).dial(
             LinkId(0),
             relay.contact,
             Hello { pass: target.pass, duty, map_version: None },
@@ -323,7 +338,16 @@ impl Link {
         })
     }
 
-    fn ask_next(&mut self, due: Instant) -> Result<()> {
+    pub fn open_count(&self) -> usize {
+        self.open.len()
+    }
+
+    /// When each open request fell due.
+    pub fn open_since(&self) -> impl Iterator<Item = Instant> {
+        self.open.values().map(|(_, asked)| asked.due)
+    }
+
+    pub fn ask_next(&mut self, due: Instant) -> Result<()> {
         let target = &self.target;
         let index = match target.work {
             Work::EmptyPolls => self.random.random_range(0..MAILBOXES),
@@ -374,25 +398,31 @@ impl Link {
         self.target.tally.count_onion();
         let trip = Trip { middle: path.middle.node, member: member.node, sent: Instant::now() };
         self.link.open(StreamId(self.streams_total), onion);
-        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, newest, due, trip }));
+        self.open.insert(
+            StreamId(self.streams_total),
+            (reader, Asked { mailbox: index, newest, due, told_at: None, trip }),
+        );
         Ok(())
     }
 
     /// The next request to get its first answer.
-    async fn answer(&mut self) -> Result<(Asked, Answer)> {
+    pub async fn answer(&mut self) -> Result<(Asked, Answer)> {
         loop {
             let (stream, down) = match self.events.recv().await.context("a link has ended")?.1 {
                 GuardEvent::Down(stream, down) => (stream, down),
                 GuardEvent::Closed(error) => return Err(error).context("a guard closed its link"),
                 _ => continue,
             };
-            let Some(&mut (ref mut reader, asked)) = self.open.get_mut(&stream) else { continue };
+            let Some((reader, open)) = self.open.get_mut(&stream) else { continue };
+            let asked = *open;
+            open.told_at = asked.told_at.or(Some(Instant::now()));
             let reset = |layer| {
                 self.target.tally.count_reset(layer);
                 Answer::Lost
             };
             let mut got_past_relays = true;
             let answer = match down {
+                // With one route, a guard says these only of an onion that must wait.
                 Down::Spare | Down::Taken { .. } => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => {
                     got_past_relays = false;

@@ -8,6 +8,7 @@ mod overdue;
 mod resets;
 pub mod rig;
 pub mod storm;
+pub mod surge;
 
 use std::path::PathBuf;
 

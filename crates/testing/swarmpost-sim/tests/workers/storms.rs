@@ -188,3 +188,24 @@ fn those_who_woke_together_do_not_poll_together_and_followers_do_not_ask_again()
     assert!(polls.iter().all(|&onions| onions <= 20) && polls.iter().sum::<u32>() == 300);
     assert_eq!(pushes.iter().sum::<u32>(), 0);
 }
+
+/// Every answer takes longer than a reader first waits, and no node knows that it is slow.
+#[test]
+fn a_poller_takes_the_answer_to_its_first_read_however_late_that_is() {
+    let mut world = world(4, 6, 5);
+    let [alice, bob] = [(); 2].map(|()| worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE }));
+    world.sync(&[bob]);
+    world.set_online(bob, false);
+    let letter = text(&mut world, alice, bob);
+    world.sync(&[alice]);
+    for relay in world.nodes(NodeRole::Relay) {
+        for member in world.nodes(NodeRole::Storage) {
+            world.delay(relay, member, Duration::from_millis(1600));
+        }
+    }
+    world.set_receive(bob, POLL);
+    world.set_online(bob, true);
+    wait(&mut world, "the letter", Duration::from_millis(2600), |world| {
+        delivered(world, bob).contains(&letter)
+    });
+}
