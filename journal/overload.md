@@ -1,0 +1,51 @@
+# Overload that is announced (K31)
+
+## Problem
+In the first run of the whole fleet, 10% of fetches failed and ten heard "busy". Relays pushed back by size alone, so saturated middles took 17 s to recover,
+and workers took slowness for loss. [Push-back at relays](push-back.md) had found that a shorter queue at the guard, by count, only lost rate.
+
+## How it was measured
+`swarmpost-lab surge TIER` holds each node of one tier to a share of a core, finds the peak rate, and offers three times that for 6 s. A request is *prompt* if it is answered,
+or told to wait, within a second. The load obeys push-back, and a request that falls due while its link rests counts as told.
+Every row is one run on four cores of a machine with a load average of 25 to 400, so only large differences mean anything.
+Rows marked † starved the tier by the wall clock, which such a machine distorts. The tool now goes by each process's CPU clock.
+
+| starved | design | prompt, % | share of the peak | p99 of those served, s | normal after, s |
+|---|---|---|---|---|---|
+| middles | before † | 3.6 | 1.04 | 12.2 | over 5.6 |
+| | 1. a window for each middle † | 100 | 1.02 | 1.6 | 0.4 |
+| | 2. and one refusal for each link | 99.7 | 0.93 | 1.6 | 1.6 |
+| guards | before † | 28 | 1.45 | 7.0 | 4.8 |
+| | 1 | 83 | 0.42 | 2.9 | 2.8 |
+| | 2 | 5.6 | 0.81 | 16 | over 5.7 |
+| | 3. and the lag of the guard's own threads (kept) | 43 | 0.75 | 17 | over 5.6 |
+| members, sends | 1 | 99.8 | 0.77 | 1.6 | 0.4 |
+| members, polls | 1 | 99.9 | 0.68 | 14 | over 5.7 |
+
+The target is 99%, 0.9 and 3 s. **Middles meet it. Members announce their overload but lose rate, and guards miss it.**
+
+## Decisions
+1. **Pings are the credit.** The plan was a new frame with which a middle grants credit. But a middle already answers a ping only after the onions before it, so a late pong measures the queue, with
+   no new frame and with middles of any release. It measures the guard's own thread too, and no member. So nothing that the guard then says can depend on a destination.
+   A gate that shuts while a pong is late would leave the middle idle for a round trip each time, so it is a window.
+2. **Wait at the guard before refusing.** A refusal costs another onion. `Taken` already tells a worker how long to wait, and 0.4.0 obeys it. Links with few onions go first, and then the worker's own priorities.
+3. **One refusal makes a link rest.** Design 1 refused all that was on its way, and a starved guard spent its CPU on refusals.
+4. **Slow is not lost.** In the fleet no window binds, since a crowd is spread over hundreds of middles. There the guard looks at the 32 onions that left before a late one.
+   If most are late too, it sends no spare and extends the worker's wait. A count of recent timeouts was rejected: after a storm, the onions that really were lost would have excused each other.
+5. **A poller's late read stays open** beside its retry, as a subscription's did. With answers 1.6 s late, the first is now taken.
+
+## What failed
+- A path that grew from no delay to 900 ms was held at 80 onions a second, since the least round trip was never forgotten. It now rises while a pong is late behind little. That takes about 15 s.
+- Pings from 32 unanswered onions on were sent in calm networks too. They now begin where a window could bind.
+- The guess that a late pong shows a starved guard was half right. It does not see the other lanes, nor the socket, nor the queue that QUIC keeps at the workers.
+  Design 3 sees the lanes. Next would be the age of packets in the socket, and a notice that makes a link rest without a refused onion.
+- A saturated guard looked like throttled UDP to the load, which left it for TCP. The lab's loads now have no TCP.
+
+## Links that come up and are never welcomed
+The handshake's last packet and its copy leave together, so a full socket drops both. QUIC repeats it after three round trips, and a queued handshake has measured 1.3 s.
+In a test with 5 s of loss after such a handshake, the welcome came 8.5 s after the loss ended. [Repeating the packet](overload-greeting.patch) every 1.5 s made that under 2.5 s.
+**It is not in use.** Behind a policer of 8 kbit/s it rescues a QUIC link that is better given up, and one download in `udp_that_works_badly_is_left_for_tcp` took 103 s, not 35.
+
+## Left
+- A member still keeps reads for up to 20 s, with receipts, so it recovers slowly. [Refusing them was worse](storms.md) for a hot group.
+- The 8,100 refusals for want of a quorum were not reproduced: starved members gave none for polls. By the code, a read gets one if its read index takes 2 s, or its member has not heard the leader.
