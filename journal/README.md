@@ -72,6 +72,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The curious node](curious-node.md)
 - [Links, and the node's loop](links.md)
 - [Push-back at relays](push-back.md)
+- [Overload that is announced](overload.md)
 - [Guards on several cores](guard-lanes.md)
 
 ## Storage and replication

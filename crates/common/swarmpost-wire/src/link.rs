@@ -370,9 +370,9 @@ pub enum Down {
     },
     /// The stream ends without a last reply.
     Broken(Breakage),
-    /// The payload has left by its first route, and the onion has more. The worker need not retry before they are tried.
+    /// The guard has the onion, and either a spare route for it or cause to expect a wait. It may say so again.
     Taken {
-        /// How long the guard will wait before the next.
+        /// How long the worker need not retry. Any spare leaves by then.
         spare_after_ms: u16,
     },
 }
@@ -389,7 +389,7 @@ impl Down {
 pub enum Breakage {
     /// Nothing left the guard: no middle on offer is known and reachable.
     NoRoute,
-    /// Nothing left the guard: the link is over its limits.
+    /// Nothing left the guard: the link is over its limits, or the relays are behind.
     Busy {
         /// The least wait before another try.
         retry_after_ms: u32,
