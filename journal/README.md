@@ -99,6 +99,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Storms](storms.md)
 - [A hot swarm on a starved core](starved-members.md)
 - [The cost of a send at the members](frames-between-members.md)
+- [Proving a fetch without the leader](headcounts.md)
 - [CPU for each send](cpu-per-send.md)
 - [Serving from a cold, cheap disk](cold-disks.md)
 - [Full depth on a real swarm](full-depth.md)
@@ -111,6 +112,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Going on by itself when a site fails](site-failures.md)
 - [How many shards a new network gets](shard-count.md)
 - [Signing the result, and cutting updates from stamps](map-updates.md)
+- [What a version of the map costs each node](cost-of-a-map-version.md)
 - [Cards' serials, hosts and duties](cards.md)
 - [Eviction and retirement](eviction.md)
 - [Replacing the operator's key](operator-key.md)
