@@ -69,6 +69,11 @@ impl fmt::Debug for MailboxId {
 pub struct MessageId(pub [u8; 16]);
 
 impl MessageId {
+    /// Its last bytes, by which a reader can tell urgent mail before it has any of it.
+    pub fn mark(self) -> [u8; 6] {
+        *self.0.last_chunk().expect("an ID has 16 bytes")
+    }
+
     /// How much of a labelled message's ID depends on the label alone.
     pub const LABEL_BYTES: usize = 8;
     /// How much of it depends on the label and on what the message says. The rest stands for its packing.

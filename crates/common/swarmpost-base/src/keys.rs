@@ -25,6 +25,12 @@ impl SigningKey {
         Self(Arc::new((Zeroizing::new(seed), pair)))
     }
 
+    /// X25519 between this key and `other`, whose owner gets the same bytes. They must be hashed before use.
+    pub fn agree(&self, other: &PublicKey) -> Option<[u8; 32]> {
+        let scalar = *crate::crypto::sha512(self.seed()).first_chunk().expect("SHA-512 has 64 bytes");
+        Some(other.point()?.to_montgomery().mul_clamped(scalar).to_bytes())
+    }
+
     /// The bytes to store.
     pub fn seed(&self) -> &[u8; 32] {
         &self.0.0

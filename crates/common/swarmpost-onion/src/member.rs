@@ -131,6 +131,7 @@ impl Opened {
             is_in_burst: false,
             map_version: 0,
             epoch: [0; 4],
+            opening_bytes: OPENING_BYTES,
             state: WriterState::Open,
         };
         Self { request: read_request(payload, &layer.name), writer }
@@ -169,6 +170,8 @@ pub struct ReplyWriter {
     pub map_version: u64,
     /// The name of the shard's epoch, which follows it there.
     pub epoch: [u8; 4],
+    /// How much goes in short frames.
+    pub opening_bytes: u64,
     state: WriterState,
 }
 
@@ -254,7 +257,7 @@ impl ReplyWriter {
 
     fn frame_room(&self) -> usize {
         let frame_max =
-            if self.sent_bytes < OPENING_BYTES { OPENING_FRAME_BYTES } else { REPLY_FRAME_BYTES_MAX };
+            if self.sent_bytes < self.opening_bytes { OPENING_FRAME_BYTES } else { REPLY_FRAME_BYTES_MAX };
         frame_max - frame_overhead(self.sealer.is_first())
     }
 

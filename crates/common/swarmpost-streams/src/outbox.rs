@@ -42,6 +42,7 @@ impl From<Priority> for Class {
 
 /// The most that a small stream has waiting.
 const SMALL_BYTES_MAX: usize = 3 * 1024;
+const PUSH_BYTES_MAX: usize = 1536;
 /// Longer messages wait in pieces. A full reply is a few bytes over 16 KiB, for which the allocator sets aside 24.
 const PIECE_BYTES: usize = 8 * 1024;
 
@@ -78,9 +79,29 @@ struct Message {
     /// Reported when it has gone.
     credit: u32,
     twice: bool,
+    lead: Lead,
+}
+
+/// How far a message goes ahead of the rest of its class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lead {
+    /// Before all, so that a request which lacks one is known to be lost.
+    Receipt,
+    /// The first frame of what a group has waiting, which holds its newest post, or all up to a live one.
+    Opening,
+    None,
 }
 
 impl Outbox {
+    /// Queues a few bytes that go before every other stream's, unless their own has something waiting.
+    pub fn push_receipt(&mut self, stream: u64, class: Class, message: &impl Serialize) {
+        self.push(stream, class, message, 0);
+        let messages = &mut self.waiting(stream).messages;
+        if messages.iter().rev().skip(1).all(|earlier| earlier.lead == Lead::Receipt) {
+            messages.back_mut().into_iter().for_each(|message| message.lead = Lead::Receipt);
+        }
+    }
+
     /// Queues `message`.
     pub fn push(&mut self, stream: u64, class: Class, message: &impl Serialize, credit: u32) {
         let bytes = Bytes::from(frame::encode(message));
@@ -90,7 +111,23 @@ impl Outbox {
         (waiting.class, waiting.fed, waiting.bytes) = (class, fed, waiting.bytes + bytes.len());
         waiting.is_small &= waiting.bytes <= SMALL_BYTES_MAX;
         if bytes.len() <= PIECE_BYTES {
-            return waiting.messages.push_back(Message { bytes, credit, twice: false });
+            // What is shorter than a burst's frame has been pushed, and takes what is before it along.
+            if class == Class::Group && bytes.len() <= PUSH_BYTES_MAX && credit > 0 {
+                waiting
+                    .messages
+                    .iter_mut()
+                    .for_each(|earlier| earlier.lead = earlier.lead.min(Lead::Opening));
+                return waiting.messages.push_back(Message {
+                    bytes,
+                    credit,
+                    twice: false,
+                    lead: Lead::Opening,
+                });
+            }
+            let is_first = waiting.messages.iter().all(|earlier| earlier.lead == Lead::Receipt);
+            let is_opening = class == Class::Group && is_first && bytes.len() <= SMALL_BYTES_MAX;
+            let lead = if is_opening { Lead::Opening } else { Lead::None };
+            return waiting.messages.push_back(Message { bytes, credit, twice: false, lead });
         }
         let mut pieces = bytes.chunks(PIECE_BYTES).peekable();
         while let Some(piece) = pieces.next() {
@@ -99,6 +136,7 @@ impl Outbox {
                 bytes: Bytes::copy_from_slice(piece),
                 credit,
                 twice: false,
+                lead: Lead::None,
             });
         }
     }
@@ -140,18 +178,31 @@ impl Outbox {
     /// Streams with something to send: by class, and oldest first, so that one message is finished before the next begins.
     ///
     /// Among groups, the subscription that was fed last goes first, so a live post waits for no other group's backlog.
+    /// A stream has a turn for each [`Lead`] among its messages.
     pub fn turns(&self) -> Vec<Turn> {
-        let mut streams = Vec::from_iter(self.streams.iter().map(|(&stream, waiting)| {
+        let mut streams = Vec::new();
+        for (&stream, waiting) in &self.streams {
             let &Waiting { class, is_small, last, fed, .. } = waiting;
             let class = if is_small && class > Class::Notice { Class::Small } else { class };
             let among_groups = (class == Class::Group).then_some(Reverse(if last { 0 } else { fed }));
-            (class, among_groups, stream, is_small && class <= Class::Newest)
-        }));
+            let mut leads = waiting.messages.iter().map(|message| message.lead);
+            let mut next = Some(leads.next().unwrap_or(Lead::None));
+            while let Some(lead) = next {
+                streams.push(match lead {
+                    Lead::Receipt => (Class::Text, lead, None, stream, true),
+                    _ => (class, lead, among_groups, stream, is_small && class <= Class::Newest),
+                });
+                next = if lead == Lead::None { None } else { leads.find(|other| *other != lead) };
+            }
+        }
         streams.sort_unstable();
-        streams.into_iter().map(|(class, _, stream, is_urgent)| Turn { class, stream, is_urgent }).collect()
+        streams
+            .into_iter()
+            .map(|(class, _, _, stream, is_urgent)| Turn { class, stream, is_urgent })
+            .collect()
     }
 
-    /// Offers the stream's messages to `write`, each with whether it is worth a copy, until it leaves something. It removes
+    /// Offers the stream's messages to `write`, each with whether it is worth a copy, until it leaves something or the turn is over. It removes
     /// what it takes from their front. Returns whether the stream should now be finished.
     pub fn drain(
         &mut self,
@@ -160,8 +211,10 @@ impl Outbox {
         mut write: impl FnMut(&mut Bytes, bool),
     ) -> bool {
         let Some(waiting) = self.streams.get_mut(&stream) else { return false };
-        let mut credit = 0;
-        while let Some(Message { bytes, credit: worth, twice }) = waiting.messages.front_mut() {
+        let (mut credit, lead) = (0, waiting.messages.front().map(|message| message.lead));
+        while let Some(Message { bytes, credit: worth, twice, .. }) =
+            waiting.messages.front_mut().filter(|message| Some(message.lead) == lead)
+        {
             let before = bytes.len();
             write(bytes, *twice);
             waiting.bytes -= before - bytes.len();
@@ -176,5 +229,51 @@ impl Outbox {
             events.push(MuxEvent::Taken(stream, credit));
         }
         waiting.messages.is_empty() && self.streams.remove(&stream).is_some_and(|waiting| waiting.last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The stream of each message, in the order in which a link with room takes them.
+    fn order(outbox: &mut Outbox) -> Vec<u64> {
+        let mut order = Vec::new();
+        for Turn { stream, .. } in outbox.turns() {
+            outbox.drain(stream, &mut Vec::new(), |bytes, _| {
+                bytes.clear();
+                order.push(stream);
+            });
+        }
+        assert_eq!(outbox.bytes(), 0);
+        order
+    }
+
+    #[test]
+    fn a_receipt_passes_all_and_takes_no_mail_with_it() {
+        let (mut outbox, frame) = (Outbox::default(), vec![0u8; 2048]);
+        outbox.push(1, Class::Newest, &frame, 1);
+        outbox.push_receipt(2, Class::Backlog, &0u8);
+        (0..2).for_each(|_| outbox.push(2, Class::Backlog, &frame, 1));
+        outbox.push_receipt(2, Class::Backlog, &0u8);
+        assert_eq!(order(&mut outbox), [2, 1, 2, 2, 2]);
+    }
+
+    #[test]
+    fn every_groups_first_frame_goes_before_any_groups_second() {
+        let mut outbox = Outbox::default();
+        for stream in [1, 1, 1, 2, 2, 3, 3] {
+            outbox.push(stream, Class::Group, &vec![0u8; 2048], 1);
+        }
+        assert_eq!(order(&mut outbox), [3, 2, 1, 3, 2, 1, 1]);
+    }
+
+    #[test]
+    fn a_live_post_waits_for_no_other_group() {
+        let mut outbox = Outbox::default();
+        for (stream, bytes) in [(1, 2048), (1, 2048), (2, 2048), (1, 384), (3, 2048), (3, 2048), (2, 384)] {
+            outbox.push(stream, Class::Group, &vec![0u8; bytes], 1);
+        }
+        assert_eq!(order(&mut outbox), [2, 2, 3, 1, 1, 1, 3]);
     }
 }

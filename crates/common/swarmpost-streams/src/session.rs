@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_wire::link::{Breakage, Down, Hello, MapStart, Notice, Obstacle, Onion, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Hello, MapStart, Notice, Obstacle, Onion, Priority, StreamId};
 
 use crate::frame::Deframer;
 use crate::{CONTROL_STREAM, Class, MuxEvent, Outbox};
@@ -86,7 +86,10 @@ impl<C: Carrier> Session<C> {
         match command {
             Command::Open(StreamId(number), onion) => {
                 self.streams.insert(number + 1, Deframer::default());
-                self.wire.outbox().push(number + 1, onion.priority.into(), &onion, 0);
+                // A backlog's slices leave in order, or the member would see which is to come down first.
+                let priority =
+                    if onion.priority == Priority::Backlog { Priority::Group } else { onion.priority };
+                self.wire.outbox().push(number + 1, priority.into(), &onion, 0);
                 if onion.twice {
                     self.wire.outbox().copy_last(number + 1);
                 }

@@ -4,12 +4,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::padding::stored_len;
-use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
+use swarmpost_base::{Extra, MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
 use crate::keeping::Receipt;
 use crate::lock::Lock;
 use crate::record::{Known, Put, RecordId, RecordPage};
+
+/// In a fetch: asks for a [`Reply::Marks`] of any backlog that it leaves.
+pub const MARKED: Extra<Marked> = Extra::new(16);
+/// In a fetch for [`Span::Before`]: leaves out the items up to this number too. Pages then come as [`Reply::Unmarked`].
+pub const SKIP_THROUGH: Extra<u64> = Extra::new(17);
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -317,6 +322,60 @@ pub enum Span {
     },
 }
 
+/// Which marks a [`Fetch`] wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marked {
+    /// Those of at most so many of the backlog's last items.
+    pub count: u16,
+    /// Replaces that of [`Span::Latest`] if a backlog is left either way.
+    pub behind_bytes: u32,
+    /// What a slice may come to as the guard sees it. It is taken as at least 16.
+    pub slice_kibibytes: u8,
+}
+
+/// The end of a backlog, cut into slices that can each be fetched apart. The cuts depend only on the items' sizes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// The number just before the first slice.
+    pub after: u64,
+    /// For each slice, the [`MessageId::mark`] of each item.
+    pub slices: Vec<Vec<[u8; 6]>>,
+}
+
+impl Marks {
+    /// The most slices.
+    pub const SLICES_MAX: usize = 48;
+    /// The most items in all.
+    pub const ITEMS_MAX: u16 = 4096;
+}
+
+/// A page without the marks that its reader has, so that those cost nothing in the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmarked {
+    /// Without its items.
+    page: Page,
+    items: Vec<([u8; 10], ItemKind, Bytes)>,
+}
+
+impl Unmarked {
+    /// Takes the marks out.
+    pub fn of(page: &Page) -> Self {
+        let start = |id: MessageId| *id.0.first_chunk().expect("an ID has 16 bytes");
+        let items = page.items.iter().map(|item| (start(item.id), item.kind, item.body.clone())).collect();
+        Self { page: Page { items: Vec::new(), ..*page }, items }
+    }
+
+    /// Puts them back, if `mark_of` knows each item's number.
+    pub fn with_marks(&self, mark_of: impl Fn(u64) -> Option<[u8; 6]>) -> Option<Page> {
+        let before = self.page.after.checked_add(self.page.gone())?;
+        let items = (1..).zip(&self.items).map(|(place, (start, kind, body))| {
+            let id = [&start[..], &mark_of(before.checked_add(place)?)?].concat().try_into().ok()?;
+            Some(Item { id: MessageId(id), kind: *kind, body: body.clone() })
+        });
+        Some(Page { items: items.collect::<Option<_>>()?, ..self.page })
+    }
+}
+
 /// Consecutive items of one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
@@ -359,6 +418,10 @@ pub enum Reply {
     RecordPut,
     /// For each head that was sought, the one that is saved and has not expired, if any.
     Found(Vec<Option<Found>>),
+    /// For [`MARKED`]. It comes before the last page behind the newest, or is the only answer to [`Span::Before`].
+    Marks(Marks),
+    /// A page of a slice.
+    Unmarked(Unmarked),
 }
 
 impl Reply {

@@ -44,7 +44,13 @@ impl Totals {
             Reply::Declined(refusal) => self.count_refusal(refusal),
             Reply::Page(page) => self.items_served += page.items.len() as u64,
             Reply::Part { body, .. } => self.items_served += u64::from(body.is_some()),
-            Reply::Probed(_) | Reply::Found(_) | Reply::Dropped | Reply::Record(_) | Reply::RecordPut => {}
+            Reply::Probed(_)
+            | Reply::Marks(_)
+            | Reply::Unmarked(_)
+            | Reply::Found(_)
+            | Reply::Dropped
+            | Reply::Record(_)
+            | Reply::RecordPut => {}
         }
     }
 

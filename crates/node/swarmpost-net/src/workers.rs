@@ -474,7 +474,10 @@ impl Session {
     fn send_down(&mut self, id: u64, down: &Down) {
         let Some(&mut Stream::Answering { class, ref mut twice }) = self.streams.get_mut(&id) else { return };
         let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
-        self.wire.outbox.push(id, class, down, credit);
+        match down {
+            Down::Reply { .. } => self.wire.outbox.push(id, class, down, credit),
+            _ => self.wire.outbox.push_receipt(id, class, down),
+        }
         if credit > 0 && std::mem::take(twice) && credit as usize <= TWICE_BYTES_MAX {
             self.wire.outbox.copy_last(id);
         }

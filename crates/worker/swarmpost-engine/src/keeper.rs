@@ -292,7 +292,12 @@ impl Job {
             owner: Owner::Keeper(name),
             request: request.clone(),
             key: key.as_ref(),
-            priority: if is_large { Priority::Part } else { Priority::Group },
+            priority: match name {
+                _ if is_large => Priority::Part,
+                // Mail may be held until it has come.
+                TaskName::List if is_read => Priority::Text,
+                _ => Priority::Group,
+            },
             aim: if is_read { Aim::Any } else { Aim::Leader },
             spare: !is_notice(&name),
         };

@@ -204,6 +204,10 @@ impl Network {
         (self.slots.is_following, self.obstacles.is_following) = (is_following, is_following);
     }
 
+    pub(crate) fn set_many_groups(&mut self, has_many_groups: bool) {
+        self.slots.has_many_groups = has_many_groups;
+    }
+
     /// A person is waiting for a read.
     pub(crate) fn hurry(&mut self) {
         self.slots.is_reading = true;

@@ -30,6 +30,11 @@ const BEHIND_OWN_BYTES: RangeInclusive<u32> = 3 * 1024..=48 * 1024;
 /// A group's live mail may wait for this much, and a shorter backlog is not worth a request of its own.
 const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
 
+/// So many groups' newest posts keep a link busy while a backlog is asked for.
+const GROUPS_THAT_FILL: usize = 8;
+/// Below this many bytes a second, twenty requests fill the way up for seconds.
+const THIN_RATE: u64 = 27_500;
+
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
     pub stale: bool,
@@ -115,15 +120,17 @@ impl Reader {
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
+        let holds_groups = self.readings.values().any(|reading| holds_groups(network, self.receive, reading));
         let readings = self.readings.values().filter(|_| network.link().is_some() && !self.awaits_list);
         let looks = self
             .lookout
             .exchanges
             .values()
             .filter(|_| network.link().is_some() && !self.awaits_list && !self.is_mail_coming());
-        let reads = readings.flat_map(|reading| {
+        let reads = readings.flat_map(move |reading| {
             reading
                 .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default(), &self.cuts)
+                .filter(|_| !(holds_groups && reading.shared))
                 .into_iter()
                 .chain(reading.backlog_due_at())
         });
@@ -158,11 +165,16 @@ impl Reader {
         // The guard serves older streams first.
         let own = tx.identity().mailbox();
         readings.sort_by_key(|(reading, _)| (reading.mailbox != own, reading.overflows, reading.shared));
+        let has_groups = readings.len() > GROUPS_THAT_FILL;
+        let mut is_held = false;
         for (reading, mode) in &mut readings {
-            if reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now) {
-                let newest = if reading.shared { NEWEST_POSTS } else { newest_own(network) };
+            if !(is_held && reading.shared)
+                && reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now)
+            {
+                let newest = if reading.shared { NEWEST_POSTS } else { newest_own(network, has_groups) };
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
             }
+            is_held |= reading.mailbox == own && holds_groups(network, self.receive, reading);
         }
         for (reading, _) in readings {
             if reading.backlog_due_at().is_some_and(|at| at <= now) {
@@ -182,6 +194,7 @@ impl Reader {
         // A mailbox that is joined during a fetch is part of that fetch.
         let wanted_since = if old.is_empty() { self.fetch_at_load } else { Some(now) };
         let (own, mut mailboxes) = (tx.identity().mailbox(), tx.incoming().mailboxes()?);
+        network.set_many_groups(mailboxes.len() > GROUPS_THAT_FILL);
         mailboxes.sort_by_key(|stored| (stored.mailbox != own, !stored.shared, stored.mailbox));
         for (place, stored) in mailboxes.into_iter().enumerate() {
             let mut reading =
@@ -212,10 +225,21 @@ impl Reader {
     }
 }
 
+/// On a thin link, groups are asked for once the worker's own newest mail is nearly in. A follower's live posts cannot wait.
+fn holds_groups(network: &Network, receive: Receive, reading: &Reading) -> bool {
+    receive != Receive::Push
+        && !reading.shared
+        && network.rates().down.is_none_or(|rate| rate < THIN_RATE)
+        && reading.awaits_newest(network)
+}
+
 /// A second of the link, which keeps it busy while the backlog is asked for.
-fn newest_own(network: &Network) -> Span {
+fn newest_own(network: &Network, has_groups: bool) -> Span {
     let bytes = network.rates().down.map_or(u32::MAX, |rate| rate.try_into().unwrap_or(u32::MAX));
     let behind_bytes =
         bytes.saturating_sub(NEWEST_OWN_BYTES).clamp(*BEHIND_OWN_BYTES.start(), *BEHIND_OWN_BYTES.end());
-    Span::Latest { count: NEWEST_OWN, behind_bytes }
+    Span::Latest {
+        count: NEWEST_OWN,
+        behind_bytes: if has_groups { *BEHIND_OWN_BYTES.start() } else { behind_bytes },
+    }
 }

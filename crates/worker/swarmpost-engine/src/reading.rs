@@ -1,8 +1,10 @@
-//! Reads one mailbox, on two streams.
+//! Reads one mailbox.
 //!
 //! The front stream brings the newest mail, then a little of what lies behind it, and with push all that comes later.
-//! Its pages are kept ahead until the cursor reaches them. If a gap is left, a stream of lower priority fills it. So the
+//! Its pages are kept ahead until the cursor reaches them. If a gap is left, streams of lower priority fill it. So the
 //! guard sends every mailbox's newest mail, and live mail, before any backlog.
+
+mod slices;
 
 use std::ops;
 use std::time::Duration;
@@ -12,9 +14,10 @@ use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
 use swarmpost_map::EpochName;
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
 use swarmpost_wire::link::{LinkId, Priority, StreamId};
-use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Request, Span};
+use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Marks, Op, Page, Range, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
 
+use self::slices::Slice;
 use crate::Receive;
 use crate::cuts::Cuts;
 use crate::exchange::{Exchange, Heard};
@@ -29,6 +32,11 @@ const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// How long the cursor must stand still before a process stops leaving a backlog to the one that reads ahead.
 const OTHER_PROCESS_WAIT: Duration = Duration::from_secs(4);
 
+/// A shorter gap is not worth a round trip for its marks.
+const MARKED_ITEMS_MIN: u64 = 200;
+/// With this many of the newest in, the rest take about a round trip of a thin link.
+const NEWEST_NEARLY_IN: usize = 36;
+
 pub(crate) struct Reading {
     pub mailbox: MailboxId,
     /// Whether others read it too.
@@ -36,10 +44,15 @@ pub(crate) struct Reading {
     /// Whether the link has no room for its subscription.
     pub overflows: bool,
     front: Stream,
+    /// Fills the gap at the cursor, unless a slice does.
     backlog: Stream,
+    /// In order.
+    slices: Vec<Slice>,
+    /// Whether the present backlog's marks have come.
+    is_marked: bool,
     /// Whether the front stream is past a gap, which the other is to fill.
     is_ahead: bool,
-    /// Whether the front stream's run behind the newest has all of that gap.
+    /// Whether the front stream's run behind the newest, or a slice, begins at the cursor.
     is_covered: bool,
     /// Where the cursor was when this process last left the backlog to another.
     left_at: Option<Cursor>,
@@ -76,6 +89,13 @@ struct Open {
     pages: Vec<RecordPage>,
     /// The shard's epochs by the device's map, until the member names others.
     epochs: Vec<EpochName>,
+    /// How many it has brought.
+    items: usize,
+    /// The number that it was asked to start after.
+    first: u64,
+    has_marks: bool,
+    /// Once its marks have come. They are taken over with the next page, which they can then name.
+    slices: Option<Vec<Slice>>,
 }
 
 impl Reading {
@@ -86,6 +106,8 @@ impl Reading {
             overflows: false,
             front: Stream::default(),
             backlog: Stream::default(),
+            slices: Vec::new(),
+            is_marked: false,
             is_ahead: false,
             is_covered: false,
             left_at: None,
@@ -96,7 +118,9 @@ impl Reading {
     }
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
-        [&mut self.front, &mut self.backlog].into_iter()
+        [&mut self.front, &mut self.backlog]
+            .into_iter()
+            .chain(self.slices.iter_mut().map(|slice| &mut slice.stream))
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -117,7 +141,16 @@ impl Reading {
             stream.open.as_ref().is_some_and(|open| open.resting_since.is_none())
                 && !stream.exchange.retry.is_persistent()
         };
-        is_flowing(&self.front) || is_flowing(&self.backlog)
+        is_flowing(&self.front)
+            || is_flowing(&self.backlog)
+            || self.slices.iter().any(|slice| is_flowing(&slice.stream))
+    }
+
+    /// Whether its first read on this link is going well, and most of the newest are still to come.
+    pub(crate) fn awaits_newest(&self, network: &Network) -> bool {
+        self.finished_at(network).is_none()
+            && !self.front.exchange.retry.is_persistent()
+            && self.front.open.as_ref().is_some_and(|open| open.items < NEWEST_NEARLY_IN)
     }
 
     /// Whether it has been read to its end on the present link. If not, it soon will be.
@@ -137,6 +170,7 @@ impl Reading {
 
     pub(crate) fn close(&mut self, network: &mut Network) {
         self.streams().for_each(|stream| stream.close(network));
+        self.slices.clear();
         self.is_ahead = false;
     }
 
@@ -155,6 +189,7 @@ impl Reading {
             stream.exchange.forget();
             (stream.open, stream.late) = (None, None);
         }
+        self.slices.clear();
         (self.finished, self.is_ahead) = (None, false);
         self.wanted_since.get_or_insert(now);
     }
@@ -187,10 +222,23 @@ impl Reading {
     }
 
     pub(crate) fn backlog_due_at(&self) -> Option<Moment> {
-        self.backlog
-            .exchange
-            .due_at()
-            .filter(|_| self.is_ahead && !(self.is_covered && self.floor().is_some()))
+        let slices = self.slices.iter().filter_map(|slice| slice.stream.exchange.due_at());
+        self.gap_due_at().into_iter().chain(slices).min()
+    }
+
+    fn gap_due_at(&self) -> Option<Moment> {
+        let is_coming = match self.floor() {
+            // Any marks come before the end of that run.
+            Some(_) => self.is_covered || !self.is_marked && self.front.exchange.extras.get(MARKED).is_some(),
+            None => self.is_covered && !self.slices.is_empty(),
+        };
+        self.backlog.exchange.due_at().filter(|_| self.is_ahead && !is_coming)
+    }
+
+    fn close_backlog(&mut self, network: &mut Network) {
+        self.backlog.close(network);
+        self.slices.drain(..).for_each(|mut slice| slice.stream.close(network));
+        self.is_marked = false;
     }
 
     /// How far back the front stream has yet to reach.
@@ -225,16 +273,22 @@ impl Reading {
             self.wanted_since.get_or_insert(now);
         }
         if !self.is_ahead {
-            self.backlog.close(network);
+            self.close_backlog(network);
         }
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let is_live = self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some());
         let is_thrifty = self.shared && self.wanted_since.is_none() && cuts.is_spell();
-        self.front.exchange.extras = Extras::default();
+        self.front.exchange.extras =
+            if stored.in_order { Extras::default() } else { slices::asking_for_marks(tx, network, &stored)? };
         if let Some(epochs) = tx.incoming().shown_in(&self.mailbox)? {
             self.front.exchange.extras.set(SHOWN_IN, &epochs);
         }
-        self.front.ask(network, now, &stored, fetch, !routine && !is_thrifty);
+        let priority = match fetch.span {
+            Span::Before(_) => Priority::Backlog,
+            _ if self.shared => Priority::Group,
+            _ => Priority::Newest,
+        };
+        self.front.ask(network, now, &stored, fetch, priority, !routine && !is_thrifty);
         self.front.open.iter_mut().for_each(|open| open.is_live = is_live);
         Ok(())
     }
@@ -243,19 +297,33 @@ impl Reading {
         let Some((stored, ahead)) =
             tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?)
         else {
+            self.close_backlog(network);
             self.end_backlog(now);
             return Ok(());
         };
-        let held = Range { after: ahead.first.after.min(self.floor().unwrap_or(u64::MAX)), ..ahead.first };
-        self.is_covered = held.after <= stored.cursor.number;
-        if !self.is_covered {
+        let is_void =
+            |slice: &mut Slice| slice.through <= stored.cursor.number || slice.through >= ahead.last.number;
+        self.slices.extract_if(.., is_void).for_each(|mut slice| slice.stream.close(network));
+        let is_due = self.gap_due_at().is_some_and(|at| at <= now);
+        let coming = self.floor().into_iter().chain(self.slices.first().map(|slice| slice.after));
+        let held = Range { after: coming.fold(ahead.first.after, u64::min), ..ahead.first };
+        if is_due {
+            self.is_covered = held.after <= stored.cursor.number;
+        }
+        if is_due && !self.is_covered {
+            let wants_marks = !self.is_marked && held.after - stored.cursor.number >= MARKED_ITEMS_MIN;
+            self.backlog.exchange.extras =
+                if wants_marks { slices::asking_for_marks(tx, network, &stored)? } else { Extras::default() };
             let fetch = Fetch {
                 cursor: stored.cursor,
                 span: Span::Before(held),
                 record: stored.record,
                 ..Fetch::default()
             };
-            self.backlog.ask(network, now, &stored, fetch, true);
+            self.backlog.ask(network, now, &stored, fetch, Priority::Backlog, true);
+        }
+        for slice in self.slices.iter_mut().filter(|slice| slice.stream.exchange.is_due(now)) {
+            slice.ask(network, now, &stored, ahead.last);
         }
         Ok(())
     }
@@ -282,7 +350,13 @@ impl Reading {
         Ok(!self.is_ahead)
     }
 
-    pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
+    pub(crate) fn hear(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        mut report: Report,
+    ) -> Result<()> {
         self.front.hear_of_late(network, &report);
         if let Some(open) = self.front.set_aside(network, now, &report) {
             self.fail(tx, network, now, &open, Failure::Silence)?;
@@ -291,17 +365,25 @@ impl Reading {
         }
         let (mailbox, is_ahead, is_front) =
             (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
-        let stream = if is_front { &mut self.front } else { &mut self.backlog };
+        let slice = self.slices.iter().position(|slice| slice.stream.exchange.awaits(&report));
+        slice.into_iter().for_each(|place| self.slices[place].complete(&mut report));
+        let stream = match slice {
+            Some(place) => &mut self.slices[place].stream,
+            None if is_front => &mut self.front,
+            None => &mut self.backlog,
+        };
         let Some(mut open) = stream.open.take_if(|_| stream.exchange.awaits(&report)) else { return Ok(()) };
         let (started, mut passed, mut taken) = (report.started, Vec::new(), None);
+        let wants_marks = stream.exchange.extras.get(MARKED).is_some();
         let told = report.word().map(|word| word.extras.clone()).unwrap_or_default();
         let failure = stream.exchange.hear(network, now, report, |reply| {
             let page = match reply {
                 Reply::Page(page) if open.is_answered_by(&page) => page,
                 Reply::Record(page) => return open.take_record(tx, &mailbox, *page),
+                Reply::Marks(marks) if wants_marks => return open.take_marks(tx, &mailbox, &marks),
                 _ => return Ok(Heard::Wrong),
             };
-            let keeps = match open.is_behind(&page) {
+            let keeps = match open.is_behind(&page) || slice.is_some() {
                 true => {
                     tx.incoming().mailbox(&mailbox)?.is_some_and(|stored| page.after > stored.cursor.number)
                 }
@@ -333,8 +415,19 @@ impl Reading {
             open.resting_since = Some(now);
             stream.exchange.rest(network);
         }
-        let mut open = Some(open);
+        let is_marks_alone = !is_front && open.slices.is_some();
+        let slices = open.slices.take_if(|_| taken.is_some() || is_marks_alone);
+        let (position, mut open) = (open.fetch.cursor.number, Some(open));
         stream.open = open.take_if(|_| is_open);
+        if let Some(place) = slice.filter(|_| taken.is_some()) {
+            self.slices[place].after = position;
+            self.slices.retain(|slice| slice.after < slice.through);
+        }
+        if let Some(slices) = slices {
+            self.slices.extend(slices);
+            self.slices.sort_by_key(|slice| slice.after);
+            self.is_marked = true;
+        }
         match taken {
             Some((end, is_kept, is_behind)) => {
                 (self.stuck, self.is_ahead) = (None, is_ahead || is_kept);
@@ -350,7 +443,7 @@ impl Reading {
                     self.end_backlog(now);
                 }
             }
-            None if is_open => {}
+            None if is_open || is_marks_alone => {}
             // It is asked again with the new record.
             None => drop(self.wanted_since.get_or_insert(now)),
         }
@@ -396,17 +489,21 @@ fn next_poll(last: Moment, interval: Duration, phase: f64) -> Moment {
 }
 
 impl Stream {
-    fn ask(&mut self, network: &mut Network, now: Moment, stored: &Followed, fetch: Fetch, spare: bool) {
-        let (mailbox, is_backlog) = (stored.mailbox, matches!(fetch.span, Span::Before(_)));
+    fn ask(
+        &mut self,
+        network: &mut Network,
+        now: Moment,
+        stored: &Followed,
+        fetch: Fetch,
+        priority: Priority,
+        spare: bool,
+    ) {
+        let mailbox = stored.mailbox;
         let ask = Ask {
             owner: Owner::Reader(mailbox),
             request: Request { mailbox, op: Op::Fetch(fetch) },
             key: Some(&stored.key),
-            priority: match (is_backlog, stored.shared) {
-                (true, _) => Priority::Backlog,
-                (false, true) => Priority::Group,
-                (false, false) => Priority::Newest,
-            },
+            priority,
             aim: if stored.shared { Aim::Any } else { Aim::Leader },
             spare,
         };
@@ -422,6 +519,10 @@ impl Stream {
             is_live: false,
             pages: Vec::new(),
             epochs: epochs.names(),
+            items: 0,
+            first: fetch.cursor.number,
+            has_marks: false,
+            slices: None,
         };
         self.open = self.exchange.is_open().then_some(open);
     }
@@ -451,7 +552,10 @@ impl Stream {
 
     /// Settles which of two tries goes on.
     fn hear_of_late(&mut self, network: &mut Network, report: &Report) {
-        let is_answer = matches!(report.news, News::Reply { reply: Reply::Page(_) | Reply::Record(_), .. });
+        let is_answer = matches!(
+            report.news,
+            News::Reply { reply: Reply::Page(_) | Reply::Record(_) | Reply::Marks(_), .. }
+        );
         if let Some((stream, open)) = self.late.take_if(|(stream, _)| is_answer && *stream == report.stream) {
             self.exchange.resume(network, stream);
             self.open = Some(open);
@@ -527,6 +631,7 @@ impl Open {
     }
 
     fn continue_after(&mut self, page: &Page) -> Heard {
+        self.items += page.items.len();
         if let Span::Latest { count, .. } = self.fetch.span
             && page.after > self.fetch.cursor.number
         {
@@ -544,6 +649,20 @@ impl Open {
             page.end && !self.fetch.follow
         };
         if is_last { Heard::Last } else { Heard::More }
+    }
+
+    fn take_marks(&mut self, tx: &Tx, mailbox: &MailboxId, marks: &Marks) -> Result<Heard> {
+        let (within, heard) = match (self.fetch.span, &self.behind) {
+            (Span::Before(held), _) => (self.fetch.cursor.number..held.after, Heard::Last),
+            (Span::Latest { .. }, _) => (self.fetch.cursor.number..u64::MAX, Heard::More),
+            (_, Some(behind)) => (self.first..behind.start, Heard::More),
+            _ => return Ok(Heard::Wrong),
+        };
+        if std::mem::replace(&mut self.has_marks, true) {
+            return Ok(Heard::Wrong);
+        }
+        self.slices = slices::cut(tx, mailbox, marks, within)?;
+        Ok(if self.slices.is_some() { heard } else { Heard::Wrong })
     }
 
     fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {

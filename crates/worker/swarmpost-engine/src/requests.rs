@@ -489,6 +489,9 @@ impl Flight {
             Stage::Asked if !is_read && priority == Priority::Part => Some(clock + wait + 2 * link.rtt),
             Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + queued),
             Stage::Asked if !is_read => Some(clock + wait + queued),
+            Stage::Asked if self.awaits_receipt && self.delivered && link.spoke => {
+                Some(clock + self.least_wait(link, PROBE_GAP) + 2 * queued)
+            }
             Stage::Asked if is_first && link.has_statistics() && !self.awaits_receipt => {
                 Some(clock.max(self.behind_at) + wait + queued)
             }

@@ -12,7 +12,10 @@ use swarmpost_wire::link::{LinkId, Notice, Obstacle};
 use crate::context::Context;
 use crate::link::{Link, Owed};
 use crate::slot::{GuardSlot, Setting};
-use crate::timing::{HOLD, REST};
+use crate::timing::{HOLD, REST, SLACK};
+
+/// On a shorter one, a handshake is soon made whenever it is needed.
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// One guard alone may only be behind with the map.
 const REFUSALS_TO_BELIEVE: u32 = 2;
@@ -27,6 +30,8 @@ pub(crate) struct GuardSlots {
     pub is_staying: bool,
     /// Whether it has new mail pushed.
     pub is_following: bool,
+    /// Whether it has enough groups to fill the link as soon as the first mail has come.
+    pub has_many_groups: bool,
     /// From when a send link is kept without an outbox.
     spare_link_at: Option<Moment>,
     timer: Option<Moment>,
@@ -50,6 +55,7 @@ impl GuardSlots {
             is_reading: false,
             is_staying: false,
             is_following: false,
+            has_many_groups: false,
             spare_link_at: None,
             timer: None,
             obstacle: None,
@@ -211,6 +217,13 @@ impl GuardSlots {
         let is_only_sending = has_map && !self.is_reading && read.is_closed() && is_sending_well;
         // A command that only sends is over by then.
         let read_at = online_at + if is_only_sending { 2 * REST } else { Duration::ZERO };
+        // Just behind the first read, so that its handshake comes down while the link has nothing else to bring.
+        if self.is_following
+            && self.has_many_groups
+            && read.link.as_ref().is_some_and(|link| !link.tcp && link.least_rtt >= FAR_ROUND_TRIP)
+        {
+            self.spare_link_at.get_or_insert(now + SLACK);
+        }
         let can_spare = self.is_staying && !cx.memory.used_tcp && cx.budget.is_ample();
         let send_at =
             if has_outbox { Some(now) } else { self.spare_link_at.filter(|_| can_spare) }.filter(|_| has_map);

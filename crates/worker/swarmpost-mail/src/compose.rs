@@ -69,7 +69,13 @@ impl Tx<'_> {
         {
             self.note_written_to(person)?;
         }
-        let Some(id) = draft.id else { return self.queue_first(draft, packed, self.random_id()) };
+        let Some(id) = draft.id else {
+            return self.queue_first(
+                draft,
+                packed,
+                self.marked(&draft.conversation, self.random_id(), packed)?,
+            );
+        };
         let id = self.id_to_queue(&draft.conversation, id, packed)?;
         let meaning = self.meaning(&draft.conversation, id)?;
         match (self.find(&draft.conversation, id, true)?, meaning) {

@@ -115,7 +115,9 @@ impl Tx<'_> {
             None if first.is_some_and(|first| !first.says_same(own) && !is_released(first)) => {
                 return Err(InputError::IdRetired.into());
             }
-            None => own,
+            // A mark would take the place of the bytes that tell one packing's parts from another's.
+            None if packed.parts_digest().is_some() => own,
+            None => self.marked(conversation, own, packed)?,
         };
         self.tie(conversation, id).map(|()| id)
     }

@@ -4,6 +4,7 @@ mod cache;
 mod disk;
 mod fork;
 mod jobs;
+mod marking;
 mod pages;
 mod reader;
 mod source;

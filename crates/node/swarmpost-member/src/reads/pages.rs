@@ -2,10 +2,14 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
+use swarmpost_base::Extras;
 use swarmpost_replica::Freshness;
-use swarmpost_wire::mail::{Cursor, Fetch, Lane, Page, Refusal, Reply, Span, Tag};
+use swarmpost_wire::mail::{
+    Cursor, Fetch, Lane, MARKED, Marked, Page, Refusal, Reply, SKIP_THROUGH, Span, Tag,
+};
 
 use super::jobs::Want;
+use super::marking::Marking;
 use super::source::{Source, Stored};
 use super::task::{Failure, Next};
 use crate::ledger::Slot;
@@ -30,6 +34,10 @@ pub struct Pages {
     generation: Option<Generation>,
     /// The newest items and then those behind them, as the numbers just before each. They go before any later mail.
     runs: VecDeque<Range<u64>>,
+    marked: Option<Marked>,
+    /// Until the marks have gone.
+    marking: Option<Marking>,
+    skip_through: u64,
     /// Whether this copy has been shown to hold all that was committed when the reader asked.
     is_proven: bool,
     /// How many more items are wanted.
@@ -41,12 +49,15 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub fn new(fetch: Fetch) -> Self {
+    pub fn new(fetch: Fetch, extras: &Extras) -> Self {
         let left = fetch.limit.unwrap_or(u32::MAX);
         Self {
             fetch,
             generation: None,
             runs: VecDeque::new(),
+            marked: extras.get(MARKED),
+            marking: None,
+            skip_through: extras.get(SKIP_THROUGH).unwrap_or(0),
             is_proven: false,
             left,
             at_end: false,
@@ -70,6 +81,14 @@ impl Pages {
             // The cursor may come from a member that was ahead of this one.
             None => return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged))),
         }
+        if let Some(marking) = self.marking.as_mut().filter(|_| self.runs.len() <= 1) {
+            let marks = Reply::Marks(marking.gather(source)?);
+            if !self.is_proven {
+                return Ok(Next::AwaitFreshness);
+            }
+            self.marking = None;
+            return Ok(if self.runs.is_empty() { Next::Last } else { Next::More }(marks));
+        }
         let (cursor, is_in_run) = (self.fetch.cursor, !self.runs.is_empty());
         let (after, through) = match (self.runs.front(), self.fetch.span) {
             (Some(run), _) => (run.start, run.end),
@@ -88,7 +107,7 @@ impl Pages {
         let wanted = if gone_end < gone { 0 } else { self.left };
         let wanted_through = through.min(gone_through + u64::from(wanted));
         // The first page lets the reader ask for the backlog.
-        let page_bytes = if after > cursor.number { FIRST_FRAME_BYTES } else { PAGE_BYTES };
+        let page_bytes = if after > cursor.number || is_in_run { FIRST_FRAME_BYTES } else { PAGE_BYTES };
         let slots = slots(source, gone_through..wanted_through, page_bytes)?;
         let stored =
             Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(Lane::Main, number, slot)));
@@ -160,7 +179,16 @@ impl Pages {
         let (count, behind_bytes) = match self.fetch.span {
             Span::Newest(count) => (count, None),
             Span::Latest { count, behind_bytes } => (count.into(), Some(behind_bytes)),
-            Span::All | Span::Before(_) => return Ok(()),
+            Span::All => return Ok(()),
+            Span::Before(held) => {
+                if (self.fetch.cursor.number + 1..held.after).contains(&self.skip_through) {
+                    self.fetch.cursor = Cursor::untagged(self.skip_through);
+                }
+                let backlog = gone.max(self.fetch.cursor.number)..held.after;
+                let marked = self.marked.filter(|_| !backlog.is_empty());
+                self.marking = marked.map(|marked| Marking::new(backlog, marked));
+                return Ok(());
+            }
         };
         // A page with no item would have no tag.
         let (older, bottom) = (last.saturating_sub(count.max(1).into()), gone.max(self.fetch.cursor.number));
@@ -181,14 +209,26 @@ impl Pages {
         if is_short && (bottom + 1..=last).map(size).sum::<Result<u32, _>>()? <= FIRST_FRAME_BYTES {
             return Ok(());
         }
-        let (mut nearest, mut floor, mut bytes) = (older, older, 0);
-        while floor > lowest {
-            bytes += size(floor)?;
-            if bytes > behind_bytes {
-                break;
+        let reach = |behind_bytes| {
+            let (mut nearest, mut floor, mut bytes) = (older, older, 0);
+            while floor > lowest {
+                bytes += size(floor)?;
+                if bytes > behind_bytes {
+                    break;
+                }
+                floor -= 1;
+                nearest = if bytes <= NEAREST_BYTES || nearest == older { floor } else { nearest };
             }
-            floor -= 1;
-            nearest = if bytes <= NEAREST_BYTES || nearest == older { floor } else { nearest };
+            Ok::<_, Failure>((nearest, floor))
+        };
+        let (mut nearest, mut floor) = reach(behind_bytes)?;
+        if let Some(marked) = self.marked.filter(|_| floor > bottom) {
+            (nearest, floor) = reach(marked.behind_bytes.min(behind_bytes))?;
+            // Marks go before the last run, which must not be that of many newest.
+            if count > 1 && floor == older {
+                (nearest, floor) = (older - 1, older - 1);
+            }
+            self.marking = (floor > bottom).then(|| Marking::new(bottom..floor, marked));
         }
         // What is gone is not worth a request of its own.
         let [nearest, floor] =

@@ -3,7 +3,7 @@
 use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::RecordPages;
-use swarmpost_wire::mail::{Op, Reply};
+use swarmpost_wire::mail::{Fetch, Op, Reply, SKIP_THROUGH, Span};
 use swarmpost_wire::record::TURNS;
 
 use super::fork::Fork;
@@ -11,8 +11,14 @@ use super::source::Source;
 use super::task::{Failure, Next, Task};
 use crate::checked::{CheckedRequest, record_wanted};
 
+/// The newest fifty usually end within this, so their last does not wait for a long frame.
+const NEWEST_BYTES: u64 = 32 * 1024;
+
 pub struct Reader {
     pub fork: Fork,
+    pub is_slice: bool,
+    /// How much goes in short frames, if not the usual.
+    pub opening_bytes: Option<u64>,
     unchecked: UncheckedRequest,
     state: State,
 }
@@ -27,7 +33,13 @@ enum State {
 
 impl Reader {
     pub fn new(unchecked: UncheckedRequest) -> Self {
-        Self { fork: Fork::new(&unchecked.extras), unchecked, state: State::New }
+        let is_slice = unchecked.extras.get(SKIP_THROUGH).is_some();
+        let opening_bytes = match unchecked.request.op {
+            Op::Fetch(Fetch { span: Span::Latest { .. }, .. }) => Some(NEWEST_BYTES),
+            // A slice is from the middle of a backlog.
+            _ => is_slice.then_some(0),
+        };
+        Self { is_slice, opening_bytes, fork: Fork::new(&unchecked.extras), unchecked, state: State::New }
     }
 
     pub fn follows(&self) -> bool {
@@ -61,7 +73,9 @@ impl Reader {
         let key = held.reader(source.mailbox);
         match &mut self.state {
             State::Reading(signer, task) if *signer == key => task.next(source),
-            _ => match CheckedRequest::new(&self.unchecked, held).and_then(Task::new) {
+            _ => match CheckedRequest::new(&self.unchecked, held)
+                .and_then(|it| Task::new(it, &self.unchecked.extras))
+            {
                 Ok(task) => {
                     self.state = State::Reading(key, task);
                     self.next(source)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::{MailboxId, Moment, ShardId};
 use swarmpost_replica::Lead;
 use swarmpost_service::Context;
-use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::mail::{Refusal, Reply, Unmarked};
 use swarmpost_wire::peer::PeerFrame;
 
 use super::cache::Cache;
@@ -47,6 +47,7 @@ impl Stream {
         };
         self.circuit.writer.epoch =
             ledger.custody().map(|custody| custody.epochs.current()).unwrap_or_default().0;
+        self.circuit.writer.opening_bytes = reader.opening_bytes.unwrap_or(self.circuit.writer.opening_bytes);
         let mut source = Source {
             now: cx.now,
             time: shards.held[&shard].clock.read(cx.now),
@@ -100,6 +101,12 @@ impl Stream {
     pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
         self.awaiting_freshness_since = None;
         totals.count_reply(reply);
+        let reply = match reply {
+            Reply::Page(page) if self.reader.as_ref().is_some_and(|reader| reader.is_slice) => {
+                &Reply::Unmarked(Unmarked::of(page))
+            }
+            reply => reply,
+        };
         match self.reader.as_mut().and_then(|reader| reader.fork.take_news()) {
             Some(extras) => self.circuit.writer.write_with(reply, extras),
             None => self.circuit.writer.write(reply),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use swarmpost_base::Extras;
 use swarmpost_wire::mail::{ItemId, Lane, Op, PartRange, Refusal, Reply};
 
 use super::jobs::{Read, Want};
@@ -14,7 +15,7 @@ use crate::ledger::Fault;
 const PARTS_AHEAD_MAX: usize = 16;
 
 pub enum Task {
-    Pages(Pages),
+    Pages(Box<Pages>),
     Parts(VecDeque<PartRange>),
 }
 
@@ -45,9 +46,9 @@ impl From<Fault> for Failure {
 }
 
 impl Task {
-    pub fn new(request: CheckedRequest<'_>) -> Result<Self, Refusal> {
+    pub fn new(request: CheckedRequest<'_>, extras: &Extras) -> Result<Self, Refusal> {
         match &request.op {
-            Op::Fetch(fetch) => Ok(Self::Pages(Pages::new(*fetch))),
+            Op::Fetch(fetch) => Ok(Self::Pages(Pages::new(*fetch, extras).into())),
             Op::Parts(ranges) => Ok(Self::Parts(ranges.iter().copied().collect())),
             _ => Err(Refusal::Malformed),
         }

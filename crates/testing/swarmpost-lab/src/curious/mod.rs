@@ -7,6 +7,7 @@ mod guesses;
 mod resends;
 mod score;
 mod trial;
+mod urgency;
 
 use swarmpost_base::NodeId;
 use swarmpost_sim::Sighting;
@@ -14,6 +15,7 @@ use swarmpost_sim::Sighting;
 use resends::Resends;
 use score::Score;
 use trial::{Conditions, Trial};
+use urgency::Urgency;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,7 +26,7 @@ pub struct Arguments {
     seed: u64,
 }
 
-/// Returns whether no relay paired senders with recipients better than by chance, and whether decoys covered resends.
+/// Returns whether no relay paired senders with recipients better than by chance, decoys covered resends, and no member found urgent mail.
 pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     let trials = std::thread::scope(|scope| {
         let runs =
@@ -64,7 +66,10 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     ] {
         println!("  {how:<24} {guesses}");
     }
-    let has_passed = unpaired && resends.are_covered();
+    let Urgency { member, device } = Urgency::run((messages / 10).max(40), seed);
+    println!("\nWhich slice of a backlog holds urgent mail");
+    println!("  {:<24} {member}\n  {:<24} {device}", "by its member", "by what is shown first");
+    let has_passed = unpaired && !member.beats_chance() && resends.are_covered();
     println!("\ncurious: {}", if has_passed { "PASSED" } else { "FAILED" });
     has_passed
 }

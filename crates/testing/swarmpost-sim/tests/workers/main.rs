@@ -10,6 +10,7 @@ mod rough_links;
 mod site_fire;
 mod spread;
 mod storms;
+mod urgent;
 
 use std::fmt::Debug;
 use std::time::Duration;

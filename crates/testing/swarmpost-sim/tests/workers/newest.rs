@@ -7,7 +7,7 @@ use swarmpost_client::Row;
 
 use super::*;
 
-fn shown(world: &World, worker: Worker) -> BTreeSet<MessageId> {
+pub(super) fn shown(world: &World, worker: Worker) -> BTreeSet<MessageId> {
     let id = |event: &Event| match event {
         Event::Shown { id, .. } | Event::Delivered { id, .. } => Some(*id),
         _ => None,
@@ -16,7 +16,7 @@ fn shown(world: &World, worker: Worker) -> BTreeSet<MessageId> {
 }
 
 /// A text that no codec makes smaller than a usual one.
-fn note(world: &mut World) -> Message {
+pub(super) fn note(world: &mut World) -> Message {
     Message::text((0..200).map(|_| world.random().random_range('a'..='z')).collect::<String>())
 }
 
@@ -31,7 +31,7 @@ fn post(world: &mut World, from: Worker, group: PublicKey, count: usize) -> Vec<
     notes.into_iter().map(post).collect()
 }
 
-fn groups(world: &mut World, admin: Worker, member: Worker, count: usize) -> Vec<PublicKey> {
+pub(super) fn groups(world: &mut World, admin: Worker, member: Worker, count: usize) -> Vec<PublicKey> {
     world.allow_groups();
     let people = [world.address(member)];
     let name = world.address(admin);
@@ -360,7 +360,7 @@ fn lossless(profile: Profile) -> Profile {
 }
 
 #[test]
-fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_more_and_leases_wait_for_both() {
+fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_a_slice_and_leases_wait_for_both() {
     let mut world = world(100, 8, 5);
     let (alice, bob) = (world.add_worker(), writer(&mut world));
     let groups = groups(&mut world, bob, alice, 6);
@@ -378,7 +378,10 @@ fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_more_and_leases_wait_
 
     assert_eq!(BTreeSet::from_iter(delivered(&world, alice)), BTreeSet::from_iter(all));
     let (reads, own) = (answered(&world, alice, skip, Duty::Read), world.address(alice).mailbox());
-    assert_eq!((reads.len(), reads.iter().filter(|(_, mailbox)| *mailbox == own).count()), (6 + 2, 2));
+    // Its 300 kB are this many seconds of the link.
+    let slices = 6;
+    let of_own = reads.iter().filter(|(_, mailbox)| *mailbox == own).count();
+    assert_eq!((reads.len(), of_own), (6 + 1 + slices, 1 + slices));
     let last =
         world.events(alice).iter().rposition(|event| matches!(event, Event::Delivered { .. })).unwrap();
     let leases = answered(&world, alice, skip, Duty::Send);

@@ -148,6 +148,34 @@ impl Tx<'_> {
         })
     }
 
+    /// At most `count` of the people whose mail is neither a request nor blocked. Those who wrote last are first.
+    pub(crate) fn acquaintances(&self, count: usize) -> Result<Vec<Address>> {
+        let mut people = Vec::new();
+        for (key, about) in self.db.conversations().list::<About>(Among::All)? {
+            if self.is_acquaintance(&key, &about)? {
+                people.push((self.db.display().last(&key)?, Address(key)));
+            }
+        }
+        people.sort_by_key(|(last, _)| std::cmp::Reverse(*last));
+        Ok(people.into_iter().take(count).map(|(_, person)| person).collect())
+    }
+
+    /// Whether there is anybody whose mail is neither a request nor blocked.
+    pub fn knows_anybody(&self) -> Result<bool> {
+        for among in [Among::Named, Among::All] {
+            for (key, about) in self.db.conversations().list(among)? {
+                if self.is_acquaintance(&key, &about)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_acquaintance(&self, key: &PublicKey, about: &About) -> Result<bool> {
+        Ok(about.group.is_none() && !about.blocked && !self.is_request(key, about)?)
+    }
+
     /// Whether the worker or their organisation has named a person, or they are that person. Answering a stranger does not vouch for their groups.
     pub(super) fn is_contact(&self, person: &Address) -> Result<bool> {
         let (about, staff) = (self.about(&person.0)?.unwrap_or_default(), self.staff());

@@ -1,0 +1,114 @@
+//! Urgent mail passes a backlog, wherever it lies.
+
+use swarmpost_base::PublicKey;
+
+use super::newest::{groups, note, shown};
+use super::*;
+
+const BACKLOG: usize = 900;
+/// The backlog's bytes need 14 s, and these lie in its second half.
+const URGENT: [usize; 2] = [500, 700];
+
+fn write(world: &mut World, from: Worker, to: PublicKey, count: usize, urgent: &[usize]) -> Vec<MessageId> {
+    let post = |place| {
+        let message = Message { urgent: urgent.contains(&place), ..note(world) };
+        // A label fixes most of an ID.
+        let label = (Some(&place) == urgent.first()).then(|| format!("curfew {count}"));
+        world.command(from, |tx| tx.entry(tx.post(&to, message, label.as_deref())?)).unwrap().id
+    };
+    let ids = (0..count).map(post).collect();
+    await_outbox(world, from, 2 * MINUTE);
+    ids
+}
+
+/// Alice, who is away, and a contact of hers.
+fn pair(seed: u64) -> (World, Worker, Worker, Vec<PublicKey>) {
+    let mut world = world(seed, 8, 5);
+    let (alice, bob) = (world.add_worker(), writer(&mut world));
+    let groups = groups(&mut world, bob, alice, 3);
+    world.set_online(alice, false);
+    world.set_profile(alice, Profile::EDGE);
+    (world, alice, bob, groups)
+}
+
+/// Wakes her, and says how many messages she has been shown once she has these.
+fn shown_with(world: &mut World, alice: Worker, ids: &[MessageId]) -> usize {
+    world.set_online(alice, true);
+    wait(world, "urgent mail", MINUTE, |world| {
+        shown(world, alice).is_superset(&ids.iter().copied().collect())
+    });
+    shown(world, alice).len()
+}
+
+fn assert_all_in_order(world: &mut World, alice: Worker, mailboxes: &[Vec<MessageId>]) {
+    let count = mailboxes.iter().map(Vec::len).sum();
+    wait(world, "everything", 3 * MINUTE, |world| delivered(world, alice).len() == count);
+    let rows = world.look(alice, |tx| tx.new_messages(u32::MAX));
+    for sent in mailboxes {
+        assert!(delivered(world, alice).iter().filter(|id| sent.contains(id)).eq(sent));
+        assert!(rows.iter().map(|entry| &entry.id).filter(|id| sent.contains(id)).eq(sent));
+    }
+}
+
+#[test]
+fn urgent_texts_and_posts_pass_every_backlog_and_all_is_delivered_in_order() {
+    for seed in 1..4 {
+        let (mut world, alice, bob, groups) = pair(seed);
+        let own = world.address(alice).0;
+        let texts = write(&mut world, bob, own, BACKLOG, &URGENT);
+        let mut all = vec![texts];
+        for (group, urgent) in groups.into_iter().zip([&[][..], &[], &[150]]) {
+            all.push(write(&mut world, bob, group, 300, urgent));
+        }
+        let count = shown_with(&mut world, alice, &[all[0][URGENT[0]], all[0][URGENT[1]], all[3][150]]);
+        assert!(count < 500, "seed {seed}: {count} of 1,800 came first");
+        assert_all_in_order(&mut world, alice, &all);
+    }
+}
+
+#[test]
+fn a_strangers_urgent_mail_waits_its_turn() {
+    let (mut world, alice, ..) = pair(4);
+    let (stranger, own) = (writer(&mut world), world.address(alice).0);
+    let texts = write(&mut world, stranger, own, BACKLOG, &URGENT);
+    assert!(shown_with(&mut world, alice, &[texts[URGENT[0]]]) > URGENT[0]);
+}
+
+#[test]
+fn urgent_mail_still_passes_once_the_program_has_ended_or_the_link_was_cut() {
+    for (seed, interrupt) in (5..).zip([World::crash_worker, World::cut_links]) {
+        let (mut world, alice, bob, _) = pair(seed);
+        let own = world.address(alice).0;
+        let texts = write(&mut world, bob, own, BACKLOG, &URGENT[1..]);
+        shown_with(&mut world, alice, &texts[BACKLOG - 1..]);
+        interrupt(&mut world, alice);
+        let count = shown_with(&mut world, alice, &[texts[URGENT[1]]]);
+        assert!(count < 400, "seed {seed}: {count} came first");
+        assert_all_in_order(&mut world, alice, &[texts]);
+    }
+}
+
+#[test]
+fn slices_that_crashes_and_cuts_leave_half_read_are_joined_up_in_order() {
+    for seed in 10..18 {
+        let (mut world, alice, bob, groups) = pair(seed);
+        let own = world.address(alice).0;
+        let mut all = [(own, BACKLOG, &URGENT[..]), (groups[0], 300, &[100, 250])]
+            .map(|(to, count, urgent)| write(&mut world, bob, to, count, urgent));
+        for round in 0..6 {
+            world.set_online(alice, true);
+            let pause = world.random().random_range(2 * SECOND..6 * SECOND);
+            world.run(pause);
+            match world.random().random_range(0..3) {
+                0 => world.crash_worker(alice),
+                1 => world.cut_links(alice),
+                _ => {
+                    world.set_online(alice, false);
+                    all[0].extend(write(&mut world, bob, own, 200 + round, &[100]));
+                }
+            }
+        }
+        world.set_online(alice, true);
+        assert_all_in_order(&mut world, alice, &all);
+    }
+}
