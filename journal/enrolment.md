@@ -22,6 +22,22 @@ The registrar is an ordinary client, so nodes learn no name and gain no duty. A 
 The `variants` library saved one staff list in 52 ways. None was misread. Eight are refused, each with its cause. A file that has lost rows looks like a mass departure, so revoking many takes their count.
 Choosing the best of a QR code's eight masks was most of an import's time, so the mask is fixed. All 500 codes of a sheet decode with `zxing-cpp`.
 
+## A registrar's home that is behind
+
+An outside check found two leaks. A restored registrar compared a file with an empty table, and called a leaver's import in force. An old backup put somebody back in a team when she signed a device out.
+Reading the code found more of the kind: reinstating and admitting used old teams too, and a revocation missed teams that the home had never heard of. The network held nothing that said a row's teams had changed.
+
+| Option | Outcome |
+|---|---|
+| No longer add people back after a sign-out | Fixes one case of four. Rejected |
+| Teams in the book, sealed for the registrar | A restore would need no import, but it is a new format, and every worker fetches up to 100 teams a row. Not built |
+| Raise a row's version when its teams change | A restored home cannot tell whether they have, so its first import rewrites the whole book. Not built |
+| **A keyed hash of the teams in the version** | Chosen: four more bytes before padding. A home forgets teams that do not match, and changes no group until the book, its list and that group's record have answered |
+| Import offline, and compare again when the book comes | The printed differences would be wrong, and nobody is there to agree to many revocations. Rejected |
+| **An import reads the book first** | Chosen. No home can tell that it is an old copy, so every import now needs the network. `revoke` still queues offline |
+
+Left: a home restored from the phrase does not publish the rows of unused invites. If an older home admits one of those, they have its teams until the newer home syncs.
+
 ## Figures
 
 All are from one run of a development build, on a shared machine with a load of 30 to 40.

@@ -84,6 +84,19 @@ impl Patience {
         result?.ok_or_else(interrupted)
     }
 
+    /// As [`Patience::run`], but it stays connected.
+    pub async fn stay<T>(
+        self,
+        client: &Handle,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let bar = ProgressBar::hidden();
+        tokio::select! {
+            result = unless_interrupted(work) => result?.ok_or_else(interrupted),
+            stalled = self.watch(client, &bar) => stalled,
+        }
+    }
+
     /// Moves the bar, and ends only with an error.
     async fn watch<T>(self, client: &Handle, bar: &ProgressBar) -> anyhow::Result<T> {
         let (mut last, mut moved_at, mut upload_steps) = (None, Instant::now(), 0);

@@ -84,7 +84,11 @@ pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<(
     let (client, output) = (session.offline()?, session.output);
     let (done, person, waiting) = match command {
         StaffCommand::List { search } => return list(&client, output, search.join(" ")),
-        StaffCommand::Import(given) => return import(&client, output, given).await,
+        StaffCommand::Import(given) => {
+            let done = import(&client, output, given).await;
+            client.close().await;
+            return done;
+        }
         StaffCommand::Revoke(One { id, waiting }) => {
             ("Revoked", client.call(ask::RevokeStaff { id })?, waiting)
         }
@@ -143,6 +147,12 @@ fn describe(one: &Colleague) -> String {
 async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Result<()> {
     let sheet = read_sheet(&given.file, given.encoding)
         .map_err(|error| Exit::BadInput.because(format!("{error:#}")))?;
+    // This home may be an old copy, and would then miss leavers.
+    client.call(ask::CheckStaff {})?;
+    client.set_online(true);
+    let checked = client.until(|| Ok(client.call(ask::IsStaffChecked {})?.then_some(())));
+    let checked = given.waiting.patience.stay(client, async { Ok(checked.await?) }).await;
+    checked.context("the file was not compared with the staff, so nothing has changed")?;
     let folder = given.invites.filter(|_| !given.dry_run);
     let import = match folder {
         None => client.call(ask::CompareStaff { sheet })?,

@@ -168,7 +168,7 @@ fn importing_again_shows_the_differences_and_applies_them() {
 
 #[test]
 fn a_bad_or_short_file_changes_nothing() {
-    let office = Office::new(World::stopped());
+    let office = Office::new(World::running());
     let rows = |count| {
         format!(
             "id,name,office,teams\n{}",

@@ -30,7 +30,7 @@ pub struct Entry {
 /// What the spreadsheet says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Details {
-    /// The registrar's clock, or one past the last version.
+    /// The registrar's clock in the upper half, and a keyed hash of the row's teams in the lower.
     pub version: u64,
     /// Like any text from others, it is not safe to print as it is.
     pub name: String,

@@ -20,6 +20,7 @@ import { go } from "./navigation.js";
 
 /** More are found by searching. */
 const PEOPLE_SHOWN = 50;
+const CHECK_MS = 30_000;
 const SHEET_BYTES_MAX = 32 * 1024 * 1024;
 /** @type {Difference["change"][]} Those who are shut out come first, so that a long list hides none. */
 const CHANGES = ["revoked", "still_revoked", "changed", "added"];
@@ -108,9 +109,20 @@ async function read(file) {
   return String(reader.result);
 }
 
+/** This home may be an old copy, and would then miss leavers. */
+async function checkStaff() {
+  await call("CheckStaff", {});
+  const end = performance.now() + CHECK_MS;
+  while (!(await call("IsStaffChecked", {}))) {
+    if (performance.now() > end) throw new Error("An import needs the network, which has not answered.");
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+}
+
 sheet.onchange = attempt(async () => {
   const [file] = sheet.files ?? [];
   const text = await read(file).finally(() => (sheet.value = ""));
+  await checkStaff();
   /** @type {{differences: Difference[]}} */
   const { differences } = await call("CompareStaff", { sheet: text });
   const kinds = CHANGES.map((kind) => differences.filter(({ change }) => change === kind));

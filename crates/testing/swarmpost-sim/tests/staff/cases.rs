@@ -181,3 +181,41 @@ fn a_restore_of_every_node_from_before_enrolment_leaves_no_lock_lost() {
     org.settle(&[amina]);
     assert!(!org.can_fetch(bosco));
 }
+
+#[test]
+fn an_old_backup_of_the_registrar_puts_nobody_in_a_team_that_they_have_left() {
+    let (mut org, [amina, bosco, chantal]) = Org::of(9, 1);
+    org.sheet += &format!("3,Dede,Goma,{TEAM}\n");
+    org.import();
+    let old = org.seize(org.registrar);
+    org.sheet = org.sheet.replace(TEAM, "").replace("Bosco,Goma,", &format!("Bosco,Goma,{TEAM}"));
+    org.import();
+    org.order(|tx| tx.revoke_staff("2"));
+    org.registrar = old;
+    org.world.set_device_clock(old, clock(&org.world));
+    // It has not synced for the first of these.
+    org.order(|tx| tx.revoke_staff("2").and_then(|_| tx.reinstate_staff("2")));
+    assert!(org.sign_out(amina, false));
+    let dede = org.join(3);
+    org.world.sync(&[dede]);
+    org.settle(&[amina, bosco, chantal, dede]);
+    assert_eq!(org.members("all-staff").len(), 4);
+    assert!(org.members(TEAM) == [org.world.address(bosco)]);
+}
+
+#[test]
+fn an_old_backup_of_the_registrar_takes_people_out_of_teams_that_it_never_knew() {
+    let (mut org, [_, bosco, chantal]) = Org::of(10, 1);
+    let (old, sheet) = (org.seize(org.registrar), org.sheet.clone());
+    org.sheet = sheet.replace(TEAM, &format!("{TEAM};health"));
+    org.import();
+    org.settle(&[]);
+    org.registrar = old;
+    org.world.set_device_clock(old, clock(&org.world));
+    org.order(|tx| tx.revoke_staff("0"));
+    assert_eq!(org.members("health").len(), 2);
+    org.sheet = sheet.replace("Bosco,Goma,", "Bosco,Goma,health;");
+    org.import();
+    org.settle(&[chantal]);
+    assert!(org.members("health") == [org.world.address(bosco)]);
+}

@@ -50,6 +50,11 @@ queries!(
         tx.is_checking_senders()
     }
 
+    /// Whether [`CheckStaff`] has been answered.
+    fn IsStaffChecked(tx: &Tx) -> Result<bool> {
+        tx.is_staff_checked()
+    }
+
     /// What [`ImportStaff`] would do.
     fn CompareStaff(tx: &Tx, sheet: String) -> Result<Import> {
         tx.compare_staff(&sheet)
@@ -62,6 +67,11 @@ queries!(
 );
 
 commands!(
+    /// Has what the network holds of the staff fetched. Wait for [`IsStaffChecked`] before comparing or importing.
+    fn CheckStaff(tx: &Tx) -> Result<()> {
+        tx.check_staff()
+    }
+
     /// Makes this home the registrar of the people in a spreadsheet's text. If it lacks many, `revoking` must say how many.
     fn ImportStaff(tx: &Tx, sheet: String, revoking: Option<usize>) -> Result<Import> {
         tx.import_staff(&sheet, revoking)

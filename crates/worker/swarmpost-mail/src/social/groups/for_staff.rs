@@ -67,6 +67,17 @@ impl Groups<'_> {
         Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_changing()))
     }
 
+    pub(in crate::social) fn knows(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some())
+    }
+
+    /// Whether its members may not be those that the device knows.
+    pub(in crate::social) fn is_record_awaited(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|Kept { tracker, .. }| {
+            tracker.is_in_doubt() && !tracker.is_stuck() && tracker.standing() != Standing::Invited
+        }))
+    }
+
     /// The nonces of the groups that this worker has made.
     pub(in crate::social) fn founded(self) -> Result<Vec<[u8; 16]>> {
         let charters = self.all()?.into_iter().map(|kept| kept.tracker.entry.charter);

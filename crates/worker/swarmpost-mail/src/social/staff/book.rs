@@ -11,7 +11,7 @@ use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, Put, RecordId, RecordPage, Shelves};
 
 use super::teams::all_staff;
-use super::{PEOPLE, Person, Staff};
+use super::{PEOPLE, Staff};
 use crate::Result;
 use crate::social::table::{Kind, Table};
 use crate::social::{Task, TaskName, Urgency};
@@ -53,7 +53,8 @@ impl Staff<'_> {
     /// Hears that a group has another record. That is how readers who stay connected learn that the book has changed.
     pub(in crate::social) fn hear_of_record(self, group: &PublicKey, has_new_key: bool) -> Result<()> {
         match self.organisation()? {
-            None => self.recognise_own_list(group),
+            None if *group == self.own_list() => self.become_registrar(),
+            None => Ok(()),
             Some(by) if *group != all_staff(&by) => Ok(()),
             Some(_) if self.is_registrar()? => self.change_book(|state| state.is_outdated |= has_new_key),
             Some(_) => self.read_book_again(),
@@ -209,14 +210,19 @@ impl Staff<'_> {
                 UNPUBLISHED.remove(tx, fold(&entry.id).as_bytes())?;
             } else if is_registrar {
                 self.publish(&merged)?;
+                // Another home may have put them in teams from an older spreadsheet.
+                if merged.details != entry.details && entry.holder.is_some() {
+                    self.unsettle(&merged, true)?;
+                }
             }
             if old.as_ref().is_none_or(|old| old.entry != merged) {
-                self.put(old.as_ref(), &Person { entry: merged.clone(), ..old.clone().unwrap_or_default() })?;
+                self.put(old.as_ref(), &self.with_entry(old.clone().unwrap_or_default(), merged.clone()))?;
                 changed.push((old.map(|old| old.entry), merged));
             }
         }
-        if is_registrar {
+        if is_registrar && !changed.is_empty() {
             // Another of its devices wrote them, or this one before its backup was restored.
+            self.doubt_teams()?;
             changed.iter().try_for_each(|(old, new)| self.enforce(old.as_ref(), new))?;
         }
         self.follow(&changed).map(|()| !entries.is_empty())

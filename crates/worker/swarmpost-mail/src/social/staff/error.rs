@@ -73,4 +73,7 @@ pub enum StaffError {
     /// A thief has pinned a key of their own.
     #[error("another device locked this mailbox before your phrase did, so you need a new address")]
     Taken,
+    /// A restored home knows nobody, so an import would revoke nobody.
+    #[error("this home has yet to read its staff back from the network. Run `swarmpost sync` first")]
+    Unchecked,
 }

@@ -58,7 +58,7 @@ impl Tx<'_> {
     }
 
     /// Makes this home the registrar of the people in a spreadsheet. Those whom it lacks are revoked. If they are many,
-    /// `revoking` must say how many.
+    /// `revoking` must say how many. It compares with what the device knows, so [`Tx::check_staff`] comes first.
     pub fn import_staff(&self, sheet: &str, revoking: Option<usize>) -> Result<Import> {
         let (staff, Plan { import, rows, active }) = (self.staff(), self.plan_import(sheet)?);
         let missing = import.differences.iter().filter(|one| one.change == DifferenceKind::Revoked).count();
@@ -85,6 +85,12 @@ impl Tx<'_> {
         let rows = sheet::parse(sheet).map_err(refuse)?;
         if self.staff().organisation()?.is_some() && !self.staff().is_registrar()? {
             return Err(InputError::from(StaffError::Enrolled).into());
+        }
+        if self.groups().is_list_unread()?
+            || self.staff().is_role_unread()?
+            || self.staff().is_book_in_doubt()? && PEOPLE.is_empty(self)?
+        {
+            return Err(InputError::from(StaffError::Unchecked).into());
         }
         let mut known =
             BTreeMap::from_iter(PEOPLE.all(self)?.into_iter().map(|one| (fold(&one.entry.id), one)));
@@ -147,8 +153,21 @@ impl Plan {
             changes.extend(lacking(before, &row.teams).map(|team| format!("joins {team}")));
             changes.extend(lacking(&row.teams, before).map(|team| format!("leaves {team}")));
         }
-        if details != was {
-            new.entry.details = Details { version: (tx.wall().0 / 1000).max(was.version + 1), ..details };
+        let has_other_teams = old.is_some()
+            && new.teams.as_ref() != Some(&row.teams)
+            && !tx.staff().has_teams(&new.entry, &row.teams);
+        if has_other_teams && new.teams.is_none() {
+            let teams = Vec::from_iter(row.teams.iter().map(String::as_str)).join("; ");
+            changes.push(format!("teams are now \"{teams}\""));
+        }
+        if details != was || has_other_teams {
+            let seconds = (tx.wall().0 / 1000).max((was.version >> 32) + 1);
+            let version = tx.staff().version_for(&new.entry.id, seconds, &row.teams);
+            new.entry.details = Details { version, ..details };
+        }
+        // The least of rulings puts an unused invite's row in the book, so that no older home admits them to former teams.
+        if has_other_teams && !new.entry.is_published() {
+            new.entry.ruling.serial = 1;
         }
         new.teams = Some(row.teams);
         match &old {

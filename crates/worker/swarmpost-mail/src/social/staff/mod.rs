@@ -45,7 +45,7 @@ enum Role {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Person {
     entry: Entry,
-    /// Only a registrar knows them, and only from the spreadsheet.
+    /// Only a registrar knows them, and only from the spreadsheet. It forgets them when the book shows that they have changed.
     teams: Option<BTreeSet<String>>,
     /// Whether a second device has tried their invite.
     is_contested: bool,
@@ -74,6 +74,17 @@ impl Tx<'_> {
         Staff(self)
     }
 
+    /// Has what the network holds of the staff fetched. Nothing tells a home that it is an old copy, so this comes before
+    /// each import.
+    pub fn check_staff(&self) -> Result<()> {
+        self.groups().read_list_again().and_then(|()| self.staff().read_book_again())
+    }
+
+    /// Whether that has been answered.
+    pub fn is_staff_checked(&self) -> Result<bool> {
+        Ok(!self.staff().is_in_doubt()?)
+    }
+
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
     pub fn is_checking_senders(&self) -> Result<bool> {
         Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)
@@ -81,6 +92,11 @@ impl Tx<'_> {
 }
 
 impl Staff<'_> {
+    /// Whether the device has yet to hear its list of groups, which shows a registrar that it is one, or the book.
+    fn is_in_doubt(self) -> Result<bool> {
+        Ok(self.0.groups().is_list_in_doubt()? || self.is_role_unread()? || self.is_book_in_doubt()?)
+    }
+
     pub(super) fn organisation(self) -> Result<Option<Organisation>> {
         Ok(self.0.setting(ROLE)?.map(|(Role::Registrar(by) | Role::Worker(by))| by))
     }
@@ -92,9 +108,9 @@ impl Staff<'_> {
     /// Does what needs no request, and lists the requests that wait.
     pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         match self.0.setting(ROLE)? {
-            Some(Role::Registrar(_)) => self.admit_applicants().and_then(|()| self.settle_teams())?,
+            Some(Role::Registrar(_)) => self.settle_teams().and_then(|()| self.admit_applicants())?,
             Some(Role::Worker(_)) => self.ask_again_to_enrol()?,
-            None => {}
+            None => self.recognise_own_list()?,
         }
         let mut tasks = self.0.locks().tasks()?;
         tasks.extend(self.book_urgency()?.map(|urgency| (TaskName::Book, urgency)));

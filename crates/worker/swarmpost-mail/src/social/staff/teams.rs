@@ -8,7 +8,7 @@ use swarmpost_staff::sheet::fold;
 use swarmpost_staff::{ALL_STAFF, Entry};
 use swarmpost_wire::lock::Organisation;
 
-use super::Staff;
+use super::{Person, Staff};
 use crate::Result;
 use crate::social::table::{Kind, Table};
 
@@ -31,10 +31,40 @@ fn nonce(team: &str) -> [u8; 16] {
 }
 
 impl Staff<'_> {
+    /// A version for a row's details: the time, and then a keyed hash of its teams. Colleagues learn no team from it, and
+    /// each of the registrar's homes can tell from the book whether the teams that it knows are still the row's.
+    pub(super) fn version_for(self, id: &str, seconds: u64, teams: &BTreeSet<String>) -> u64 {
+        let teams = Vec::from_iter(BTreeSet::from_iter(teams.iter().map(|team| fold(team)))).join(";");
+        let subject = format!("{seconds};{};{teams}", fold(id));
+        let hash = self.0.identity().derive_secret("swarmpost 5 teams of a row", subject.as_bytes());
+        seconds << 32 | u64::from(u32::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes")))
+    }
+
+    pub(super) fn has_teams(self, entry: &Entry, teams: &BTreeSet<String>) -> bool {
+        entry.details.version == self.version_for(&entry.id, entry.details.version >> 32, teams)
+    }
+
+    /// A row with an entry from the book. It keeps its teams only if they are that entry's.
+    pub(super) fn with_entry(self, old: Person, entry: Entry) -> Person {
+        let teams =
+            old.teams.filter(|teams| entry.details == old.entry.details || self.has_teams(&entry, teams));
+        Person { entry, teams, ..old }
+    }
+
+    /// Hears that another of the registrar's homes has been at work, so that this one's groups may be old too.
+    pub(super) fn doubt_teams(self) -> Result<()> {
+        let (groups, me) = (self.0.groups(), self.0.identity().address());
+        for nonce in groups.founded()?.iter().filter(|nonce| nonce.starts_with(&NONCE_START)) {
+            groups.doubt(&GroupId::new(&me, nonce).conversation())?;
+        }
+        groups.read_list_again()
+    }
+
+    /// Has a row's groups brought into line with it, once the book has shown that the row is not an old one.
     pub(super) fn unsettle(self, entry: &Entry, has_left: bool) -> Result<()> {
         let subject = fold(&entry.id);
         let had_left = UNSETTLED.get(self.0, subject.as_bytes())?.is_some_and(|(_, had_left)| had_left);
-        self.0.changes.borrow_mut().groups = true;
+        self.read_book_again()?;
         UNSETTLED.put(self.0, subject.as_bytes(), &(entry.id.clone(), has_left || had_left))
     }
 
@@ -42,10 +72,20 @@ impl Staff<'_> {
         Ok(self.organisation()?.is_some_and(|by| all_staff(&by) == *group))
     }
 
-    /// A device that was restored from a registrar's phrase finds the all-staff list among its groups.
-    pub(super) fn recognise_own_list(self, group: &PublicKey) -> Result<()> {
-        let own = GroupId::new(&self.0.identity().address(), &nonce(ALL_STAFF)).conversation();
-        if *group == own { self.become_registrar() } else { Ok(()) }
+    /// The all-staff list that this address has if it is a registrar's.
+    pub(super) fn own_list(self) -> PublicKey {
+        GroupId::new(&self.0.identity().address(), &nonce(ALL_STAFF)).conversation()
+    }
+
+    /// Whether the device was restored from a registrar's phrase, and has only just found that list among its groups.
+    pub(super) fn is_role_unread(self) -> Result<bool> {
+        Ok(self.organisation()?.is_none() && self.0.groups().knows(&self.own_list())?)
+    }
+
+    /// It is the registrar even if the list's swarm has lost the record.
+    pub(super) fn recognise_own_list(self) -> Result<()> {
+        let is_due = self.is_role_unread()? && !self.0.groups().is_record_awaited(&self.own_list())?;
+        if is_due { self.become_registrar() } else { Ok(()) }
     }
 
     /// Queues the changes that bring groups into line with rows. Whoever enrols during one change goes into the next.
@@ -55,7 +95,7 @@ impl Staff<'_> {
             return Ok(());
         }
         let list = groups.found_once(ALL_STAFF, nonce(ALL_STAFF), true)?;
-        if UNSETTLED.is_empty(tx)? || groups.is_changing(&list)? || self.is_book_in_doubt()? {
+        if UNSETTLED.is_empty(tx)? || groups.is_changing(&list)? || self.is_in_doubt()? {
             return Ok(());
         }
         let unsettled = UNSETTLED.all(tx)?;
@@ -84,7 +124,8 @@ impl Staff<'_> {
                 Some(name) => groups.found_once(&name, nonce, false)?,
                 None => GroupId::new(&me, &nonce).conversation(),
             };
-            is_done &= groups.set_members(&key, &people, |member| concerned.get(member) == Some(&true))?;
+            is_done &= !groups.is_record_awaited(&key)?
+                && groups.set_members(&key, &people, |member| concerned.get(member) == Some(&true))?;
         }
         if is_done {
             unsettled.iter().try_for_each(|(id, _)| UNSETTLED.remove(tx, fold(id).as_bytes()))?;
