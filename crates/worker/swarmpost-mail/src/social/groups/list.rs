@@ -170,6 +170,7 @@ impl Groups<'_> {
                 return task(&AccountRecord::spare_of(self.0.identity()), get(Default::default()));
             }
             Search::Loss => return task(&list, Op::Fetch(Fetch { limit: Some(0), ..Fetch::default() })),
+            _ if self.0.locks().is_list_moving()? => return Ok(None),
             _ => {}
         }
         self.0.merge_facts(self.group_facts()?)?;
@@ -244,6 +245,7 @@ impl Groups<'_> {
             state.doubts_answered = task.doubts;
         })?;
         match self.list_state()?.search {
+            Search::List if next.record().is_none() && tx.locks().try_earlier_list()? => Ok(()),
             Search::List if is_damaged || next.record().is_none() => {
                 self.change_list(|state| state.search = Search::Spare)
             }

@@ -155,6 +155,7 @@ impl Locks<'_> {
 
     pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         self.move_list()?;
+        self.tell_new_admins()?;
         let me = self.0.identity().address();
         let mut errands = ERRANDS.some(self.0, ERRANDS_AT_ONCE)?;
         errands.extend(self.errand(&me)?.map(|errand| (me, errand)));

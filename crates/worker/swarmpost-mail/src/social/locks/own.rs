@@ -1,5 +1,7 @@
 //! The worker's own lock: signing other devices out, being signed out, and coming back with the phrase.
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, codec};
@@ -14,6 +16,8 @@ use crate::social::{InputError, StaffError};
 use crate::{Result, Tx};
 
 const OWN: Setting<Own> = Setting::new("own keys");
+/// A move, and the admins who have been told of it.
+const ADMINS_TOLD: Setting<(Rank, BTreeSet<Address>)> = Setting::new("admins told of a move");
 /// A group whose admins have been away for longer than so many moves must add the worker again.
 const SEEDS_MAX: usize = 8;
 
@@ -194,20 +198,46 @@ impl Locks<'_> {
             && self.0.is_lock_open()?)
     }
 
-    /// Starts a list under the latest key, once the old one has been read.
-    pub(super) fn move_list(self) -> Result<()> {
-        let own = self.own()?;
-        let is_due = own.list != own.seeds.last().copied() && !self.0.groups().is_list_unread()?;
-        if is_due { self.keep_list_under_latest(own) } else { Ok(()) }
+    /// Whether the list in hand is under a key that signed-out devices have. It is then only read.
+    pub(in crate::social) fn is_list_moving(self) -> Result<bool> {
+        self.own().map(|own| own.list != own.seeds.last().copied())
     }
 
-    fn keep_list_under_latest(self, own: Own) -> Result<()> {
-        self.0.set_setting(OWN, &Own { list: own.seeds.last().copied(), ..own })?;
+    /// Goes on to the list under the next key, once this one has been read with the move in force. Any of them may
+    /// hold what only a lost device knew.
+    pub(super) fn move_list(self) -> Result<()> {
+        let (groups, own) = (self.0.groups(), self.own()?);
+        if !self.is_list_moving()?
+            || self.0.is_lock_open()?
+            || groups.is_list_unread()?
+            || groups.is_list_in_doubt()?
+        {
+            return Ok(());
+        }
+        self.keep_list_under(own.seeds.get(own.list_place()).copied(), own)
+    }
+
+    /// For a restored device that has found no list: tries the key before, if there is one. The device that moved may
+    /// have been lost before it wrote.
+    pub(in crate::social) fn try_earlier_list(self) -> Result<bool> {
+        let own = self.own()?;
+        if own.list.is_none() {
+            return Ok(false);
+        }
+        let earlier = own.list_place().checked_sub(2).map(|place| own.seeds[place]);
+        self.keep_list_under(earlier, own).map(|()| true)
+    }
+
+    fn keep_list_under(self, list: Option<[u8; 32]>, own: Own) -> Result<()> {
+        self.0.set_setting(OWN, &Own { list, ..own })?;
         self.0.groups().start_list_again()
     }
 
     pub(super) fn settle_own(self, lock: Option<&Lock>) -> Result<()> {
         let (tx, mut own) = (self.0, self.own()?);
+        if self.is_list_moving()? {
+            tx.groups().list_is_behind().and_then(|()| tx.groups().read_list_again())?;
+        }
         if std::mem::take(&mut own.is_restoring) {
             let before = own.seeds.clone();
             if let Some((lock, phrase)) = lock.zip(tx.identity().account()) {
@@ -217,7 +247,9 @@ impl Locks<'_> {
             if own.seeds == before {
                 return tx.set_setting(OWN, &own);
             }
-            self.keep_list_under_latest(own)?;
+            // A new device skips the earlier lists, which a thief may have gone on writing to.
+            let list = if tx.groups().is_list_unread()? { own.seeds.last().copied() } else { own.list };
+            self.keep_list_under(list, own)?;
             return tx.groups().try_new_keys();
         }
         let is_own = |lock: &&Lock| {
@@ -228,12 +260,30 @@ impl Locks<'_> {
         let Some(lock) = lock.filter(is_own).filter(|lock| lock.rank() > own.told) else { return Ok(()) };
         tx.set_setting(OWN, &Own { told: lock.rank(), ..own })?;
         tx.groups().try_new_keys()?;
-        self.tell_of_move()
+        self.tell_of_move(lock.rank())
+    }
+
+    /// Tells of the worker's move those admins who have not been told: of a group that was taken up or found since, or
+    /// who have been promoted.
+    pub(super) fn tell_new_admins(self) -> Result<()> {
+        let (tx, rank) = (self.0, self.own()?.told);
+        if rank == Rank::default() || tx.access()? != Access::SignedIn {
+            return Ok(());
+        }
+        let mut told = tx.setting(ADMINS_TOLD)?.filter(|(of, _)| *of == rank).unwrap_or_default().1;
+        let before = told.len();
+        for (admin, group) in tx.groups().trusted_admins()? {
+            if admin != tx.identity().address() && told.insert(admin) {
+                tx.groups().tell(admin, Notice::Moved { group })?;
+            }
+        }
+        if told.len() == before { Ok(()) } else { tx.set_setting(ADMINS_TOLD, &(rank, told)) }
     }
 
     /// Tells the registrar, the admins of the worker's groups, and everybody whom the worker knows.
-    fn tell_of_move(self) -> Result<()> {
+    fn tell_of_move(self, rank: Rank) -> Result<()> {
         let (tx, mut told) = (self.0, self.0.groups().trusted_admins()?);
+        tx.set_setting(ADMINS_TOLD, &(rank, told.keys().copied().collect()))?;
         let is_known = |about: &crate::social::contacts::About| {
             about.group.is_none() && !about.blocked && (about.name.is_some() || about.written_to)
         };
@@ -263,6 +313,11 @@ impl Locks<'_> {
 }
 
 impl Own {
+    /// How many of the seeds lead up to the list's.
+    fn list_place(&self) -> usize {
+        self.seeds.iter().position(|seed| Some(*seed) == self.list).map_or(0, |place| place + 1)
+    }
+
     fn add(&mut self, seed: [u8; 32]) {
         self.seeds.retain(|known| *known != seed);
         self.seeds.push(seed);
