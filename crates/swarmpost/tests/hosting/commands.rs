@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use swarmpost_base::NodeId;
 use swarmpost_local::LocalNetwork;
+use swarmpost_map::Invite;
 
 use crate::PROGRAM;
 use crate::fleet::{Fleet, id, letter, person, save};
@@ -44,7 +45,10 @@ async fn a_local_network_resumes_with_its_mail() {
     succeeds("local up --nodes 9", folder.path());
     let mut fleet = Fleet { network: LocalNetwork::open(folder.path(), PROGRAM.as_ref()).unwrap(), folder };
     let folder = fleet.folder.path().to_owned();
-    assert_eq!(fs::read_to_string(folder.join("invite")).unwrap().trim(), fleet.network.invite().to_string());
+    // It is the first invite, and the keys for browsers that the guards have published since.
+    let written: Invite = fs::read_to_string(folder.join("invite")).unwrap().trim().parse().unwrap();
+    assert!(written.admits_browsers());
+    assert_eq!(written, Invite { extras: written.extras.clone(), ..fleet.network.invite() });
     save(&fleet.client(&person(1)), &letter(&bob, 1)).await;
 
     succeeds("local up", &folder);
