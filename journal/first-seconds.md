@@ -36,3 +36,6 @@ The next two were timed in the simulator's test of 25 groups, on top of the rest
 
 ## Left
 The newest 50's p99 is a lost packet or request, and on the cell a guard that pauses after 10 s. Parity packets were not built. A quiet group still costs an onion, since asking for several in one would tie them together.
+
+Together, [the figures](../docs/performance.md#catching-up) still miss most targets. The live p99 on `edge` went from 11.6 to 7.5, and in `homecoming-urgent` from 21 to 6.7, so both are over 5 s; the rest was not traced.
+Everything on the cell went from 62 / 83 to 65 / 95, and with an outbox from 64 / 86 to 66 / 85. Its onions rose from 87 to 106.

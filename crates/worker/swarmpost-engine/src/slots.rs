@@ -98,8 +98,8 @@ impl GuardSlots {
     pub(crate) fn start_over(&mut self, cx: &mut Context) {
         self.slots.iter_mut().for_each(|slot| slot.close(cx));
         cx.forget_holds();
-        let Self { online_at, is_reading, is_staying, is_following, .. } = *self;
-        *self = Self { online_at, is_reading, is_staying, is_following, ..Self::new() };
+        let Self { online_at, is_reading, is_staying, is_following, has_many_groups, .. } = *self;
+        *self = Self { online_at, is_reading, is_staying, is_following, has_many_groups, ..Self::new() };
     }
 
     /// Cuts a long back-off short, because a person is waiting.
