@@ -35,7 +35,7 @@ The target is 99%, 0.9 and 3 s. **Middles meet it. Members announce their overlo
 5. **A poller's late read stays open** beside its retry, as a subscription's did. With answers 1.6 s late, the first is now taken.
 
 ## What failed
-- A path that grew from no delay to 900 ms was held at 80 onions a second, since the least round trip was never forgotten. It now rises while a pong is late behind little. That takes about 15 s.
+- A path that grew from no delay to 900 ms was held at 80 onions a second, since the least round trip was never forgotten. It now rises while a pong is late behind little. That takes up to 15 s. Raising it faster was worse, since the window then shrank more slowly. The rows above are from before this was last tuned.
 - Pings from 32 unanswered onions on were sent in calm networks too. They now begin where a window could bind.
 - The guess that a late pong shows a starved guard was half right. It does not see the other lanes, nor the socket, nor the queue that QUIC keeps at the workers.
   Design 3 sees the lanes. Next would be the age of packets in the socket, and a notice that makes a link rest without a refused onion.

@@ -72,13 +72,16 @@ impl Pace {
         self.passed = self.passed.max(ping.sent);
         let base = self.base.map_or(took, |base| base.min(took));
         // What is late behind so little has met a path that has grown longer.
-        let is_alone = ping.ahead <= WINDOW_MIN + WORK_PER_PING;
+        let is_alone = ping.ahead <= 2 * WINDOW_MIN;
         self.base = Some(if is_alone { base + (took - base).min(self.aim()) / 2 } else { base });
         let fitting = (ping.ahead as f64 * self.aim().div_duration_f64(took)) as u64;
         if took > self.aim() {
             self.window = Some((fitting.max(WINDOW_MIN), now));
         } else if let Some(window) = self.window(now).filter(|window| 2 * ping.ahead >= *window) {
-            self.window = Some((fitting.min(2 * ping.ahead).max(window), now));
+            // With hardly any queue, the proportion would only creep up on a long path.
+            let is_clear = took - base < (self.aim() - base) / 4;
+            let grown = if is_clear { 2 * ping.ahead } else { fitting.min(2 * ping.ahead) };
+            self.window = Some((grown.max(window), now));
         }
         Some(took)
     }
