@@ -304,7 +304,14 @@ def forked_record(town: Town, _: random.Random) -> None:
     held = cat.send("team", 5)
     town.expect(held.saved == NEVER, "one who knows of a lost removal holds her posts")
     dan.catch_up()
-    ann.deliver("team")
+    # Nobody declared the loss, so both who saw it wait for every admin, even after the merge.
+    merged = ann.send("team", 5)
+    town.expect(merged.saved == NEVER, "an admin who saw an undeclared loss holds her posts")
+    for admin in (ann, bob):
+        town.expect(cat.run("sync").code == 3, "a post waits until every admin has vouched")
+        admin.catch_up()
+        admin.change("vouch", "team")
+    ann.flush(merged)
     cat.flush(held)
     bob.deliver("team")
     everyone_reads(ann, bob, cat, dan, eve, fay, cat.restored())
