@@ -137,6 +137,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The clumsy worker](clumsy-worker.md)
 - [Checking 0.3.0 from outside](outside-check.md)
 - [Checking the seams of 0.5.0 from outside](seams-check.md)
+- [Checking enrolment, signing out and shared blocks from outside](staff-check.md)
 - [What the redesigns of 0.5.0 left undone](left-of-the-redesigns.md)
 - [Where the manual disagreed with itself](disagreements.md)
 - [Taking the whole fleet to real machines](fleet.md)
