@@ -38,6 +38,11 @@ Reading the code found more of the kind: reinstating and admitting used old team
 
 Left: a home restored from the phrase does not publish the rows of unused invites. If an older home admits one of those, they have its teams until the newer home syncs.
 
+## A group whose admins are all revoked
+
+Nobody could put them out, so they read on. Members' devices now hold posts there, by the book alone, so a reinstatement frees them. There is no going on regardless, since that group could never shut anybody out again.
+At first a sync that heard of the reinstatement never ended, since nothing told the sender to look at those posts again. The simulator found that.
+
 ## Figures
 
 All are from one run of a development build, on a shared machine with a load of 30 to 40.

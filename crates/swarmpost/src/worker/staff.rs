@@ -82,6 +82,7 @@ struct Waiting {
 
 pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
+    let lets_in = matches!(command, StaffCommand::Reinstate(_));
     let (done, person, waiting) = match command {
         StaffCommand::List { search } => return list(&client, output, search.join(" ")),
         StaffCommand::Import(given) => {
@@ -103,7 +104,7 @@ pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<(
             ("Replaced", person, waiting)
         }
     };
-    let is_in_force = waiting.see_through(&client, output).await?;
+    let is_in_force = waiting.see_through(&client, output, lets_in).await?;
     let text =
         format!("{done} {} ({}){}", person.name, person.id, if is_in_force { "." } else { ": queued." });
     let fields = json!({ "change": done.to_lowercase(), "person": person, "in_force": is_in_force });
@@ -181,7 +182,7 @@ async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Resul
             .and_then(|()| invites::write(client, folder, "sheet", &import.invited))
             .context("the staff is imported, but its invites are not written; import it again")?;
         text += &format!(" {} in {}.", count(import.invited.len() as u64, "unused invite"), folder.display());
-        is_in_force = given.waiting.see_through(client, output).await?;
+        is_in_force = given.waiting.see_through(client, output, true).await?;
     } else {
         text += " That is what an import would do; nothing has changed.";
     }
@@ -217,13 +218,14 @@ fn read_sheet(path: &Path, encoding: &'static Encoding) -> anyhow::Result<String
 
 impl Waiting {
     /// Connects, and returns whether all changes are in force. With `--wait` it fails if not.
-    async fn see_through(self, client: &Handle, output: Output) -> anyhow::Result<bool> {
-        // Invitations may be thousands, and shut nobody out.
+    async fn see_through(self, client: &Handle, output: Output, lets_in: bool) -> anyhow::Result<bool> {
+        // Invitations may be thousands, so a command that only shuts out does not wait for them.
         let left = || {
             let owed = client.call(ask::ListOwed { group: None })?;
-            Ok::<_, Error>(
-                owed.into_iter().find(|one| matches!(one.kind, OwedKind::Change | OwedKind::Staff)),
-            )
+            Ok::<_, Error>(owed.into_iter().find(|one| {
+                matches!(one.kind, OwedKind::Change | OwedKind::Staff)
+                    || lets_in && one.kind == OwedKind::Invitations
+            }))
         };
         if left()?.is_none() {
             return Ok(true);

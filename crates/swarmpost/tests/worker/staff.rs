@@ -145,6 +145,8 @@ fn importing_again_shows_the_differences_and_applies_them() {
         (json!(differences(&["--dry-run"])), json!(differences(&["--wait"]))),
         (expected.clone(), expected)
     );
+    zoe.ok(&["sync"]);
+    assert!(groups(&zoe).contains(&"Health".to_owned()));
     assert!(differences(&[]).is_empty());
     office.registrar.ok(&["sync"]);
     [&amina, &zoe].into_iter().for_each(|worker| _ = worker.ok(&["sync"]));

@@ -108,6 +108,8 @@ struct Layout {
     places: [usize; 4],
     /// Up to the last heading.
     width: usize,
+    /// Whether the file has columns past that. Cells there may be anything, and not only more teams.
+    has_unheaded: bool,
     separator: u8,
 }
 
@@ -136,7 +138,12 @@ fn find_headings(text: &str) -> Result<(Layout, impl Iterator<Item = (u64, Strin
                 None => {
                     let width = cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1);
                     return Ok((
-                        Layout { places: places.map(|places| places[0]), width, separator },
+                        Layout {
+                            places: places.map(|places| places[0]),
+                            width,
+                            has_unheaded: cells.len() > width,
+                            separator,
+                        },
                         records,
                     ));
                 }
@@ -171,7 +178,9 @@ impl Layout {
         let [id, name, office, teams] = self.places.map(|at| record.get(at).unwrap_or_default());
         let mut teams = Vec::from_iter(teams.split(';'));
         let rest = Vec::from_iter(record.iter().skip(self.width).filter(|cell| !tidy(cell).is_empty()));
-        if self.separator == b';' && self.places[3] + 1 == self.width {
+        if self.has_unheaded && !rest.is_empty() {
+            return Err(format!("\"{}\" is in a column that has no heading. Give it one", tidy(rest[0])));
+        } else if self.separator == b';' && self.places[3] + 1 == self.width {
             teams.extend(rest);
         } else if !rest.is_empty() {
             return Err(format!(
@@ -195,7 +204,10 @@ impl Layout {
         let mut row = Row { line, id, name, office, teams: BTreeSet::new() };
         for team in teams {
             let team = cell("team", team, TEAM_CHARACTERS_MAX)?;
-            if !team.is_empty() && fold(&team) != ALL_STAFF {
+            if team.starts_with('#') && (team.ends_with(['!', '?']) || team.contains('/')) {
+                return Err(format!("the team \"{team}\" is a formula's error"));
+            }
+            if !is_nothing(&team) && fold(&team) != ALL_STAFF {
                 row.teams.insert(spellings.entry(fold(&team)).or_insert(team).clone());
             }
         }
@@ -238,6 +250,11 @@ fn check_id(id: &str) -> Result<(), String> {
     } else {
         Ok(())
     }
+}
+
+/// What people write for no team. Taken as one, it would put all who have none in a group.
+fn is_nothing(team: &str) -> bool {
+    team.chars().all(|c| "-‐–—−_.?/ ".contains(c)) || ["n/a", "none", "null"].contains(&fold(team).as_str())
 }
 
 fn is_blank(record: &StringRecord) -> bool {

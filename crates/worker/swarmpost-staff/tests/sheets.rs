@@ -68,3 +68,19 @@ fn it_takes_as_many_people_as_the_all_staff_list_does() {
     assert_eq!(people(&format!("id,name,office,teams\n{},,,\n", rows(STAFF_MAX))).len(), STAFF_MAX);
     assert!(problems(&rows(STAFF_MAX + 1)).contains("can have 65535 people"));
 }
+
+#[test]
+fn placeholders_errors_and_unheaded_columns_make_no_team() {
+    let teams = |rest: &str| parse(&format!("id;name;office;teams{rest}")).map(|rows| rows[0].teams.len());
+    for nothing in ["-", "—", "N/A", "None"] {
+        assert_eq!(teams(&format!("\n1;Ann;;{nothing}")), Ok(0));
+    }
+    assert_eq!([teams("\n1;Ann;;#ops"), teams(";\n1;Ann;;Water;")], [Ok(1), Ok(1)]);
+    for (rest, why) in [
+        ("\n1;Ann;;#N/A", "formula's error"),
+        ("\n1;Ann;;#REF!", "formula's error"),
+        (";\n1;Ann;;Water;on leave", "line 2: \"on leave\" is in a column that has no heading"),
+    ] {
+        assert!(teams(rest).unwrap_err().to_string().contains(why), "{rest}");
+    }
+}

@@ -219,3 +219,22 @@ fn an_old_backup_of_the_registrar_takes_people_out_of_teams_that_it_never_knew()
     org.settle(&[chantal]);
     assert!(org.members("health") == [org.world.address(bosco)]);
 }
+
+#[test]
+fn posts_wait_while_every_admin_is_revoked() {
+    let (mut org, [amina, bosco]) = Org::of(11, 1);
+    let member = org.world.address(bosco);
+    let own = org.world.command(amina, |tx| tx.create_group("convoy")).unwrap();
+    org.world.command(amina, |tx| tx.add_members(&own, &[member])).unwrap();
+    org.settle(&[amina]);
+    org.order(|tx| tx.revoke_staff("0"));
+    org.settle(&[bosco]);
+    let post = org.write(bosco, own, "secret");
+    org.try_sync(amina);
+    assert!(org.state(bosco, post) != State::Saved && org.line(amina, own, "secret").is_none());
+    assert!(org.world.look(bosco, |tx| tx.groups_in_trouble())[0].1.contains("revoked"));
+    org.order(|tx| tx.reinstate_staff("0"));
+    org.try_sync(bosco);
+    org.try_sync(bosco);
+    assert_eq!(org.state(bosco, post), State::Saved);
+}

@@ -291,7 +291,9 @@ impl Tx<'_> {
             let tracker = &kept.tracker;
             let may_post = tracker.view.as_ref().is_some_and(|view| view.post_key().is_some());
             let has_loss = tracker.waits_for_admin() || self.groups().unproved_route(&kept)?.is_some();
-            let is_held = !tracker.readmitted.is_empty() || has_loss && may_post;
+            let is_held = !tracker.readmitted.is_empty()
+                || has_loss && may_post
+                || self.groups().are_admins_revoked(&kept)?;
             let is_stopped = tracker.is_in() && (tracker.trouble.is_some() || is_held);
             let mut reasons =
                 Vec::from_iter(if is_stopped { self.groups().hold(&kept.key())? } else { None });

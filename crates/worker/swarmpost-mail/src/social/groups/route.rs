@@ -1,5 +1,7 @@
 //! How posts leave and arrive. In the outbox a post waits under its group's key, and is sealed for the record in force.
 
+use std::collections::BTreeSet;
+
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
@@ -7,7 +9,7 @@ use swarmpost_group::tracker::{Tracker, View};
 use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
-use super::Groups;
+use super::{Groups, Kept};
 use crate::Result;
 use crate::social::Membership;
 
@@ -16,6 +18,7 @@ const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed 
 pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 const LEAVER_HAS_KEY: &str = "somebody has left who could still read new posts. Posts wait until any of its admins has connected, or you go on with `group join`";
+const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
 pub(crate) enum Route {
@@ -40,6 +43,9 @@ impl Groups<'_> {
             };
         };
         let tracker = &kept.tracker;
+        if self.are_admins_revoked(&kept)? {
+            return held(ADMINS_REVOKED);
+        }
         if let Some(question) = self.question_of_posts(&kept)?
             && tracker.posting().is_some_and(View::may_post)
         {
@@ -75,6 +81,29 @@ impl Groups<'_> {
             }
             _ => held("you are no longer in the group"),
         }
+    }
+
+    /// Whether the worker could post, and nobody is left who would put the revoked out.
+    pub(super) fn are_admins_revoked(self, kept: &Kept) -> Result<bool> {
+        let view = kept.tracker.view.as_ref().filter(|view| kept.tracker.is_in() && view.may_post());
+        let admins = view.map_or(&[][..], |view| &view.state.admins);
+        for admin in admins {
+            if !self.0.staff().has_revoked(&admin.address)? {
+                return Ok(false);
+            }
+        }
+        Ok(!admins.is_empty())
+    }
+
+    /// Has the posts looked at again that may have waited since one of `people` was a revoked admin.
+    pub(in crate::social) fn hear_of_return(self, people: &BTreeSet<Address>) -> Result<()> {
+        for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
+            let mut admins = kept.tracker.view.iter().flat_map(|view| &view.state.admins);
+            if admins.any(|admin| people.contains(&admin.address)) {
+                self.0.changes.borrow_mut().outbox.push(MailboxId(kept.key()));
+            }
+        }
+        Ok(())
     }
 
     /// Why a group's posts cannot go, if that will last.

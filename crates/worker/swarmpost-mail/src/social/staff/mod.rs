@@ -210,6 +210,7 @@ impl Staff<'_> {
         }
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
+        tx.groups().hear_of_return(&come)?;
         tx.groups().trust_any(&come)
     }
 }
