@@ -32,6 +32,23 @@ no new entry, snapshot or mirror code. The same merge runs on devices, so "offer
 - **No receipts for rival moves.** After a whole restore the first device to move wins again, and the phrase settles it.
 - **A revoked mailbox takes devices' moves.** A rule against that was written and removed: anybody can offer the ruling together with the move. The reader is the rescue key either way.
 
+## What was saved before a move
+
+An outside check lost a group: its invitation was saved, its sender signed devices out, and a reader with a backlog heard of that first and dropped it.
+
+| Option | Outcome |
+|---|---|
+| Whatever precedes the move's notice in the mailbox counts | If that notice is late, it blesses a thief's letters. Rejected |
+| Compare two swarms' times of saving | The only one that covers everything. But a page gives only its first item's age, and a lock that is put back would get a later time. Not built |
+| **The device that stays claims what it sent** | Chosen. It needs no clock, and costs 32 bytes a letter at a sign-out |
+
+A doubted notice is kept until it is claimed. A doubted invitation shows at once as a request, since the lost device may have sent it.
+Notices also wait while their sender's lock is being read. That was first blamed for a thief's leave that took effect, but a trace showed the notice unheard:
+until an admin connects, a thief can still take the owner out of a group, apparently by a leave note in its record.
+
+**Left.** These are shown, but still without their name to a later reader: earlier posts, the lost device's own mail, a revoked person's, and a line that `fetch` prints before it reaches the claim.
+Whether a message came before the move still goes by the reader's time of receipt.
+
 ## Wrong guesses
 
 - The lock's extra was first 4, which a group's record already uses for a stopgap secret. Such a group would have become unchangeable. A search for the number found it, before any test.

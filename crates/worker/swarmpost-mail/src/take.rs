@@ -45,7 +45,7 @@ impl Tx<'_> {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
                 return self
-                    .unless_rejected(|| self.groups().hear_letter(&mailbox, &opened, event))
+                    .unless_rejected(|| self.groups().hear_letter(&mailbox, id, &opened, event))
                     .map(drop);
             }
             Content::Chat { manifest: Some(_), .. } => self.mend_file(arrival, &opened)?,

@@ -1,6 +1,7 @@
 //! An organisation on real engines: enrolling, seizures and revocations, beside swarms' losses and old backups.
 
 mod cases;
+mod claims;
 mod costs;
 mod stories;
 

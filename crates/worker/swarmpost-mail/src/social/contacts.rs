@@ -143,7 +143,11 @@ impl Tx<'_> {
             _ if *key == self.identity().address().0 => false,
             None if self.staff().has_revoked(&Address(*key))? => true,
             _ if about.written_to => false,
-            Some(group) => !self.is_contact(&group.admin)? || self.groups().is_nameless(key)?,
+            Some(group) => {
+                !self.is_contact(&group.admin)?
+                    || self.groups().is_nameless(key)?
+                    || self.groups().is_invitation_doubted(key)?
+            }
             None => about.name.is_none() && !self.staff().vouches_for(&Address(*key))?,
         })
     }

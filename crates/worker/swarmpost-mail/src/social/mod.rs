@@ -113,7 +113,7 @@ pub(crate) fn admit(
     opened: &Opened,
 ) -> Result<Option<PublicKey>> {
     if *mailbox == tx.identity().mailbox() {
-        return admit_personal(tx, opened);
+        return admit_personal(tx, id, opened);
     }
     let group = match (tx.db.mailboxes().get(mailbox)?.keys, tx.groups().released_at(mailbox)?) {
         (Keys::Group(group), _) if tx.groups().is_after_end(&group, &opened.from, number)? => {
@@ -138,11 +138,11 @@ pub(crate) fn admit(
     Ok(shown.then_some(group))
 }
 
-fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
+fn admit_personal(tx: &Tx, id: MessageId, opened: &Opened) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
     match (&opened.content, tx.about(&conversation)?) {
         (Content::Group(event), _) => {
-            tx.groups().hear_letter(&tx.identity().mailbox(), opened, event).map(|()| None)
+            tx.groups().hear_letter(&tx.identity().mailbox(), id, opened, event).map(|()| None)
         }
         (Content::Chat { .. }, Some(about)) if !about.blocked => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {

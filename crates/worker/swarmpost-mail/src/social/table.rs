@@ -24,6 +24,9 @@ pub(super) enum Kind {
     Timer,
     Timed,
     Unstarted,
+    SavedNotices,
+    DoubtedNotices,
+    DoubtedGroup,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -1,17 +1,19 @@
 //! Invitations, leaves and answers: sending them apart from a person's mail, and acting on those that come.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::BATCH_ITEMS_MAX;
 use swarmpost_base::padding::padded_len;
-use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, codec};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, WallTime, codec};
 use swarmpost_envelope::{Address, Content, Destination, Opened, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, MembershipId};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
+use super::claims::{Letter, Mark};
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
 use crate::social::{Membership, is_request, staff};
@@ -54,6 +56,8 @@ pub(super) enum Notice {
     },
     /// No group's affair, but it is sent in the same way.
     Staff(staff::Notice),
+    /// These letters came from the device that has signed the others out.
+    Claim(Vec<Mark>),
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -173,8 +177,15 @@ impl Groups<'_> {
     pub(super) fn notice_answered(self, place: i64, refusal: Option<&Refusal>) -> Result<()> {
         let (groups, is_saved) = (self.0.db.groups(), refusal.is_none());
         let notice = groups.notice::<Outgoing>(place)?;
-        if is_saved && let Some((_, Outgoing::Notice(to, id, _))) = &notice {
+        if is_saved && let Some((_, Outgoing::Notice(to, id, notice))) = &notice {
             self.0.db.sent().saved(&to.0, *id)?;
+            // An invitation is sent again instead, and only if it has no answer.
+            if !matches!(
+                **notice,
+                Notice::Invite { answer: Some(_), .. } | Notice::Staff(_) | Notice::Claim(_)
+            ) {
+                self.note_saved(*to, *id, &codec::encode_versioned(VERSION, notice))?;
+            }
         }
         Ok(match notice {
             Some(_) if let Some(refusal) = refusal => groups.refuse_notice(place, refusal),
@@ -183,6 +194,14 @@ impl Groups<'_> {
             }
             _ => groups.remove_notice(place),
         }?)
+    }
+
+    /// Makes every unanswered invitation due to be sent again.
+    pub(super) fn repeat_invitations(self) -> Result<()> {
+        let (groups, now) = (self.0.db.groups(), self.0.wall());
+        let long_ago = WallTime(now.0.saturating_sub(REPEAT_AFTER.as_millis() as u64));
+        let places = groups.notices_sent_ago(now, Duration::ZERO, u32::MAX as usize)?;
+        Ok(places.into_iter().try_for_each(|place| groups.notice_sent(place, long_ago))?)
     }
 
     /// Asks which of the invitations that were sent a while ago have been answered.
@@ -235,13 +254,33 @@ impl Groups<'_> {
         })
     }
 
-    /// [`Groups::hear`], unless the letter is from a device that has been signed out. Its sender may have moved again.
-    pub(crate) fn hear_letter(self, mailbox: &MailboxId, letter: &Opened, notice: &[u8]) -> Result<()> {
-        let tells_of_move = || {
-            matches!(codec::decode_versioned(VERSION, notice), Ok(Notice::Staff(staff::Notice::Moved { .. })))
-        };
-        let is_heard = self.0.staff().is_endorsed(&letter.from, letter.endorser)? || tells_of_move();
-        if is_heard { self.hear(mailbox, letter.from, notice) } else { Ok(()) }
+    /// [`Groups::hear`], unless the letter may be from a device that has been signed out. Then it waits to be claimed.
+    pub(crate) fn hear_letter(
+        self,
+        mailbox: &MailboxId,
+        id: MessageId,
+        letter: &Opened,
+        notice: &[u8],
+    ) -> Result<()> {
+        let (from, endorser) = (letter.from, letter.endorser);
+        let is_endorsed = self.0.staff().is_endorsed(&from, endorser)?;
+        match codec::decode_versioned(VERSION, notice) {
+            _ if *mailbox != self.0.identity().mailbox() => {
+                return if is_endorsed { self.hear(mailbox, from, notice) } else { Ok(()) };
+            }
+            Ok(Notice::Claim(marks)) => {
+                return endorser.map_or(Ok(()), |key| self.hear_claim(from, key, &marks));
+            }
+            // These rest on an invite's code, on the swarm's lock, or on a registrar, whom no sign-out limits.
+            Ok(Notice::Staff(_)) => return self.hear(mailbox, from, notice),
+            _ if is_endorsed => return self.hear(mailbox, from, notice),
+            // No claim may come, if it was the lost device that sent it.
+            Ok(Notice::Invite { charter, name, membership, .. }) => {
+                self.hear_invite(from, charter, &name, membership, None, true)?;
+            }
+            _ => {}
+        }
+        self.keep_doubted(from, Letter { id, endorser, notice: notice.into() })
     }
 
     /// Acts on a notice. Hearing one twice does no harm, and one that is malformed or out of place is ignored.
@@ -249,7 +288,7 @@ impl Groups<'_> {
         match codec::decode_versioned(VERSION, notice) {
             Ok(_) if *mailbox != self.0.identity().mailbox() => Ok(()),
             Ok(Notice::Invite { charter, name, membership, answer }) => {
-                self.hear_invite(from, charter, &name, membership, answer)
+                self.hear_invite(from, charter, &name, membership, answer, false)
             }
             Ok(Notice::Leave { group, membership }) => self.hear_leave(from, &group, membership),
             Ok(Notice::Removed { group }) => self.hear_out(from, &group, Membership::Removed),
@@ -257,6 +296,7 @@ impl Groups<'_> {
             Ok(Notice::AskToVouch { group, era, token }) => self.hear_ask(from, group, era, token),
             Ok(Notice::Vouched { group, tokens }) => self.hear_answer(from, &group, &tokens),
             Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
+            Ok(Notice::Claim(_)) => Ok(()),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }
@@ -268,6 +308,7 @@ impl Groups<'_> {
         name: &str,
         membership: MembershipId,
         answer: Option<Answer>,
+        is_doubted: bool,
     ) -> Result<()> {
         let (tx, key) = (self.0, charter.conversation());
         let is_blocked = tx.about(&from.0)?.is_some_and(|about| about.blocked);
@@ -282,6 +323,7 @@ impl Groups<'_> {
             Some(kept) if kept.tracker.entry.charter.mailbox == charter.mailbox => kept,
             None if !is_taken => match self.first_standing(&key, from, membership)? {
                 Some(standing) => {
+                    self.set_invitation_doubted(&key, is_doubted)?;
                     let mut tracker = Tracker::new(charter, name, standing, tx.wall());
                     tracker.offer(membership);
                     if standing == Standing::Leaving {
@@ -300,7 +342,8 @@ impl Groups<'_> {
         }
         // Anyone who has seen the charter can send one, to learn when a member of a trusted group is online.
         let admins = kept.tracker.view.iter().flat_map(|view| &view.state.admins).map(|admin| admin.address);
-        let is_known = tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from);
+        let is_known = !is_doubted
+            && (tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from));
         if is_known && kept.answers.len() < ANSWERS_MAX {
             kept.answers.extend(answer.filter(|answer| !kept.answers.contains(answer)));
         }
@@ -308,7 +351,10 @@ impl Groups<'_> {
             // They may have sealed the leaf to a key that signed-out devices have.
             self.tell(from, staff::Notice::Moved { group: Some(key) })?;
         }
-        let is_vouched_for = tx.is_contact(&from)? && is_request(tx, &key)?;
+        let is_vouched_for = !is_doubted && tx.is_contact(&from)? && is_request(tx, &key)?;
+        if is_vouched_for || !is_doubted && from == kept.inviter {
+            self.set_invitation_doubted(&key, false)?;
+        }
         if is_vouched_for {
             kept.inviter = from;
         }

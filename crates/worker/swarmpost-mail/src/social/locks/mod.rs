@@ -124,7 +124,8 @@ impl Locks<'_> {
         let old = self.moves(&person)?;
         let new = old.merged(moves);
         if new != old {
-            MOVES.put(self.0, person.as_bytes(), &(person, new)).map(|()| true)
+            MOVES.put(self.0, person.as_bytes(), &(person, new))?;
+            self.0.groups().hear_doubted(person).map(|()| true)
         } else {
             Ok(false)
         }
@@ -241,6 +242,7 @@ impl Locks<'_> {
         if self.hear_moves(person, &moves)? {
             tx.groups().follow_moves(&BTreeSet::from([person]))?;
         }
+        tx.groups().hear_doubted(person)?;
         tx.staff().hear_lock(&person, lock)
     }
 

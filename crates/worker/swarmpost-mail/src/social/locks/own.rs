@@ -260,7 +260,8 @@ impl Locks<'_> {
         let Some(lock) = lock.filter(is_own).filter(|lock| lock.rank() > own.told) else { return Ok(()) };
         tx.set_setting(OWN, &Own { told: lock.rank(), ..own })?;
         tx.groups().try_new_keys()?;
-        self.tell_of_move(lock.rank())
+        self.tell_of_move(lock.rank())?;
+        tx.groups().claim_saved()
     }
 
     /// Tells of the worker's move those admins who have not been told: of a group that was taken up or found since, or

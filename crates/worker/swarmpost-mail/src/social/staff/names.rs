@@ -143,8 +143,11 @@ impl Staff<'_> {
         Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, Some(row)))?)
     }
 
-    /// Whether a notice that has just come is not from a device that was signed out.
+    /// Whether a notice is not from a device that was signed out. While its sender's lock is being read, none is known to be.
     pub(crate) fn is_endorsed(self, from: &Address, endorser: Option<PublicKey>) -> Result<bool> {
+        if *from != self.0.identity().address() && self.0.locks().is_open(from)? {
+            return Ok(false);
+        }
         let latest = self.0.locks().moves(from)?.latest();
         Ok(latest.is_none_or(|(_, key)| endorser == Some(key)))
     }
