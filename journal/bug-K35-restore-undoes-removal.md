@@ -75,3 +75,23 @@ Reading the old rule showed another fault: a device that had seen the former adm
 The groups' story 910,163 needed no insisting. A founder handed over, the heir removed them, and the loss took both. The founder was then the only admin, so vouched alone, and the heir waited for ever.
 The heir is a member there, and so can read its steps. If they show no admin in good standing, the heir overrules. The swarm now takes a rival for any record that has not merged the lost admin key.
 A claim in every record after a loss would also serve an heir who is no member, but would let every former member follow later removals. **Test.** `losses::an_heir_takes_the_group_back_…`.
+
+## A last change with no receipt
+`losses::a_member_whom_both_lines_added_…` passed on its seed and failed on 7 of 12 others. The first guess was that the newcomer's invitation came late. But ten more minutes and another round of syncs changed nothing:
+the real admin had never overruled, and the former one kept the group.
+
+**Cause.** A receipt comes only with a fetched record, and a device kept one only for the record that it held. After its own addition, promotion or rename it fetches no record, since the key is the same.
+So any such change after the removal cost her the receipt, unless a fetch that was under way happened to bring the new record.
+
+| option | verdict |
+|---|---|
+| Fetch the record after every change | It costs a round trip, and a link that dies in between still loses the group |
+| The swarm takes a receipt for any ancestor of the real record | A thief with any old receipt could make up a change of admins after it |
+| A receipt in the answer to an upload | A new reply, and nodes would have to be upgraded |
+| **Keep the last receipt, with that record's two shelves which prove its admin keys** | No request, and no change in the swarm, whose proof is the same. The archive is version 3 |
+
+The rival still follows her latest record, so her later changes stand. Who counts as a former admin is judged only up to the receipt's.
+Fetching after each change of the admin key was built too, and taken out: its test passed without it, since such a record always has a new key, and is fetched already.
+
+**Left.** A device that is cut off between the change of admins itself and that fetch has no receipt for it. Its change had not been reported as done.
+**Tests.** That one, now on twelve seeds, and `the_real_admin_overrules_though_cut_off_…`. Both fail without the fix.

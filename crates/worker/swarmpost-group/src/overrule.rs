@@ -15,10 +15,12 @@ use crate::tree::open_leaf;
 use crate::{Draft, Group, Merge};
 
 impl Group {
-    /// The record that follows this one and carries `disputed`, with the key that reads under it.
+    /// The record that follows this one and carries `disputed`, with the key that reads under it. `real` is this
+    /// one, or the last before it that has a receipt.
     pub(crate) fn overruling(
         &self,
         me: &DeviceKeys,
+        real: &Held,
         disputed: &Held,
         ruling: &Ruling,
         random: &mut impl CryptoRng,
@@ -29,16 +31,16 @@ impl Group {
             let (next, _) = last.rekeyed(&Plan::after(&last, me, 0), &Merge::default(), random)?;
             last = Self::open(self.mailbox, next, me, self.membership.leaf).ok()?;
         }
-        let overruled = Some(Overruled { real: self.held.clone(), disputed: disputed.clone() });
+        let overruled = Some(Overruled { real: real.clone(), disputed: disputed.clone() });
         last.rekeyed(&Plan { overruled, ..Plan::after(&last, me, 0) }, &ruling.merge_into(&last)?, random)
     }
 
     /// The disputed records that this one carries and that `me` was a member of, each with the record that overruled it.
     pub(crate) fn open_overruled(&self, me: &DeviceKeys) -> Vec<(u32, Self)> {
-        let open = |(number, Overruled { real, disputed })| {
+        let open = |(number, Overruled { disputed, .. })| {
             // Somebody whom both lines added may have another leaf there.
             let parted = lineage(&self.held).filter(|id| disputed.descends_from(*id)).last();
-            let added = parted.map_or(u32::MAX, |id| id.number + 1)..=real.id().number;
+            let added = parted.map_or(u32::MAX, |id| id.number + 1)..number;
             let others = (0..=u16::MAX).take_while(|_| added.contains(&self.membership.joined));
             let mut leaves = [self.membership.leaf].into_iter().chain(others);
             let leaf = leaves.find(|&leaf| open_leaf(disputed.slots(), &self.mailbox, me, leaf).is_some())?;

@@ -498,7 +498,11 @@ fn a_stolen_phones_removal_holds_whatever_a_former_admin_has_done() {
 
 #[test]
 fn a_member_whom_both_lines_added_reads_the_overruled_ones_posts() {
-    let mut world = network(161);
+    [161].into_iter().chain(181..192).for_each(add_in_both_lines);
+}
+
+fn add_in_both_lines(seed: u64) {
+    let mut world = network(seed);
     let (group, [ann, max]) = team(&mut world, 0);
     make(&mut world, ann, PROMOTE, group, &[max]);
     world.sync(&[max]);
@@ -512,8 +516,39 @@ fn a_member_whom_both_lines_added_reads_the_overruled_ones_posts() {
     insist(&mut world, max, group, &[ann]);
     post(&mut world, max, group, "saved");
     [max, ann, new].into_iter().for_each(|worker| attend(&mut world, &[worker]));
-    assert_eq!(world.look(new, |tx| tx.admins(&group)), [world.address(ann)]);
-    assert_eq!(texts(&world, new, group), ["saved"]);
+    assert_eq!(world.look(new, |tx| tx.admins(&group)), [world.address(ann)], "seed {seed}");
+    assert_eq!(texts(&world, new, group), ["saved"], "seed {seed}");
+}
+
+#[test]
+fn the_real_admin_overrules_though_cut_off_as_soon_as_her_last_change_was_taken() {
+    for is_promotion in [false, true] {
+        let mut world = network(163);
+        let (group, [ann, max, bob]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[max]);
+        world.sync(&[max]);
+        lose(&mut world, Loss::Restored, |world| {
+            remove(world, ann, group, max);
+            world.disconnect_workers();
+            connect(world, ann);
+            match is_promotion {
+                true => queue(world, ann, PROMOTE, group, &[bob]),
+                false => world.command(ann, |tx| tx.rename_group(&group, "renamed")).unwrap(),
+            }
+            let is_taken = (0..30_000).any(|_| {
+                world.run(Duration::from_millis(1));
+                summaries(world, ann)[0].changes_waiting == 0
+            });
+            assert!(is_taken);
+        });
+        insist(&mut world, max, group, &[ann]);
+        [ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+        let admins = world.look(bob, |tx| tx.admins(&group));
+        assert_eq!(
+            [ann, bob, max].map(|one| admins.contains(&world.address(one))),
+            [true, is_promotion, false]
+        );
+    }
 }
 
 #[test]

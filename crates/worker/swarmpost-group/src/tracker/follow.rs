@@ -90,9 +90,7 @@ impl Tracker {
                 self.trouble = (!self.offers.is_empty()).then_some(Trouble::Lost);
             }
         }
-        let receipts = cx.archive.receipt.into_iter().chain(keeping.map(|keeping| keeping.receipt));
-        cx.archive.receipt =
-            receipts.filter(|one| one.record == cx.archive.held.id()).min_by_key(|one| one.age);
+        cx.archive.take_receipt(keeping.map(|keeping| keeping.receipt));
     }
 
     /// Ends the intents of this device's last upload if `in_force` follows from it, though no answer said that it was taken.
@@ -170,7 +168,7 @@ impl Tracker {
         }
         self.invite_latecomers(cx, &group);
         take_over_invitations(cx, &group);
-        cx.archive.held = group.held.clone();
+        cx.archive.move_to(group.held.clone());
         self.founding = None;
         self.offers.retain(|membership| membership.joined > id.number);
         self.entry.name.clone_from(&group.state.name);

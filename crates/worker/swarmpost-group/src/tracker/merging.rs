@@ -2,13 +2,34 @@
 
 use rand::CryptoRng;
 use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Receipt;
 use swarmpost_wire::overruled::Overruled;
-use swarmpost_wire::record::Shelves;
+use swarmpost_wire::record::{SUCCESSIONS, SUMS, Shelves};
 
 use super::{Archive, Context, Effect, Tracker, Trouble, Uploaded};
 use crate::bridge::may_follow;
 use crate::merge::lineage;
 use crate::{Cause, Charter, EventKind, Group, Lost, Question, Shut};
+
+impl Archive {
+    /// Holds `next`. The answer to an upload has no receipt, so what the last one speaks of is kept until another comes.
+    pub(super) fn move_to(&mut self, next: Held) {
+        let old = std::mem::replace(&mut self.held, next);
+        if old.id() != self.held.id() && self.receipt.is_some_and(|receipt| receipt.record == old.id()) {
+            let keys = old.slots().since(0, Shelves::default().with(SUMS).with(SUCCESSIONS));
+            self.receipted = old.record().map(|record| Held::default().followed_by(record.clone(), keys));
+        }
+    }
+
+    /// Keeps the earliest receipt for the latest record of the line that is held.
+    pub(super) fn take_receipt(&mut self, new: Option<Receipt>) {
+        let receipts = [self.receipt, new].into_iter().flatten();
+        let of =
+            |held: &Held| receipts.clone().filter(|one| one.record == held.id()).min_by_key(|one| one.age);
+        self.receipted.take_if(|old| of(&self.held).is_some() || !self.held.descends_from(old.id()));
+        self.receipt = of(self.receipted.as_ref().unwrap_or(&self.held));
+    }
+}
 
 impl Tracker {
     /// Keeps what the record that is held has, and `group` lacks. Returns whether any step is yet to be merged.
@@ -78,11 +99,12 @@ impl Tracker {
         fork @ (swarms, _): (&Held, Option<&Group>),
         lacking: Shelves,
     ) {
-        let ruling = own.rule_on(fork, own.held.id().number, &cx.me.address(), self.entry.charter.nonce);
+        let real = cx.archive.receipted.as_ref().unwrap_or(&own.held);
+        let ruling = own.rule_on(fork, real.id().number, &cx.me.address(), self.entry.charter.nonce);
         let Some((receipt, ruling)) = cx.archive.receipt.zip(ruling) else { return };
         if swarms.lacking().0 & own.shelves().0 & !lacking.0 != 0 {
             self.fetch.whole = Some(own.shelves());
-        } else if let Some((next, reader)) = own.overruling(cx.me, swarms, &ruling, cx.random) {
+        } else if let Some((next, reader)) = own.overruling(cx.me, real, swarms, &ruling, cx.random) {
             self.attempt(cx.archive, own, next, &reader, Vec::new());
             self.upload
                 .iter_mut()

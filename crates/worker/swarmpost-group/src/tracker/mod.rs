@@ -213,10 +213,12 @@ pub struct Archive {
     /// Present if this device made the record by which the worker left.
     parting: Option<Parting>,
     lost: Lost,
-    /// The swarm's earliest word that the record which is held was in force.
+    /// The swarm's earliest word that the record which is held, or else `receipted`, was in force.
     receipt: Option<Receipt>,
     /// When each intent was made, by the device's clock.
     queued_at: BTreeMap<IntentId, WallTime>,
+    /// The admin keys of the last record that has a receipt, while the one that is held has none.
+    receipted: Option<Held>,
 }
 
 impl Archive {

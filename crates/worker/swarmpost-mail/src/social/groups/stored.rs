@@ -8,8 +8,9 @@ use swarmpost_store::Setting;
 use super::{Groups, Kept, setting};
 use crate::Result;
 
-/// An archive of the first version starts with 0 or 1.
 const VERSION: u8 = 2;
+/// An archive of the first version starts with 0 or 1.
+const ARCHIVE_VERSION: u8 = 3;
 /// A group of the first version starts with its founder's key, which is never this.
 const NO_KEY: [u8; 32] = [0; 32];
 /// The setting in which 0.4.0 kept the record by which the worker left.
@@ -34,14 +35,20 @@ impl Groups<'_> {
 
     pub(super) fn find_archive(self, key: &PublicKey) -> Result<Option<Archive>> {
         let parting = self.0.setting(setting(PARTING, key))?.unwrap_or_default();
-        Ok(self.0.db.groups().archive(key, |bytes| match bytes {
-            [0 | 1, ..] => codec::decode(bytes).map(|old: ReleasedArchive| old.upgrade(parting)),
-            _ => codec::decode_versioned(VERSION, bytes),
-        })?)
+        Ok(self.0.db.groups().archive(key, |bytes| decode_archive(bytes, parting))?)
     }
 
     pub(super) fn store_archive(self, key: &PublicKey, archive: &Archive) -> Result<()> {
-        Ok(self.0.db.groups().put_archive(key, &(VERSION, archive))?)
+        Ok(self.0.db.groups().put_archive(key, &(ARCHIVE_VERSION, archive))?)
+    }
+}
+
+fn decode_archive(bytes: &[u8], parting: ReleasedParting) -> Result<Archive, DecodeError> {
+    match bytes {
+        [0 | 1, ..] => codec::decode(bytes).map(|old: ReleasedArchive| old.upgrade(parting)),
+        // It lacks the last field, which is one zero when empty.
+        [2, rest @ ..] => codec::decode(&[rest, &[0]].concat()),
+        _ => codec::decode_versioned(ARCHIVE_VERSION, bytes),
     }
 }
 
@@ -66,6 +73,13 @@ mod tests {
     use swarmpost_group::Charter;
 
     use super::*;
+
+    #[test]
+    fn an_archive_of_the_second_version_is_read() {
+        let fields = codec::encode(&Archive::default());
+        let older = [&[2], &fields[..fields.len() - 1]].concat();
+        assert_eq!(decode_archive(&older, ReleasedParting::default()).unwrap(), Archive::default());
+    }
 
     #[test]
     fn a_vouching_state_that_cannot_be_read_is_an_error_and_not_a_sound_group() {
