@@ -30,6 +30,9 @@ Random loss is told apart by trying: if the loss stays the same while less arriv
 - **Failed:** starting at 0.3 of the first lossy span's rate, to save 40 kB. A reordered link then fell to 6 kB/s for 12 s. And at 1 kB/s the pace held the probes back, so the link seemed cut.
 - **Failed:** any likeness of loss counting as random. A TCP trial behind the same policer lifted the ceiling, and so did two spans that lost 72% and 81%.
 - Copies of a tail took the policer's tokens after QUIC had given the originals up. No full packet then counted for 3 s, which is a stalled path. There are none now under heavy loss.
+- **An outage passed for a policer,** since one span of 48 lost packets set the ceiling, and a wide window loses that many. At 4 Mbit/s by satellite the next request then took up to 60 s, where 2 is usual.
+  Its losses left in one row, so the longest row no longer counts: the worst of 1,600 outages is 5.1 s, and the policers' figures are unchanged.
+  **Failed:** discounting the largest report of loss (45 s), or the losses between two acknowledgments (32 s). quinn reports an outage's losses one by one, among later arrivals.
 
 ## Reordering
 quinn's thresholds for loss are fixed when a connection is made.

@@ -206,6 +206,25 @@ async fn the_window_opens_again_after_outages_that_swallow_cancelled_streams() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_outage_that_takes_a_wide_window_is_not_taken_for_a_policer() {
+    let wide = LinkSpec { down_kbit: 4096.0, up_kbit: 1024.0, ..GEO };
+    for seed in 0..SEEDS {
+        let (link, mut worker) = bad_link::start(wide, seed);
+        for outage_seconds in [1, 3, 10] {
+            let doomed = [worker.ask(256, u32::MAX, true), worker.ask(140_000, 128, true)];
+            receive_for(&mut worker, 5).await;
+            link.set_spec(LinkSpec { loss: 1.0, ..wide });
+            receive_for(&mut worker, outage_seconds).await;
+            doomed.into_iter().for_each(|stream| worker.link.cancel(StreamId(stream as u64)));
+            link.set_spec(wide);
+            let (start, stream) = (Instant::now(), worker.ask(64_000, 128_000, true));
+            worker.answer(stream).await;
+            assert!(start.elapsed() < Duration::from_secs(8), "seed {seed}: {:?}", start.elapsed());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_rates_are_known_from_the_handshake_and_follow_the_link() {
     let is_near =
         |rate: Option<u64>, kbit: f64| (0.75..1.25).contains(&(rate.unwrap() as f64 / (kbit * 125.0)));

@@ -17,6 +17,7 @@ const HEAVY_LOSS: f64 = 0.22;
 /// No supported link loses so much by chance, span after span.
 const CERTAIN_LOSS: f64 = 0.33;
 /// One span is enough if it loses this many packets, and so many times what arrives.
+/// An outage can take as many, but all in a row, so the longest row does not count towards the second.
 const FLOOD_PACKETS: u64 = 48;
 const FLOOD_TIMES: u64 = 2;
 /// Bytes a second. Any slower, and a link would seem to have stopped.
@@ -65,6 +66,29 @@ struct Span {
     last: Instant,
     arrived_bytes: u64,
     lost_bytes: u64,
+    rows: Rows,
+}
+
+/// Lost packets that left one after another. Their loss may be found long after later ones have arrived.
+#[derive(Clone, Copy, Default)]
+struct Rows {
+    bytes: u64,
+    longest_bytes: u64,
+    /// When the packet left whose arrival ends this row, and the newest that has arrived.
+    end: Option<Instant>,
+    newest: Option<Instant>,
+}
+
+impl Rows {
+    fn note_fate(&mut self, sent: Instant, lost_bytes: u64) {
+        if lost_bytes == 0 {
+            (self.end, self.newest) = (self.end.or(Some(sent)), self.newest.max(Some(sent)));
+        } else if self.end.is_some_and(|end| sent > end) {
+            (self.bytes, self.end) = (0, self.newest.filter(|&newest| newest >= sent));
+        }
+        self.bytes += lost_bytes;
+        self.longest_bytes = self.longest_bytes.max(self.bytes);
+    }
 }
 
 impl Ceiling {
@@ -89,12 +113,13 @@ impl Ceiling {
         if let Some(span) = self.span.as_mut().filter(|_| Some(sent) >= self.counts_from) {
             span.arrived_bytes += arrived_bytes;
             span.lost_bytes += lost_bytes;
+            span.rows.note_fate(sent, lost_bytes);
         }
     }
 
     /// After each batch of acknowledgments, of which the newest is for a packet that left at `sent`.
     pub fn end_acknowledgments(&mut self, now: Instant, sent: Instant, rtt: Duration, packet_bytes: u64) {
-        let fresh = Span { start: now, last: now, arrived_bytes: 0, lost_bytes: 0 };
+        let fresh = Span { start: now, last: now, arrived_bytes: 0, lost_bytes: 0, rows: Rows::default() };
         if Some(sent) < self.counts_from {
             return;
         }
@@ -108,7 +133,8 @@ impl Ceiling {
         let (time, arrived, lost) = (now - span.start, span.arrived_bytes, span.lost_bytes);
         let is_short = self.held.is_some_and(|held| time >= LONG_SPAN || held.light_spans > 0 && lost == 0);
         let packets = if is_short { SPAN_PACKETS / 3 } else { SPAN_PACKETS };
-        let is_flood = lost >= FLOOD_PACKETS * packet_bytes && lost > FLOOD_TIMES * arrived;
+        let is_flood = lost >= FLOOD_PACKETS * packet_bytes
+            && lost - span.rows.longest_bytes > FLOOD_TIMES * arrived.max(ARRIVED_PACKETS_MIN * packet_bytes);
         let shows_rate =
             arrived + lost >= packets * packet_bytes && arrived >= ARRIVED_PACKETS_MIN * packet_bytes;
         if time < rtt || !shows_rate && !is_flood {
