@@ -556,6 +556,9 @@ pub enum Refusal {
     /// The mailbox's [`Lock`] has a ruling against it.
     #[error("the recipient's organisation has revoked that address")]
     Revoked,
+    /// The network's feature level is too low for a [`Lock`].
+    #[error("the network's nodes have not all been upgraded")]
+    NotUpgraded,
 }
 
 impl From<RecordError> for Refusal {

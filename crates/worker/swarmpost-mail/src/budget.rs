@@ -105,6 +105,16 @@ impl Tx<'_> {
         Ok(())
     }
 
+    /// Wants the held files that fit, now that somebody is no longer a stranger.
+    pub(crate) fn review_held_files(&self) -> Result<()> {
+        for row in self.db.files().downloads(u32::MAX)? {
+            if self.intact(row)?.is_some() {
+                self.want_if_it_fits(row)?;
+            }
+        }
+        Ok(())
+    }
+
     /// What received files take now: in the store, and as copies in the home.
     pub fn disk_budget_used(&self) -> Result<u64> {
         Ok(self.db.files().budget_used()?.0 + self.disk().map_or(0, Disk::copied_bytes))

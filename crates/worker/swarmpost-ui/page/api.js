@@ -112,6 +112,7 @@ import { shell } from "./shell.js";
  * @property {{state: "none" | "registrar" | "waiting" | "rebuffed" | "enrolled" | "revoked", reason?: string}} enrolment
  * @property {"signed_in" | "signed_out" | "revoked"} access
  * @property {boolean} lock_open Whether the swarm has yet to answer a sign-out.
+ * @property {boolean} awaits_upgrade Whether that waits until every node has been upgraded.
  * @property {boolean} holds_phrase
  *
  * @typedef {object} State

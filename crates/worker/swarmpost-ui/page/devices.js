@@ -14,13 +14,12 @@ const outcome = find("p", "sign-out-state");
 let isAsked = false;
 
 /** @param {import("./api.js").State} state */
-export function showDevices({ standing: { access, lock_open, holds_phrase } }) {
+export function showDevices({ standing: { access, lock_open, awaits_upgrade, holds_phrase } }) {
   find("span", "shut-out").textContent = lock_open ? "" : SHUT_OUT[access];
   find("p", "holds-phrase").hidden = !holds_phrase;
   if (!isAsked) return;
-  outcome.textContent = lock_open
-    ? "Waiting for the network…"
-    : SHUT_OUT[access] || "Your other devices are signed out.";
+  const wait = awaits_upgrade ? "Waiting for the operator to upgrade every node…" : "Waiting for the network…";
+  outcome.textContent = lock_open ? wait : SHUT_OUT[access] || "Your other devices are signed out.";
 }
 
 submitsOnce(form, async () => {

@@ -2,12 +2,19 @@
 
 use swarmpost_base::MailboxId;
 use swarmpost_wire::lock::Lock;
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::mail::{Refusal, Reply};
 
 use super::{Desk, Verdict};
 
+/// Below this, a member might come to lead that takes a lock for a plain record, and lets the address key drop mail.
+const FEATURE_LEVEL_MIN: u32 = 3;
+
 impl Desk<'_> {
     pub(super) fn judge_lock(&mut self, mailbox: &MailboxId, offer: &Lock) -> Verdict {
+        // These rules are in the log ahead of the lock, and a member that does not know their level stops there.
+        if self.rules().feature_level < FEATURE_LEVEL_MIN {
+            return Verdict::Now(Reply::Declined(Refusal::NotUpgraded));
+        }
         let mut held = self.held(mailbox).clone();
         match held.put_for(mailbox, offer) {
             Err(error) => Verdict::OnCommit(Reply::Declined(error.into())),

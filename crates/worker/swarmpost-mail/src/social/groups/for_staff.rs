@@ -55,6 +55,11 @@ impl Groups<'_> {
         Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_in()))
     }
 
+    /// Whether the device knows of a group, and is fetching its record.
+    pub(in crate::social) fn is_unread(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_in_doubt()))
+    }
+
     pub(in crate::social) fn administers(self, key: &PublicKey) -> Result<bool> {
         Ok(self.get(key)?.is_some_and(|kept| kept.is_administered()))
     }
@@ -158,9 +163,14 @@ impl Groups<'_> {
         Ok(keys)
     }
 
-    /// Hears that people have become colleagues, and with that their groups are no requests.
+    /// Hears that people have become colleagues, and with that their groups and files are not a stranger's.
     pub(in crate::social) fn trust_any(self, people: &BTreeSet<Address>) -> Result<()> {
-        let groups = if people.is_empty() { Vec::new() } else { self.0.group_conversations()? };
+        if people.is_empty() {
+            return Ok(());
+        }
+        // Mail may come before the book does, as on a restored device.
+        self.0.review_held_files()?;
+        let groups = self.0.group_conversations()?;
         let inviters =
             BTreeSet::from_iter(groups.into_iter().filter_map(|(_, about)| Some(about.group?.admin)));
         inviters.intersection(people).try_for_each(|inviter| self.trust(inviter))

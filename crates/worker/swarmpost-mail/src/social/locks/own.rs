@@ -56,7 +56,8 @@ impl Tx<'_> {
 
     /// The key that signs a drop. Once the mailbox has a lock, that takes the phrase.
     pub fn drop_key(&self) -> Result<SigningKey> {
-        let account = self.identity().account().filter(|_| matches!(self.locks().own_lock(), Ok(Some(_))));
+        let is_locked = matches!(self.locks().own_lock(), Ok(Some(_))) && !self.locks_await_upgrade()?;
+        let account = self.identity().account().filter(|_| is_locked);
         Ok(account.map_or_else(|| self.identity().keys().clone(), Account::rescue_keys).signing_key().clone())
     }
 
@@ -170,7 +171,9 @@ impl Locks<'_> {
     }
 
     pub(super) fn holds_up_reading(self) -> Result<bool> {
-        Ok(self.0.is_lock_open()? && (self.own()?.is_restoring || self.key_in_force()?.is_none()))
+        Ok(self.0.is_lock_open()?
+            && (self.own()?.is_restoring || self.key_in_force()?.is_none())
+            && !self.0.locks_await_upgrade()?)
     }
 
     /// The key that the swarm lets read, if this device has it.
@@ -195,7 +198,8 @@ impl Locks<'_> {
     pub(in crate::social) fn holds_up_list(self) -> Result<bool> {
         Ok(self.0.identity().account().is_some_and(Account::is_above_devices)
             && self.own()?.is_restoring
-            && self.0.is_lock_open()?)
+            && self.0.is_lock_open()?
+            && !self.0.locks_await_upgrade()?)
     }
 
     /// Whether the list in hand is under a key that signed-out devices have. It is then only read.

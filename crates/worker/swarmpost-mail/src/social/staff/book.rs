@@ -65,11 +65,15 @@ impl Staff<'_> {
         self.book_state().map(|state| state.doubts != state.doubts_answered)
     }
 
-    /// Whether it is being fetched, or is here and waits for the list's new key.
+    /// Whether it is being found or fetched, or is here and waits for the list's new key.
     pub(super) fn is_book_coming(self) -> Result<bool> {
         let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(false) };
-        let is_shut = state.opened != state.id.number && self.0.groups().is_member(&all_staff(&by))?;
-        Ok(self.is_book_in_doubt()? || is_shut)
+        let groups = self.0.groups();
+        let is_shut = state.opened != state.id.number && groups.is_member(&all_staff(&by))?;
+        // A restored device finds the list in its list of groups, and asks for the book once it has that one's key.
+        let is_unasked =
+            state.doubts == 0 && (groups.is_list_in_doubt()? || groups.is_unread(&all_staff(&by))?);
+        Ok(self.is_book_in_doubt()? || is_shut || is_unasked)
     }
 
     /// A worker's mail never waits for the book's swarm, if that is down.
