@@ -64,3 +64,22 @@ Each change was read against its diff, by a model that had not made it.
 | The relay's bench waits 4 s | Set-up only |
 | The engine's retries | The old test went with its mechanism. The new one bounds a crowd's tries |
 | `each_of_thousands_of_full_mailboxes_…` | New, and bounds only time: its spending has no limit at all |
+
+## A third reading: links, the page, overload, reads and staff
+
+| change | verdict |
+|---|---|
+| A local network's invite, less its extras; a key file's seed; `timer` in the fullest head | As strict, and the last is stricter |
+| The mock SOCKS proxy; the scripts on reordered, capped and throttled links | Stricter |
+| The limits of the `hostile` tests | Set after measuring, so they catch a slide and prove no target. They missed [an outage that passed for a policer](hostile-links.md) |
+| The page's tests, by `api/call` and in both shells | Set-up only, and none is skipped under `ui`. A refused post is judged by its reason, no longer by its status |
+| The app's largest message, in a lasting profile | **Narrower:** it timed out in a private window, where nothing now tests it |
+| `dist/build` prints the size | **Weaker:** the program missed the gate, as the manual says, and nothing now stops it growing |
+| The simulator's probe passes over `Taken`; `open_k31_…`; `capacity` without TCP | As strict. A spare route still fails the probe |
+| `open_k13_…` is told the fork's number | The same verdict, from more input. A story covers the engine's part |
+| A backlog costs an onion for each slice | Still exact, but **7 onions where it was 2**: the price of slices |
+| A bad staff file, on a running network; twelve seeds for a member of both lines | Set-up only; stricter |
+| `forked_record` has both admins vouch | The same verdicts, and it asserts the hold |
+
+Two set-ups changed during this reading, and have had no other reader. `restore_from_before_upgrade_leaks_posts` backs up and upgrades the relays first, as the changelog demands.
+The member who fills a group's mailbox waits for an answer that a starved machine brings after 3 s, and must still be told that it is full.

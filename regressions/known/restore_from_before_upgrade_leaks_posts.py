@@ -12,6 +12,14 @@ from rig import Machine, found, restore_everything
 Team = tuple[Worker, Worker, Worker]
 
 
+def upgrade(machines: list[Machine]) -> None:
+    each(Machine.stop, machines, len(machines))
+    for machine in machines:
+        machine.back_up()
+        machine.start(PROGRAM)
+    run("network", "status", "--wait", "40s").must()
+
+
 def gather(_: int) -> Team:
     admin, member, out = Worker(), Worker(), Worker()
     group("g", admin, [member, out])
@@ -47,13 +55,12 @@ def goes_when_vouched(team: Team) -> bool:
 
 
 need(os.environ.get("SWARMPOST_0_4"), "$SWARMPOST_0_4 names no build of 0.4.0")
-machines = sum(found(program=os.environ["SWARMPOST_0_4"]), [])
+directory, relays, storage = found(program=os.environ["SWARMPOST_0_4"])
+machines = directory + relays + storage
+# No worker of this release can reach a relay of 0.4.0.
+upgrade(relays)
 teams = each(gather, range(4), 4)
-each(Machine.stop, machines, len(machines))
-for machine in machines:
-    machine.back_up()
-    machine.start(PROGRAM)
-run("network", "status", "--wait", "40s").must()
+upgrade(directory + storage)
 time.sleep(10)
 each(remove, teams, 4)
 restore_everything(machines)

@@ -133,9 +133,17 @@ fn a_member_who_fills_the_mailbox_can_be_removed_and_the_group_goes_on() {
     let world = World::with_policy(Policy { mailbox_bytes_max: 40_000, ..Policy::default() });
     let [admin, bob, flooder] = team(&world, ["admin", "bob", "flooder"]);
     for bytes in [8000, 1000, 1] {
-        while flooder.json(&["send", "team", &"x".repeat(bytes), "--no-compress", "--timeout", "3s"])[0]["state"]
-            == "saved"
-        {}
+        while flooder.json(&["outbox"]).is_empty() {
+            flooder.ok(&["send", "team", &"x".repeat(bytes), "--no-compress", "--timeout", "3s"]);
+            // A busy machine may bring no answer in that time.
+            eventually(|| {
+                let is_answered = flooder.json(&["outbox"]).iter().all(|line| line["reason"].is_string());
+                if !is_answered {
+                    flooder.run(&["sync", "--timeout", "10s"]);
+                }
+                is_answered
+            });
+        }
         let refused = flooder.json(&["outbox"]).remove(0);
         assert!(refused["reason"].as_str().unwrap().contains("full"), "{refused}");
         flooder.ok(&["cancel", &refused["row"].to_string()]);
