@@ -151,22 +151,21 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Open
 
+- [K50: a signed-out thief can take the owner out of a group](bug-K50-signed-out-thief-leaves-a-group.md)
+- [K52: a second device misjudges mail after a block is made and lifted twice](bug-K52-blocks-changed-twice.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
 - [A wholly restored network answers a replaced operator's key](bug-K38-replaced-key-after-a-whole-restore.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
-- [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
-- [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 
 ### Partly fixed
 
+- [K51: mail from before a sign-out or a revocation can lose its name](bug-K51-earlier-mail-loses-its-name.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
-- [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
-- [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
 - [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
 - [A file for a full mailbox resumed after four minutes](bug-K31-file-for-full-mailbox.md)
 - [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
@@ -177,8 +176,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A leaver's keys worked until an admin connected](bug-K40-leaver-keeps-keys.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
-- [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
-- [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
 
 ### Fixed as far as they can be
 
@@ -191,6 +188,12 @@ Each entry argues why the rest is a limit.
 
 ### Fixed
 
+- [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
+- [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
+- [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
+- [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
+- [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](bug-N1120-proxy-holds-a-backlog.md)
+- [N1122: after all relays have hung, a waiting send sits out minutes](bug-N1122-sender-waits-after-a-hang.md)
 - [Before `new-history`, a later disk won an election and replaced newer mail](bug-K4-later-disk-wins-without-new-history.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
 - [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)

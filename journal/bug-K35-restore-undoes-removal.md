@@ -1,6 +1,6 @@
 # A swarm's restore quietly undid a removal
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an earlier issue and the documents' caveats. After a restore, a removed person read a post by a member who had not seen the removal, and
 a removed admin could oust the real one.

@@ -18,5 +18,7 @@ laptop("sign-out").must()
 sync(laptop, laptop)
 spare = laptop.restored()
 sync(spare, spare)
-has = [[len(device(kind, "list").must().out.splitlines()) for kind in ("contact", "group")] for device in (laptop, spare)]
+has = [
+    [len(device(kind, "list").must().out.splitlines()) for kind in ("contact", "group")] for device in (laptop, spare)
+]
 verdict(has == [[2, 1]] * 2, f"the laptop and a restored device have [contacts and blocks, groups] {has}")
