@@ -162,6 +162,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Partly fixed
 
+- [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
 - [K51: mail from before a sign-out or a revocation can lose its name](bug-K51-earlier-mail-loses-its-name.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
@@ -188,7 +189,6 @@ Each entry argues why the rest is a limit.
 
 ### Fixed
 
-- [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)

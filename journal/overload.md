@@ -49,3 +49,21 @@ In a test with 5 s of loss after such a handshake, the welcome came 8.5 s after 
 ## Left
 - A member still keeps reads for up to 20 s, with receipts, so it recovers slowly. [Refusing them was worse](storms.md) for a hot group.
 - The 8,100 refusals for want of a quorum were not reproduced: starved members gave none for polls. By the code, a read gets one if its read index takes 2 s, or its member has not heard the leader.
+
+## A storm against 0.4.0, on a quiet machine
+
+`storm-and-churn.toml` without its faults, measured for 30 s: 185 nodes and 1,600 waking workers on 32 cores, with files in memory. Release builds of b3769c5 and 866a478b took three turns each.
+No promise broke. The lab called some waits partly its own in two runs of 0.4.0 and one of the new code. The [waiting patches](left-of-the-growth.md) were not in it.
+
+| median (range) | 0.4.0 | now |
+|---|---|---|
+| waking catch-up, p99, s | 4.16 (3.93 to 4.28) | **4.79** (4.56 to 4.85) |
+| its median, s | 1.67 (1.58 to 1.84) | 1.81 (1.80 to 1.88) |
+| newest 50, p99, s | 2.24 (1.99 to 2.63) | **3.25** (3.24 to 3.33) |
+| failed fetches | 3.3% (2.9 to 4.3) | 1.7% (1.7 to 1.8) |
+| attempts for each send | 1.18 (1.18 to 1.22) | **1.27** (1.26 to 1.28) |
+| nodes' CPU, s | 58 (49 to 59) | 62 (61 to 64) |
+| nodes' peak memory, GB | 5.2 | **6.3** |
+
+Only the failed fetches improved. The target is 0.6 of the old p99, and this is 1.15. The cause is not traced, and every change since 0.4.0 is in the difference.
+The newest 50's tail grew by a second with its median unchanged, so look first at how long a lost hop now waits for its spare, and at late reads that stay open.
