@@ -81,5 +81,5 @@ Each change was read against its diff, by a model that had not made it.
 | A bad staff file, on a running network; twelve seeds for a member of both lines | Set-up only; stricter |
 | `forked_record` has both admins vouch | The same verdicts, and it asserts the hold |
 
-Two set-ups changed during this reading, and have had no other reader. `restore_from_before_upgrade_leaks_posts` backs up and upgrades the relays first, as the changelog demands.
+Two set-ups changed during this reading. Another reader found them as strict, and likewise that of `old_leader_lets_thief_drop`. `restore_from_before_upgrade_leaks_posts` backs up and upgrades the relays first, as the changelog demands.
 The member who fills a group's mailbox waits for an answer that a starved machine brings after 3 s, and must still be told that it is full.
