@@ -1,94 +1,34 @@
 //! All between a request and its answer: the map, the links, paths, onions and the retry policy.
 
+mod asking;
+mod inputs;
+
 use std::time::Duration;
 
 use swarmpost_base::limits::PART_BYTES_MAX;
-use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Random, SigningKey, codec};
+use swarmpost_base::{Moment, NodeId, Random};
 use swarmpost_map::{Duty, WorkerMap};
-use swarmpost_wire::custody::CHECKED;
-use swarmpost_wire::link::{
-    Down, LinkId, Notice, Obstacle, Onion, Priority, Rates, StreamId, TWICE_BYTES_MAX, duty_of,
-};
-use swarmpost_wire::mail::{self, Refusal};
+use swarmpost_wire::link::{LinkId, Obstacle, Priority, Rates};
 
-use crate::budget::{Budget, REQUEST_BYTES, SMALL_BYTES};
+pub(crate) use self::asking::{Ask, Sealed};
+use crate::budget::{Budget, SMALL_BYTES};
 use crate::context::{Context, Memory, Stored, relay_of};
 use crate::detector;
 use crate::discretion::Discretion;
 use crate::link::{Link, Owed};
 use crate::map_cache::MapCache;
-use crate::paths::{Aim, Paths, Trip};
-use crate::requests::{Answered, Owner, Report, Request, Requests};
-use crate::retry::{Errand, Failure, Means, Obstacles, Retry, Way};
+use crate::paths::Paths;
+use crate::requests::Requests;
+use crate::retry::{Means, Obstacles, Retry};
 use crate::slots::{GuardSlots, place};
-use crate::timing::{HOLD, REST, SLACK};
 use crate::watch::Watch;
-use crate::{Input, LinkReport, Output, Settings};
+use crate::{LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
 
 const BATCH_BYTES_MIN: usize = 4 * 1024;
 const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
 /// A batch should reach the guard in about this long, which is what a cut link then repeats.
 const BATCH_TIME: Duration = Duration::from_secs(3);
-
-/// One read's silences in a row that its routes no longer explain.
-const SILENCES_OF_A_STALL: u32 = 3;
-
-/// A request to be made.
-pub(crate) struct Ask<'a> {
-    pub owner: Owner,
-    pub request: mail::Request,
-    /// The mailbox's key, for what only its owner may do.
-    pub key: Option<&'a SigningKey>,
-    pub priority: Priority,
-    pub aim: Aim,
-    /// Whether to give the guard a second route.
-    pub spare: bool,
-}
-
-impl Ask<'_> {
-    fn errand(&self) -> Errand {
-        let is_parts = match &self.request.op {
-            mail::Op::Fetch(fetch) if fetch.follow => return Errand::Subscription,
-            _ if !matches!(self.owner, Owner::Sender(_)) => return Errand::Other,
-            mail::Op::Probe(items) => items.iter().any(|item| item.part.is_some()),
-            _ => self.priority == Priority::Part,
-        };
-        if is_parts { Errand::Parts } else { Errand::Heads }
-    }
-}
-
-/// A request that is ready to leave.
-pub(crate) struct Sealed {
-    duty: Duty,
-    onion: Onion,
-    request: Request,
-}
-
-impl Sealed {
-    /// The same onion without its first `skipped` routes, if it has more.
-    pub(crate) fn routes_after(&self, skipped: usize) -> Option<Self> {
-        let Self { duty, onion, request } = self;
-        (onion.routes.len() > skipped).then(|| Self {
-            duty: *duty,
-            onion: Onion { routes: onion.routes[skipped..].to_vec(), ..onion.clone() },
-            request: Request {
-                routes: request.routes[skipped..].to_vec(),
-                reader: request.reader.for_routes_after(skipped),
-                ..*request
-            },
-        })
-    }
-
-    pub(crate) fn has_spare(&self) -> bool {
-        self.onion.routes.len() > 1
-    }
-
-    pub(crate) fn drop_spare(&mut self) {
-        self.onion.routes.truncate(1);
-        self.request.routes.truncate(1);
-    }
-}
 
 pub(crate) struct Network {
     pub invite_stale: bool,
@@ -213,111 +153,6 @@ impl Network {
         self.slots.is_reading = true;
         self.discretion.expect_read();
         self.slots.hurry();
-    }
-
-    pub(crate) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
-        let duty = Duty::GUARDS.into_iter().find(|&duty| self.carriers[place(duty)] == Some(id));
-        match (input, duty) {
-            (Input::Up { rtt }, _) => self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt)),
-            (Input::Closed(obstacle), _) => {
-                self.with_slots(now, |slots, cx| slots.on_closed(cx, id, obstacle))
-            }
-            (Input::Echo, _) => self.slots.on_echo(now, id),
-            (Input::MapStart(start), _) => {
-                let gained = self.map_cache.keep_start(start);
-                if gained > 0 {
-                    self.earn(gained);
-                    self.with_slots(now, |slots, cx| slots.on_map_progress(cx, id));
-                }
-            }
-            (Input::Notice(notice), _) => {
-                self.revision += 1;
-                self.with_slots(now, |slots, cx| slots.on_notice(cx, id, &notice));
-                match (notice, duty) {
-                    (Notice::Map(update), _) => self.update_map(now, id, &update),
-                    (Notice::Hampered(false), Some(duty)) => self.obstacles.renew(now, duty),
-                    _ => {}
-                }
-            }
-            (Input::Status { rtt, silent_for, received_bytes, tcp, rates }, _) => {
-                self.rates = Rates { up: rates.up.or(self.rates.up), down: rates.down.or(self.rates.down) };
-                let Some(link) = self.slots.find(id) else { return };
-                (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
-                link.least_rtt = link.least_rtt.min(link.rtt);
-                let heard_at = link.heard_at;
-                link.note_status(now, silent_for, received_bytes, rates);
-                // A guard sends a send link nothing unasked, so what is heard of it now is acknowledgments.
-                let is_uploading = duty == Some(Duty::Send)
-                    && self.requests[place(Duty::Send)].unsent_requests().any(|it| it.bytes > SMALL_BYTES);
-                self.upload_steps += u64::from(is_uploading && link.heard_at > heard_at + SLACK);
-                if let Some(duty) = duty {
-                    self.requests[place(duty)].note_traffic(link);
-                }
-            }
-            (Input::Delivered(stream), Some(duty)) => self.on_delivered(now, duty, stream),
-            (Input::Down(stream, down), Some(duty)) => self.on_down(now, duty, stream, down),
-            (Input::Delivered(_) | Input::Down(..), None) => {}
-        }
-    }
-
-    fn on_delivered(&mut self, now: Moment, duty: Duty, stream: StreamId) {
-        let Some(link) = self.slots.link_mut(duty) else { return };
-        if self.requests[place(duty)].on_delivered(now, stream) {
-            link.note_delivery(now);
-            self.is_upload_cut &= !(duty == Duty::Send && now > link.dialled_at + HOLD);
-        }
-    }
-
-    fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
-        let Some(link) = self.slots.link_mut(duty) else { return };
-        link.note_word(now);
-        if self.watch.has(stream) {
-            if self.watch.hear(stream, &down) {
-                self.obstacles.renew(now, duty);
-            }
-            return;
-        }
-        let (requests, key) = (&mut self.requests[place(duty)], link.key);
-        let answered = requests.on_down(now, link, stream, down, &mut self.out);
-        let version = std::mem::take(&mut requests.map_version_heard);
-        self.hear_of_map(now, version);
-        let Some(Answered { mailbox, hops: [middle, member], started }) = answered else { return };
-        if let Some((guard, _)) = relay_of(&self.map_cache, key) {
-            self.emit(Event::Path { mailbox, duty, hops: [guard, middle, member], started });
-        }
-        self.paths.pardon(middle);
-        self.slots.note_answer(now, duty);
-    }
-
-    /// A node beyond the guard has this version. A guard that keeps failing to pass it on is left.
-    fn hear_of_map(&mut self, now: Moment, version: u64) {
-        let duty = if self.slots.link(Duty::Read).is_some() { Duty::Read } else { Duty::Send };
-        let Some(source) = self.slots.link_mut(duty) else { return };
-        let Some(is_lasting_link) = self.map_cache.note_lag(now, source.id, version) else { return };
-        tracing::warn!("a guard is not passing new maps on, so another will be used");
-        source.leaving |= is_lasting_link;
-        relay_of(&self.map_cache, source.key)
-            .into_iter()
-            .for_each(|(node, _)| self.memory.guards.demote(node));
-    }
-
-    fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {
-        let asked_from = self.map_cache.version_to_ask_from();
-        match self.map_cache.apply(update) {
-            Ok(true) => {
-                self.earn(update.len());
-                Duty::GUARDS.into_iter().for_each(|duty| self.obstacles.renew(now, duty));
-                self.with_slots(now, GuardSlots::on_new_map);
-            }
-            Ok(false) => {}
-            Err(error) => {
-                tracing::warn!(%error, "a relay sent a map that cannot be used");
-                // Only a new link can ask for the whole map.
-                if self.map_cache.map().is_none() || self.map_cache.version_to_ask_from() < asked_from {
-                    self.with_slots(now, |slots, cx| slots.on_closed(cx, id, Obstacle::HungUp));
-                }
-            }
-        }
     }
 
     /// Runs the timers of links and requests. It needs no store.
@@ -451,204 +286,6 @@ impl Network {
             .unsent_requests()
             .filter(|request| request.priority == Priority::Part)
             .count()
-    }
-
-    /// Sends an onion, by the link for its kind. If it must wait its turn, or has no path, this sets when it is next due and
-    /// gives `None`.
-    pub(crate) fn ask(
-        &mut self,
-        now: Moment,
-        ask: Ask,
-        extras: &Extras,
-        retry: &mut Retry,
-    ) -> Option<StreamId> {
-        let sealed = self.seal(now, ask, extras, retry)?;
-        self.send(now, sealed, retry)
-    }
-
-    /// The first half of [`Network::ask`], which takes its turn and pays for it.
-    pub(crate) fn seal(
-        &mut self,
-        now: Moment,
-        ask: Ask,
-        extras: &Extras,
-        retry: &mut Retry,
-    ) -> Option<Sealed> {
-        let (duty, mailbox) = (duty_of(&ask.request.op), &ask.request.mailbox);
-        let Some((link, map)) = self.slots.link_mut(duty).zip(self.map_cache.map()) else {
-            self.is_send_waiting |= duty == Duty::Send;
-            retry.await_link(now);
-            return None;
-        };
-        if let Some(until) = self.discretion.holds(now, map, duty, mailbox, &mut self.random) {
-            retry.put_off(until);
-            return None;
-        }
-        let swarm = map.placement(map.shard_of(mailbox)).swarm;
-        let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
-        let way = Way { duty, swarm, mailbox: *mailbox, errand: ask.errand() };
-        let means = &mut Means { now, budget: &mut self.budget, random: &mut self.random };
-        if !self.obstacles.admit(means, way, bytes, retry) {
-            return None;
-        }
-        let trip = Trip {
-            map,
-            avoided_member: self.discretion.avoided_member(mailbox),
-            lost_middles: &link.lost_middles,
-            doubters: self.obstacles.doubters(way),
-            mailbox,
-            aim: ask.aim,
-            routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
-        };
-        let paths = self.paths.choose(now, &trip, retry, &mut self.random);
-        let Ok((mut onion, reader)) =
-            swarmpost_onion::seal_with(&ask.request, extras, ask.key, &paths, false, &mut self.random)
-        else {
-            let (obstacles, mut means) = self.obstacles(now);
-            obstacles.fail(&mut means, retry, &Failure::Busy(REST / 2), None);
-            return None;
-        };
-        if duty == Duty::Read {
-            self.discretion.note_read(now, mailbox, paths[0].member.node, &mut self.random);
-        }
-        let (requests, is_read) = (&self.requests[place(duty)], ask.request.op.is_read());
-        onion.priority = ask.priority;
-        let request = Request {
-            owner: ask.owner,
-            mailbox: *mailbox,
-            checked: extras.get(CHECKED).map(|checked| checked.epoch),
-            is_read,
-            priority: ask.priority,
-            bytes: onion.payload.len(),
-            routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
-            reader,
-            wait: requests.wait(is_read, onion.payload.len(), retry.doublings()),
-            started: now,
-        };
-        Some(Sealed { duty, onion, request })
-    }
-
-    /// Takes a turn for an onion that the guard has pushed back, and pays for it. If it must wait, this sets until when.
-    pub(crate) fn readmit(&mut self, now: Moment, sealed: &Sealed, retry: &mut Retry) -> bool {
-        let (obstacles, mut means) = self.obstacles(now);
-        retry
-            .way()
-            .is_none_or(|way| obstacles.admit(&mut means, way, sealed.request.bytes + REQUEST_BYTES, retry))
-    }
-
-    /// The second half. It gives `None` if there is no link.
-    pub(crate) fn send(&mut self, now: Moment, sealed: Sealed, retry: &Retry) -> Option<StreamId> {
-        let Sealed { duty, mut onion, request } = sealed;
-        let (link, requests) = (self.slots.link_mut(duty)?, &mut self.requests[place(duty)]);
-        // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
-        let is_awaited = !request.is_read || !link.has_answered;
-        let is_alone = requests.unsent_requests().next().is_none();
-        onion.twice =
-            is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
-        self.streams_made += 1;
-        let stream = StreamId(self.streams_made);
-        requests.open(stream, Request { started: now, ..request }, link, retry.failures() == 0);
-        tracing::trace!(?stream, ?duty, bytes = onion.payload.len(), "asking");
-        link.asked_at = now;
-        self.out.push(Output::Open { link: link.id, stream, onion });
-        Some(stream)
-    }
-
-    pub(crate) fn next_report(&mut self) -> Option<(Owner, Report)> {
-        self.requests.iter_mut().find_map(|requests| requests.reports.pop_front())
-    }
-
-    /// Gives a request up. Reports that were already queued for it still arrive.
-    pub(crate) fn close(&mut self, stream: StreamId) {
-        for (requests, link) in self.requests.iter_mut().zip(self.carriers) {
-            self.out
-                .extend(link.filter(|_| requests.close(stream)).map(|link| Output::Cancel { link, stream }));
-        }
-    }
-
-    /// Says whether a subscription is expected to be silent.
-    pub(crate) fn rest(&mut self, stream: StreamId, resting: bool) {
-        self.requests[place(Duty::Read)].rest(stream, resting);
-    }
-
-    /// See [`Discretion::note_cause`].
-    pub(crate) fn note_cause(&mut self, now: Moment, mailbox: &MailboxId) {
-        if let Some(map) = self.map_cache.map() {
-            self.discretion.note_cause(now, map, mailbox);
-        }
-    }
-
-    /// See [`Discretion::draw_sequel`]. It takes a map.
-    pub(crate) fn draw_sequel(&mut self, mailbox: &MailboxId) -> Option<Moment> {
-        Some(self.discretion.draw_sequel(self.map_cache.map()?, mailbox, &mut self.random))
-    }
-
-    /// A reply was of use, and has saved or brought so many bytes of mail.
-    pub(crate) fn succeed(&mut self, retry: &mut Retry, mail_bytes: usize) {
-        let (obstacles, mut means) = self.obstacles(self.now);
-        obstacles.succeed(&mut means, retry);
-        self.moved_bytes += mail_bytes;
-    }
-
-    /// See [`Obstacles::prove`].
-    pub(crate) fn prove(&mut self, retry: &mut Retry) {
-        self.obstacles.prove(self.now, retry);
-    }
-
-    /// See [`Obstacles::is_swarm_missed`].
-    pub(crate) fn is_swarm_missed(&self, retry: &Retry) -> bool {
-        self.obstacles.is_swarm_missed(retry)
-    }
-
-    /// Blames the hop that failed, and sets when the work is next due.
-    pub(crate) fn fail(
-        &mut self,
-        now: Moment,
-        retry: &mut Retry,
-        failure: &Failure,
-        [middle, member]: [NodeId; 2],
-    ) {
-        tracing::debug!(%failure, %middle, %member, "a request failed");
-        let is_promised = match failure {
-            Failure::Swarm { will_tell } => *will_tell,
-            Failure::Middle => self.slots.link(Duty::Read).is_some_and(|link| link.is_hampered),
-            _ => false,
-        };
-        let promise =
-            (is_promised && retry.way().is_some_and(|way| way.duty == Duty::Read) && self.watch.is_kept())
-                .then_some(middle);
-        let was_probe = retry.is_swarms_probe();
-        let (obstacles, mut means) = self.obstacles(now);
-        obstacles.fail(&mut means, retry, failure, promise);
-        // Whoever waits for a verdict may have one, if other work has been waiting on this probe.
-        self.revision += u64::from(was_probe);
-        // What a member says is sealed, and must not show in the choice of middles.
-        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm { .. } | Failure::Silence) {
-            retry.note_middle(middle);
-        }
-        match failure {
-            Failure::Middle => self.paths.shun(now, middle),
-            // One silence is most likely chance.
-            Failure::Silence if retry.silences() < 2 && !was_probe => {}
-            Failure::Silence
-            | Failure::Member
-            | Failure::Swarm { .. }
-            | Failure::Declined(Refusal::NoQuorum) => {
-                self.paths.shun(now, member);
-                retry.pass_over(member);
-            }
-            Failure::Declined(_) | Failure::Unsettled => retry.pass_over(member),
-            Failure::LinkLost | Failure::GuardBusy(_) | Failure::Busy(_) => {}
-        }
-    }
-
-    /// Hears that a read's timer has run out.
-    pub(crate) fn note_late_read(&mut self, now: Moment, retry: &Retry) {
-        if let Some(link) =
-            self.slots.link_mut(Duty::Read).filter(|_| retry.silences() >= SILENCES_OF_A_STALL)
-        {
-            link.note_stalled_read(now, retry.first_failure_at());
-        }
     }
 
     pub(crate) fn emit(&mut self, event: Event) {

@@ -4,26 +4,26 @@
 //! Its pages are kept ahead until the cursor reaches them. If a gap is left, streams of lower priority fill it. So the
 //! guard sends every mailbox's newest mail, and live mail, before any backlog.
 
+mod open;
 mod slices;
+mod stream;
 
-use std::ops;
 use std::time::Duration;
 
 use swarmpost_base::{Extras, MailboxId, Moment};
-use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
-use swarmpost_map::EpochName;
-use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
-use swarmpost_wire::link::{LinkId, Priority, StreamId};
-use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Marks, Op, Page, Range, Refusal, Reply, Request, Span};
-use swarmpost_wire::record::RecordPage;
+use swarmpost_mail::{Event, Followed, Result, Tx};
+use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, SHOWN_IN};
+use swarmpost_wire::link::{LinkId, Priority};
+use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Page, Range, Refusal, Reply, Span};
 
+use self::open::Open;
 use self::slices::Slice;
+use self::stream::Stream;
 use crate::Receive;
 use crate::cuts::Cuts;
-use crate::exchange::{Exchange, Heard};
-use crate::network::{Ask, Network};
-use crate::paths::Aim;
-use crate::requests::{News, Owner, Report};
+use crate::exchange::Heard;
+use crate::network::Network;
+use crate::requests::Report;
 use crate::retry::{Failure, Retry, is_final};
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
@@ -62,40 +62,6 @@ pub(crate) struct Reading {
     finished: Option<(LinkId, Moment)>,
     /// A refusal that trying again will not cure.
     pub stuck: Option<Refusal>,
-}
-
-#[derive(Default)]
-struct Stream {
-    exchange: Exchange,
-    /// Present while the exchange is open.
-    open: Option<Open>,
-    /// An earlier try, which may only be slow. The first to bring an answer is kept.
-    late: Option<(StreamId, Open)>,
-}
-
-struct Open {
-    started: Moment,
-    /// What is left of the request. The next page must answer it.
-    fetch: Fetch,
-    /// The store's cursor, as far as this stream knows.
-    cursor: Cursor,
-    /// What the stream has yet to bring from behind the newest, at most, as the numbers just before each item.
-    behind: Option<ops::Range<u64>>,
-    /// When the last page came, once the stream has reached the end.
-    resting_since: Option<Moment>,
-    /// Whether it took the place of a subscription at rest, so that all it brings would have been pushed.
-    is_live: bool,
-    /// The pages so far of a group's record that has come in place of mail.
-    pages: Vec<RecordPage>,
-    /// The shard's epochs by the device's map, until the member names others.
-    epochs: Vec<EpochName>,
-    /// How many it has brought.
-    items: usize,
-    /// The number that it was asked to start after.
-    first: u64,
-    has_marks: bool,
-    /// Once its marks have come. They are taken over with the next page, which they can then name.
-    slices: Option<Vec<Slice>>,
 }
 
 impl Reading {
@@ -486,194 +452,4 @@ fn next_poll(last: Moment, interval: Duration, phase: f64) -> Moment {
     let (latest, beat) = (last + interval, interval / 2);
     let since_beat = (latest + beat.mul_f64(phase) - Moment(0)).as_micros() % beat.as_micros();
     last + (interval - Duration::from_micros(since_beat as u64))
-}
-
-impl Stream {
-    fn ask(
-        &mut self,
-        network: &mut Network,
-        now: Moment,
-        stored: &Followed,
-        fetch: Fetch,
-        priority: Priority,
-        spare: bool,
-    ) {
-        let mailbox = stored.mailbox;
-        let ask = Ask {
-            owner: Owner::Reader(mailbox),
-            request: Request { mailbox, op: Op::Fetch(fetch) },
-            key: Some(&stored.key),
-            priority,
-            aim: if stored.shared { Aim::Any } else { Aim::Leader },
-            spare,
-        };
-        let epochs = network.map().map().map(|map| map.epochs(map.shard_of(&mailbox))).unwrap_or_default();
-        self.exchange.extras.set(READS_IN, &epochs.current());
-        self.exchange.ask(network, now, ask);
-        let open = Open {
-            started: now,
-            fetch,
-            cursor: stored.cursor,
-            behind: None,
-            resting_since: None,
-            is_live: false,
-            pages: Vec::new(),
-            epochs: epochs.names(),
-            items: 0,
-            first: fetch.cursor.number,
-            has_marks: false,
-            slices: None,
-        };
-        self.open = self.exchange.is_open().then_some(open);
-    }
-
-    fn close(&mut self, network: &mut Network) {
-        self.exchange.close(network);
-        self.open = None;
-        self.close_late(network);
-    }
-
-    fn opens(&self) -> impl Iterator<Item = &Open> {
-        self.open.iter().chain(self.late.as_ref().map(|(_, open)| open))
-    }
-
-    fn close_late(&mut self, network: &mut Network) {
-        self.late.take().into_iter().for_each(|(stream, _)| network.close(stream));
-    }
-
-    /// Gives a read that is late with its first answer, if none is kept yet.
-    fn set_aside(&mut self, network: &mut Network, now: Moment, report: &Report) -> Option<Open> {
-        let is_late = matches!(report.news, News::Late) && !self.exchange.retry.is_answered();
-        let is_kept = is_late && self.exchange.awaits(report) && self.late.is_none();
-        let open = self.open.take_if(|_| is_kept)?;
-        self.exchange.set_aside(network, now, report);
-        Some(open)
-    }
-
-    /// Settles which of two tries goes on.
-    fn hear_of_late(&mut self, network: &mut Network, report: &Report) {
-        let is_answer = matches!(
-            report.news,
-            News::Reply { reply: Reply::Page(_) | Reply::Record(_) | Reply::Marks(_), .. }
-        );
-        if let Some((stream, open)) = self.late.take_if(|(stream, _)| is_answer && *stream == report.stream) {
-            self.exchange.resume(network, stream);
-            self.open = Some(open);
-        }
-        let is_over = matches!(report.news, News::Reply { .. } | News::Ended { .. })
-            && self.late.as_ref().is_some_and(|(stream, _)| *stream == report.stream);
-        if is_over || is_answer && self.exchange.awaits(report) {
-            self.close_late(network);
-        }
-    }
-}
-
-impl Open {
-    fn source(&self) -> Source {
-        match self.fetch.span {
-            Span::Before(_) => Source::Backlog,
-            _ if self.is_live || self.resting_since.is_some() => Source::Live,
-            _ => Source::Waiting,
-        }
-    }
-
-    /// Whether the request depends on the mailbox's history. The start is in every one.
-    fn names_an_item(&self) -> bool {
-        self.fetch.cursor.number > 0 || matches!(self.fetch.span, Span::Before(_))
-    }
-
-    fn is_answered_by(&self, page: &Page) -> bool {
-        let position = self.fetch.cursor.number;
-        match self.fetch.span {
-            Span::All => page.after == position || self.is_behind(page),
-            Span::Newest(_) | Span::Latest { .. } => page.after >= position,
-            Span::Before(held) => page.after == position && page.next() <= held.after && !page.end,
-        }
-    }
-
-    fn is_behind(&self, page: &Page) -> bool {
-        self.behind.as_ref().is_some_and(|run| run.start <= page.after && page.next() <= run.end && !page.end)
-    }
-
-    /// Moves the cursor past a page, and then past those that were kept ahead and join on to it.
-    fn take_page(
-        &mut self,
-        tx: &Tx,
-        mailbox: MailboxId,
-        page: &Page,
-        passed: &mut Vec<PageSeen>,
-    ) -> Result<bool> {
-        let source = if self.is_behind(page) { Source::Backlog } else { self.source() };
-        let Some(digests) = tx.incoming().by(source).take_page(&mailbox, page)? else {
-            return Ok(false);
-        };
-        passed.push(self.pass(mailbox, page, digests));
-        while source == Source::Backlog
-            && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?
-        {
-            passed.push(self.pass(mailbox, &page, digests));
-        }
-        Ok(true)
-    }
-
-    fn pass(&mut self, mailbox: MailboxId, page: &Page, digests: Digests) -> PageSeen {
-        self.cursor = page.cursor();
-        PageSeen {
-            mailbox,
-            cursor: page.after,
-            next: page.next(),
-            expired: page.gone(),
-            end: page.end,
-            pushed: self.resting_since.is_some(),
-            started: self.started,
-            messages: page.items.iter().map(|item| item.id).zip(digests).collect(),
-        }
-    }
-
-    fn continue_after(&mut self, page: &Page) -> Heard {
-        self.items += page.items.len();
-        if let Span::Latest { count, .. } = self.fetch.span
-            && page.after > self.fetch.cursor.number
-        {
-            let behind = page.remaining.saturating_add(page.next() - page.after).saturating_sub(count.into());
-            self.behind = Some(page.after.saturating_sub(behind).max(self.fetch.cursor.number)..page.after);
-        }
-        if !self.is_behind(page) {
-            self.fetch.cursor = page.cursor();
-        }
-        self.behind.take_if(|_| page.remaining == 0);
-        let is_last = if let Span::Before(held) = self.fetch.span {
-            page.next() == held.after
-        } else {
-            self.fetch.span = Span::All;
-            page.end && !self.fetch.follow
-        };
-        if is_last { Heard::Last } else { Heard::More }
-    }
-
-    fn take_marks(&mut self, tx: &Tx, mailbox: &MailboxId, marks: &Marks) -> Result<Heard> {
-        let (within, heard) = match (self.fetch.span, &self.behind) {
-            (Span::Before(held), _) => (self.fetch.cursor.number..held.after, Heard::Last),
-            (Span::Latest { .. }, _) => (self.fetch.cursor.number..u64::MAX, Heard::More),
-            (_, Some(behind)) => (self.first..behind.start, Heard::More),
-            _ => return Ok(Heard::Wrong),
-        };
-        if std::mem::replace(&mut self.has_marks, true) {
-            return Ok(Heard::Wrong);
-        }
-        self.slices = slices::cut(tx, mailbox, marks, within)?;
-        Ok(if self.slices.is_some() { heard } else { Heard::Wrong })
-    }
-
-    fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {
-        let (Some(known), end) = (self.fetch.record, page.end) else { return Ok(Heard::Wrong) };
-        if !tx.groups().afford_for(mailbox, &page)? {
-            return Ok(Heard::Last);
-        }
-        self.pages.push(page);
-        if !end {
-            return Ok(Heard::More);
-        }
-        tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages)).map(|()| Heard::Last)
-    }
 }

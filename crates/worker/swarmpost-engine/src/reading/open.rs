@@ -1,0 +1,147 @@
+//! One try of a read: what may answer it, and what is left of it.
+
+use std::ops;
+
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::{Digests, PageSeen, Result, Source, Tx};
+use swarmpost_map::EpochName;
+use swarmpost_wire::mail::{Cursor, Fetch, Marks, Page, Span};
+use swarmpost_wire::record::RecordPage;
+
+use super::slices::{self, Slice};
+use crate::exchange::Heard;
+
+pub(super) struct Open {
+    pub started: Moment,
+    /// What is left of the request. The next page must answer it.
+    pub fetch: Fetch,
+    /// The store's cursor, as far as this stream knows.
+    pub cursor: Cursor,
+    /// What the stream has yet to bring from behind the newest, at most, as the numbers just before each item.
+    pub behind: Option<ops::Range<u64>>,
+    /// When the last page came, once the stream has reached the end.
+    pub resting_since: Option<Moment>,
+    /// Whether it took the place of a subscription at rest, so that all it brings would have been pushed.
+    pub is_live: bool,
+    /// The pages so far of a group's record that has come in place of mail.
+    pub pages: Vec<RecordPage>,
+    /// The shard's epochs by the device's map, until the member names others.
+    pub epochs: Vec<EpochName>,
+    /// How many it has brought.
+    pub items: usize,
+    /// The number that it was asked to start after.
+    pub first: u64,
+    pub has_marks: bool,
+    /// Once its marks have come. They are taken over with the next page, which they can then name.
+    pub slices: Option<Vec<Slice>>,
+}
+
+impl Open {
+    pub(super) fn source(&self) -> Source {
+        match self.fetch.span {
+            Span::Before(_) => Source::Backlog,
+            _ if self.is_live || self.resting_since.is_some() => Source::Live,
+            _ => Source::Waiting,
+        }
+    }
+
+    /// Whether the request depends on the mailbox's history. The start is in every one.
+    pub(super) fn names_an_item(&self) -> bool {
+        self.fetch.cursor.number > 0 || matches!(self.fetch.span, Span::Before(_))
+    }
+
+    pub(super) fn is_answered_by(&self, page: &Page) -> bool {
+        let position = self.fetch.cursor.number;
+        match self.fetch.span {
+            Span::All => page.after == position || self.is_behind(page),
+            Span::Newest(_) | Span::Latest { .. } => page.after >= position,
+            Span::Before(held) => page.after == position && page.next() <= held.after && !page.end,
+        }
+    }
+
+    pub(super) fn is_behind(&self, page: &Page) -> bool {
+        self.behind.as_ref().is_some_and(|run| run.start <= page.after && page.next() <= run.end && !page.end)
+    }
+
+    /// Moves the cursor past a page, and then past those that were kept ahead and join on to it.
+    pub(super) fn take_page(
+        &mut self,
+        tx: &Tx,
+        mailbox: MailboxId,
+        page: &Page,
+        passed: &mut Vec<PageSeen>,
+    ) -> Result<bool> {
+        let source = if self.is_behind(page) { Source::Backlog } else { self.source() };
+        let Some(digests) = tx.incoming().by(source).take_page(&mailbox, page)? else {
+            return Ok(false);
+        };
+        passed.push(self.pass(mailbox, page, digests));
+        while source == Source::Backlog
+            && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?
+        {
+            passed.push(self.pass(mailbox, &page, digests));
+        }
+        Ok(true)
+    }
+
+    pub(super) fn pass(&mut self, mailbox: MailboxId, page: &Page, digests: Digests) -> PageSeen {
+        self.cursor = page.cursor();
+        PageSeen {
+            mailbox,
+            cursor: page.after,
+            next: page.next(),
+            expired: page.gone(),
+            end: page.end,
+            pushed: self.resting_since.is_some(),
+            started: self.started,
+            messages: page.items.iter().map(|item| item.id).zip(digests).collect(),
+        }
+    }
+
+    pub(super) fn continue_after(&mut self, page: &Page) -> Heard {
+        self.items += page.items.len();
+        if let Span::Latest { count, .. } = self.fetch.span
+            && page.after > self.fetch.cursor.number
+        {
+            let behind = page.remaining.saturating_add(page.next() - page.after).saturating_sub(count.into());
+            self.behind = Some(page.after.saturating_sub(behind).max(self.fetch.cursor.number)..page.after);
+        }
+        if !self.is_behind(page) {
+            self.fetch.cursor = page.cursor();
+        }
+        self.behind.take_if(|_| page.remaining == 0);
+        let is_last = if let Span::Before(held) = self.fetch.span {
+            page.next() == held.after
+        } else {
+            self.fetch.span = Span::All;
+            page.end && !self.fetch.follow
+        };
+        if is_last { Heard::Last } else { Heard::More }
+    }
+
+    pub(super) fn take_marks(&mut self, tx: &Tx, mailbox: &MailboxId, marks: &Marks) -> Result<Heard> {
+        let (within, heard) = match (self.fetch.span, &self.behind) {
+            (Span::Before(held), _) => (self.fetch.cursor.number..held.after, Heard::Last),
+            (Span::Latest { .. }, _) => (self.fetch.cursor.number..u64::MAX, Heard::More),
+            (_, Some(behind)) => (self.first..behind.start, Heard::More),
+            _ => return Ok(Heard::Wrong),
+        };
+        if std::mem::replace(&mut self.has_marks, true) {
+            return Ok(Heard::Wrong);
+        }
+        self.slices = slices::cut(tx, mailbox, marks, within)?;
+        Ok(if self.slices.is_some() { heard } else { Heard::Wrong })
+    }
+
+    pub(super) fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {
+        let (Some(known), end) = (self.fetch.record, page.end) else { return Ok(Heard::Wrong) };
+        if !tx.groups().afford_for(mailbox, &page)? {
+            return Ok(Heard::Last);
+        }
+        self.pages.push(page);
+        if !end {
+            return Ok(Heard::More);
+        }
+        tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages)).map(|()| Heard::Last)
+    }
+}

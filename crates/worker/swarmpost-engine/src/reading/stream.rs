@@ -1,0 +1,102 @@
+//! One of a mailbox's reads, through all its tries.
+
+use swarmpost_base::Moment;
+use swarmpost_mail::Followed;
+use swarmpost_wire::custody::READS_IN;
+use swarmpost_wire::link::{Priority, StreamId};
+use swarmpost_wire::mail::{Fetch, Op, Reply, Request};
+
+use super::open::Open;
+use crate::exchange::Exchange;
+use crate::network::{Ask, Network};
+use crate::paths::Aim;
+use crate::requests::{News, Owner, Report};
+
+#[derive(Default)]
+pub(super) struct Stream {
+    pub exchange: Exchange,
+    /// Present while the exchange is open.
+    pub open: Option<Open>,
+    /// An earlier try, which may only be slow. The first to bring an answer is kept.
+    pub late: Option<(StreamId, Open)>,
+}
+
+impl Stream {
+    pub(super) fn ask(
+        &mut self,
+        network: &mut Network,
+        now: Moment,
+        stored: &Followed,
+        fetch: Fetch,
+        priority: Priority,
+        spare: bool,
+    ) {
+        let mailbox = stored.mailbox;
+        let ask = Ask {
+            owner: Owner::Reader(mailbox),
+            request: Request { mailbox, op: Op::Fetch(fetch) },
+            key: Some(&stored.key),
+            priority,
+            aim: if stored.shared { Aim::Any } else { Aim::Leader },
+            spare,
+        };
+        let epochs = network.map().map().map(|map| map.epochs(map.shard_of(&mailbox))).unwrap_or_default();
+        self.exchange.extras.set(READS_IN, &epochs.current());
+        self.exchange.ask(network, now, ask);
+        let open = Open {
+            started: now,
+            fetch,
+            cursor: stored.cursor,
+            behind: None,
+            resting_since: None,
+            is_live: false,
+            pages: Vec::new(),
+            epochs: epochs.names(),
+            items: 0,
+            first: fetch.cursor.number,
+            has_marks: false,
+            slices: None,
+        };
+        self.open = self.exchange.is_open().then_some(open);
+    }
+
+    pub(super) fn close(&mut self, network: &mut Network) {
+        self.exchange.close(network);
+        self.open = None;
+        self.close_late(network);
+    }
+
+    pub(super) fn opens(&self) -> impl Iterator<Item = &Open> {
+        self.open.iter().chain(self.late.as_ref().map(|(_, open)| open))
+    }
+
+    pub(super) fn close_late(&mut self, network: &mut Network) {
+        self.late.take().into_iter().for_each(|(stream, _)| network.close(stream));
+    }
+
+    /// Gives a read that is late with its first answer, if none is kept yet.
+    pub(super) fn set_aside(&mut self, network: &mut Network, now: Moment, report: &Report) -> Option<Open> {
+        let is_late = matches!(report.news, News::Late) && !self.exchange.retry.is_answered();
+        let is_kept = is_late && self.exchange.awaits(report) && self.late.is_none();
+        let open = self.open.take_if(|_| is_kept)?;
+        self.exchange.set_aside(network, now, report);
+        Some(open)
+    }
+
+    /// Settles which of two tries goes on.
+    pub(super) fn hear_of_late(&mut self, network: &mut Network, report: &Report) {
+        let is_answer = matches!(
+            report.news,
+            News::Reply { reply: Reply::Page(_) | Reply::Record(_) | Reply::Marks(_), .. }
+        );
+        if let Some((stream, open)) = self.late.take_if(|(stream, _)| is_answer && *stream == report.stream) {
+            self.exchange.resume(network, stream);
+            self.open = Some(open);
+        }
+        let is_over = matches!(report.news, News::Reply { .. } | News::Ended { .. })
+            && self.late.as_ref().is_some_and(|(stream, _)| *stream == report.stream);
+        if is_over || is_answer && self.exchange.awaits(report) {
+            self.close_late(network);
+        }
+    }
+}
