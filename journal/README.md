@@ -143,6 +143,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [What the new links, browsers, staff and fleet work left undone](left-of-the-growth.md)
 - [Where the manual disagreed with itself](disagreements.md)
 - [Taking the whole fleet to real machines](fleet.md)
+- [The whole fleet, a second time](whole-fleet.md)
 - [What the code assumes of its libraries and the file system](assumptions.md)
 
 ## Bugs

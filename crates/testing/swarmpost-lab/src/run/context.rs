@@ -1,12 +1,12 @@
 //! What every process of a run knows.
 
 use std::{
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::SigningKey;
 use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
@@ -36,6 +36,8 @@ pub struct Brief {
     pub lead_in: f64,
     /// How long a silent process is waited for.
     pub patience: Duration,
+    /// Nodes serve their metrics on the ports above this.
+    pub metrics_port: Option<u16>,
     pub out: PathBuf,
 }
 
@@ -110,6 +112,14 @@ impl Context {
 
     pub fn card(&self, node: usize) -> NodeCard {
         card(&self.plan, &self.places, node)
+    }
+
+    /// Where `node` serves its metrics. Loopback "machines" keep to their own addresses.
+    pub fn metrics_address(&self, node: usize) -> Result<Option<SocketAddr>> {
+        let Some(first) = self.brief.metrics_port else { return Ok(None) };
+        let port = u16::try_from(usize::from(first) + node + 1).context("--metrics leaves too few ports")?;
+        let own = self.places[node].1.ip();
+        Ok(Some(SocketAddr::new(if own.is_loopback() { own } else { Ipv4Addr::LOCALHOST.into() }, port)))
     }
 
     pub fn node_name(&self, node: usize) -> &str {

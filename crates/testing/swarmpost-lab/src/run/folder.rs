@@ -65,6 +65,7 @@ impl NodeFolder {
         let mut config = Config::new(self.path.clone(), card.role, card.host, card.contact.address);
         config.site = card.site;
         config.listen = Some(Machines::listen_address(card.contact.address));
+        config.metrics = context.metrics_address(node)?;
         config.network = Some(Path::new("../..").join(NETWORK_FILE));
         config.runtime = Some(self.runtime.clone());
         config.create(&context.plan.fleet.nodes[node].key).map(drop)

@@ -44,6 +44,9 @@ pub struct Arguments {
     /// Take real bodies from this folder instead of the file's `corpus`
     #[arg(long, value_name = "DIR")]
     corpus: Option<PathBuf>,
+    /// Have node nN serve its metrics on loopback, at this port plus N
+    #[arg(long, value_name = "PORT")]
+    metrics: Option<u16>,
     #[command(flatten)]
     spread: Spread,
 }
@@ -107,6 +110,7 @@ impl Arguments {
             start: spread.start.map_or_else(context::unix_seconds, f64::from),
             lead_in: spread.lead_in.as_secs_f64(),
             patience: spread.patience,
+            metrics_port: self.metrics,
             out: std::path::absolute(&self.out)?,
         })
     }
