@@ -16,6 +16,8 @@ pub const FEATURE_LEVEL: u32 = 3;
 
 /// The metric that counts what a node has turned away for want of room that all workers share.
 pub const TURNED_AWAY: &str = "turned_away_total";
+/// The metric that is 1 while a member's rationed disk keeps somebody's mail waiting.
+pub const RATIONING: &str = "member_rationing";
 
 /// How often a node with nothing new to say reports: often enough that `replace_after` spans many reports.
 pub fn report_interval(policy: &Policy) -> Duration {

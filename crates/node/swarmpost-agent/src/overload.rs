@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_base::Moment;
-use swarmpost_wire::report::TURNED_AWAY;
+use swarmpost_wire::report::{RATIONING, TURNED_AWAY};
 
 /// Refusals that go on for this long are an overload.
 const LASTING: Duration = Duration::from_secs(3);
@@ -20,12 +20,13 @@ pub(crate) struct Overload {
 impl Overload {
     /// Takes the role's metrics, and says whether it is overloaded.
     pub fn look(&mut self, now: Moment, metrics: &[(String, u64)]) -> bool {
-        let total = metrics.iter().find(|(name, _)| name == TURNED_AWAY).map_or(0, |(_, total)| *total);
+        let metric = |wanted| metrics.iter().find(|(name, _)| name == wanted).map_or(0, |(_, value)| *value);
+        let total = metric(TURNED_AWAY);
         self.run.take_if(|(_, last)| now - *last >= CALM);
         if total > std::mem::replace(&mut self.total, total) {
             self.run.get_or_insert((now, now)).1 = now;
         }
-        self.run.is_some_and(|(first, last)| last - first >= LASTING)
+        metric(RATIONING) > 0 || self.run.is_some_and(|(first, last)| last - first >= LASTING)
     }
 }
 
@@ -41,5 +42,11 @@ mod tests {
         };
         assert!(!look(0, 0) && !look(1, 5000) && !look(2, 9000) && !look(11, 9000));
         assert!(!look(20, 9001) && look(25, 9002) && look(34, 9002) && !look(35, 9002));
+    }
+
+    #[test]
+    fn a_rationed_disk_needs_no_run_of_refusals() {
+        let look = |level| Overload::default().look(Moment(0), &[(RATIONING.to_owned(), level)]);
+        assert!(look(1) && !look(0));
     }
 }

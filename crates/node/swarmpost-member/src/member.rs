@@ -11,7 +11,7 @@ use swarmpost_replica::{Io, Lead, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
-use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport, Wait};
+use swarmpost_wire::report::{CopyHealth, Order, RATIONING, Reached, RoleReport, ShardReport, Wait};
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
@@ -508,6 +508,7 @@ impl Role for Member {
             ("member_requests_waiting", self.errands.len() as u64),
             ("member_streams", self.reads.len() as u64),
             ("member_subscriptions", self.reads.subscriptions() as u64),
+            (RATIONING, self.shards.ration.keeps_mail_waiting(now.running).into()),
         ];
         let mut metrics = self.shards.replicas.metrics();
         metrics.extend(

@@ -19,6 +19,8 @@ const LAST_PART: u64 = 16;
 /// Asking the disk costs a system call.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 const ASK_GAP: Duration = Duration::from_secs(1);
+/// A worker whose mail has been refused for want of room tries again within this.
+const RETURNS_WITHIN: Duration = Duration::from_secs(90);
 
 /// A group's record has a share apart from its posts, so that a flooder can still be removed. Parts have one too,
 /// so that a file which is too large for it keeps no text out.
@@ -49,6 +51,8 @@ pub struct Ration {
     share_bytes: Option<u64>,
     /// What each has taken of that.
     taken: BTreeMap<Account, u64>,
+    /// Until when the last that was refused is taken to be waiting.
+    awaited_until: Moment,
     /// The members to ask for their room, once a quarter of this disk's has gone.
     fellows: Vec<NodeId>,
     next_question: Moment,
@@ -122,8 +126,19 @@ impl Ration {
         self.surpluses.remove(&member);
     }
 
-    pub fn allows(&self, account: Account, bytes: u64) -> bool {
-        self.share_bytes.is_none_or(|share| self.taken.get(&account).unwrap_or(&0) + bytes <= share)
+    pub fn allows(&mut self, account: Account, bytes: u64) -> bool {
+        let fits =
+            self.share_bytes.is_none_or(|share| self.taken.get(&account).unwrap_or(&0) + bytes <= share);
+        if !fits {
+            // Each request is reviewed first, so the next look is as good as now.
+            self.awaited_until = self.next_look + RETURNS_WITHIN;
+        }
+        fits
+    }
+
+    /// Those who wait try too seldom for a count of refusals to show it.
+    pub fn keeps_mail_waiting(&self, now: Moment) -> bool {
+        self.share_bytes.is_some() && now < self.awaited_until
     }
 
     pub fn charge(&mut self, account: Account, bytes: u64) {
@@ -189,6 +204,22 @@ mod tests {
             }
         }
         assert!(room > GB / 4, "{room}");
+    }
+
+    #[test]
+    fn refused_mail_is_taken_to_wait_until_its_sender_gives_up_or_there_is_room() {
+        let (mut ration, after_seconds) =
+            (after(30 * GB), |count| Moment(1) + DAY + Duration::from_secs(count));
+        assert!(ration.allows(Account::Parts(mailbox(1)), 1) && !ration.keeps_mail_waiting(after_seconds(0)));
+        assert!(!ration.allows(Account::Parts(mailbox(1)), GB));
+        assert_eq!(
+            [0, 89, 91].map(|count| ration.keeps_mail_waiting(after_seconds(count))),
+            [true, true, false]
+        );
+        ration.review(after_seconds(1), || {
+            Some(Survey { room: 90 * GB, logged: 30 * GB, mailboxes: 200, voters: Vec::new() })
+        });
+        assert!(!ration.keeps_mail_waiting(after_seconds(1)));
     }
 
     #[test]
