@@ -1,6 +1,8 @@
 """Saved mail stays readable on full disks through a rolling restart, one member at a time. Promises: C20, B2.
 Control: the disks have room."""
 
+import own_mounts  # noqa: F401
+
 import threading
 import time
 

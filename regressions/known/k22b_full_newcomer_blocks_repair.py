@@ -1,6 +1,8 @@
 """A lost member is replaced by a sound new node, though another new node's disk is full. Promises: C24, C33.
 Control: both new nodes have room."""
 
+import own_mounts  # noqa: F401
+
 import signal
 
 from local_network import CONTROL, Worker, need, verdict, within

@@ -1,6 +1,8 @@
 """Expired mail leaves a member's disk within twice the retention, also when that disk is full. Promises: C5, C20.
 Control: the disk has room."""
 
+import own_mounts  # noqa: F401
+
 from local_network import CONTROL, Worker, need, verdict, within
 from rig import found, random_file
 

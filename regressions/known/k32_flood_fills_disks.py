@@ -1,6 +1,8 @@
 """One worker's files do not take all of a swarm's disks, and the status names the nodes that refuse them. Promises: X1, X5.
 Control: one file is sent."""
 
+import own_mounts  # noqa: F401
+
 import os
 
 from local_network import CONTROL, Worker, need, run, verdict, within
