@@ -76,7 +76,7 @@ fn a_few_retries_are_immediate_and_then_an_hour_of_failure_takes_few_more() {
 
 #[test]
 fn a_crowd_costs_hardly_more_than_one_and_all_of_it_goes_when_a_probe_works() {
-    for failure in [Failure::Middle, Failure::Member, Failure::GuardBusy(SECOND / 4)] {
+    for failure in [Failure::Middle, Failure::Member, Failure::Silence, Failure::GuardBusy(SECOND / 4)] {
         let [mut one, mut crowd] = [1, 200].map(|count| Bench::new(1, count, Errand::Heads));
         let [few, more] = [&mut one, &mut crowd].map(|it| it.tries_in(Duration::from_hours(1), &failure));
         assert!(more < few + 40, "{few} against {more}");
@@ -84,6 +84,18 @@ fn a_crowd_costs_hardly_more_than_one_and_all_of_it_goes_when_a_probe_works() {
         crowd.next(None);
         assert_eq!((1..200).map(|_| crowd.next(None)).sum::<Duration>(), Duration::ZERO);
     }
+}
+
+#[test]
+fn immediate_retries_stop_when_they_have_been_many_and_return_with_a_success() {
+    let mut bench = Bench::new(1, 100, Errand::Heads);
+    let immediate = |bench: &mut Bench| {
+        bench.waits(&Failure::Silence, 100)[1..].iter().filter(|wait| wait.is_zero()).count()
+    };
+    assert_eq!(immediate(&mut bench), 14);
+    bench.next(None);
+    bench.work.fill_with(Retry::default);
+    assert_eq!(immediate(&mut bench), 14);
 }
 
 #[test]
@@ -103,7 +115,7 @@ fn damaged_copies_found_after_an_outage_are_passed_over_within_seconds() {
     bench.tries_in(Duration::from_hours(1), &Failure::Member);
     let waits = bench.waits(&Failure::Declined(Refusal::Damaged), 3 * SWARM_MEMBERS_MAX);
     let (first, rest) = waits[1..].split_at(SWARM_MEMBERS_MAX);
-    assert!(first.iter().all(|wait| *wait <= 3 * SECOND + SECOND / 10), "{waits:?}");
+    assert!(first.iter().all(|wait| *wait <= 3 * SECOND), "{waits:?}");
     assert!(rest.iter().any(|wait| *wait > 4 * SECOND), "{waits:?}");
 }
 
