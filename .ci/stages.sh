@@ -35,7 +35,7 @@ needed_by() {
 }
 
 # Fails the stage if the command fails, but lets it go on.
-each() { "$@" || { echo "FAILED $*"; failures=1; }; }
+each() { "$@" || { echo "FAILED: $*"; failures=1; }; }
 
 has_passed() { grep --quiet --no-messages '^passed' "$logs/$1.result"; }
 
@@ -72,9 +72,7 @@ summarise() {
         cat "$logs/$name.result" 2>/dev/null || echo "NOT RUN $name"
         has_passed "$name" && continue
         code=1
-        # How nextest, Cargo, Node.js, the audit and the scripts name what failed.
-        grep --no-messages --text -E '^ *(FAIL|TIMEOUT|SIG[A-Z]+) +\[|^FAILED |FAILED$|^error|^ *not ok |^== .*exit code [^0]' \
-            "$logs/$name.log" | awk '{ $1 = $1 } !seen[$0]++ { print "        " substr($0, 1, 240) }' || true
+        [ ! -f "$logs/$name.log" ] || .ci/failures "$logs/$name.log" | sed 's/^/        /'
     done
     return $code
 }
