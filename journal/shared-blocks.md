@@ -35,7 +35,7 @@ A follower reads the list every 10 to 20 minutes, if it has a block or another d
 ## What is left
 
 - A follower heeds a change up to 20 minutes late. A device that has not yet heard of any other shows one fetch's mail before it hears of the block.
-- A device that hears of a block and its end together shows the mail from in between.
+- A device that heard of a block and its end together showed the mail from in between, until [K52](bug-K52-blocks-changed-twice.md).
 
 ## What failed
 

@@ -34,7 +34,12 @@ impl DeviceKeys {
         self.later.last()
     }
 
-    /// Those, or else these.
+    /// What a device has that the last move signed out.
+    pub fn before_last_move(&self) -> Option<Self> {
+        Some(Self { later: self.later.split_last()?.1.to_vec(), ..self.clone() })
+    }
+
+    /// The keys of the last move, or else these.
     pub fn latest(&self) -> &Self {
         self.moved().unwrap_or(self)
     }

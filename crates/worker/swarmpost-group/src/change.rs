@@ -91,6 +91,7 @@ impl Group {
             key: (0, Secret([0; 32])),
             signed_key: Secret([0; 32]),
             notes: Vec::new(),
+            doubted: BTreeSet::new(),
             admin_secret: Some(first_admin_secret(founder, &nonce)),
             overruled: Vec::new(),
         }
@@ -197,13 +198,23 @@ impl Group {
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
-        let mut work = Work::on(self, me.address())?;
+        self.merged_by(Plan::after(self, me, oldest), merge, trusted, random)
+    }
+
+    pub(crate) fn merged_by(
+        &self,
+        plan: Plan,
+        merge: Merge,
+        trusted: Option<&Self>,
+        random: &mut impl CryptoRng,
+    ) -> Option<(Held, SigningKey)> {
+        let mut work = Work::on(self, plan.me.address())?;
         // The lost records may have given the keys to somebody whom they then put out.
         work.new_key = true;
         work.new_admin_secret |= trusted.is_some();
         work.merge(&merge);
         // A former admin may have forged the mark.
-        let plan = Plan { mark: self.mark().filter(|_| trusted.is_none()), ..Plan::after(self, me, oldest) };
+        let plan = Plan { mark: self.mark().filter(|_| trusted.is_none()), ..plan };
         work.finish(self, &plan, trusted, merge.listed, random)
     }
 
@@ -276,7 +287,7 @@ impl Work {
             new_key: false,
             new_admin_secret: group.state.needs_renewal,
         };
-        group.leavers().for_each(|leaver| work.put_out(leaver));
+        group.believed_leavers().for_each(|leaver| work.put_out(leaver));
         if work.number == 1 {
             work.new_key = true;
             work.admit(me);
@@ -441,6 +452,19 @@ impl Work {
         }
     }
 
+    /// Members have been shown each leave note. So they are told of a doubted leaver who stays, and not again of one who goes.
+    fn tell_who_stays(&mut self, doubted: &BTreeSet<Address>) {
+        self.events.retain(|event| {
+            !matches!((event.kind, &event.people[..]), (EventKind::Left, [one]) if doubted.contains(one))
+        });
+        let staying = Vec::from_iter(doubted.iter().copied().filter(|one| self.leaves.contains_key(one)));
+        if !staying.is_empty() {
+            // Whoever wrote the note chose the key.
+            self.new_key = true;
+            self.tell(EventKind::Joined, &staying);
+        }
+    }
+
     fn tell(&mut self, kind: EventKind, people: &[Address]) {
         let room = LISTED_MAX - self.events.iter().map(|event| event.people.len()).sum::<usize>();
         let (named, others) = people.split_at(people.len().min(room));
@@ -464,6 +488,7 @@ impl Work {
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;
         self.follow_moves(plan.keys, has_room);
+        self.tell_who_stays(&group.doubted);
         if self.state.needs_renewal && !self.new_admin_secret && has_room {
             self.new_admin_secret = true;
             draft.flags.push(STOPGAP);

@@ -74,6 +74,8 @@ pub struct Group {
     /// That key before any leave note. The keys that fetch and send come from it.
     pub(crate) signed_key: Secret,
     pub(crate) notes: Vec<Noted>,
+    /// See [`Group::doubting_leaves`].
+    pub(crate) doubted: BTreeSet<Address>,
     pub(crate) admin_secret: Option<Secret>,
     /// The disputed records under which posts may have been saved, each with the record that overruled it.
     pub(crate) overruled: Vec<(u32, Self)>,
@@ -113,6 +115,7 @@ impl Group {
             key,
             signed_key,
             notes: Vec::new(),
+            doubted: BTreeSet::new(),
             admin_secret,
             overruled: Vec::new(),
         };
@@ -173,7 +176,7 @@ impl Group {
     }
 
     pub(crate) fn holders(&self) -> Option<Vec<Option<Holder>>> {
-        let stays = |holder: &Holder| self.leavers().all(|leaver| *leaver != holder.address);
+        let stays = |holder: &Holder| self.believed_leavers().all(|leaver| *leaver != holder.address);
         Some(self.holders_in_tree()?.into_iter().map(|holder| holder.filter(stays)).collect())
     }
 

@@ -31,6 +31,22 @@ impl Holder {
 }
 
 impl Group {
+    /// The group as an admin takes it who knows `keys`. A leave note bears only the address's signature, so any device can
+    /// write one that still opens the leaf. If one of those has been signed out, the member stays unless they say
+    /// otherwise by a notice.
+    pub fn doubting_leaves(mut self, keys: &LatestKeys) -> Self {
+        if self.leavers().any(|leaver| keys.contains_key(leaver)) {
+            let holders = self.holders_in_tree().into_iter().flatten().flatten();
+            let outdated = holders.filter(|holder| holder.next_key(keys, 0).is_some()).map(|it| it.address);
+            self.doubted = outdated.filter(|one| self.leavers().any(|leaver| leaver == one)).collect();
+        }
+        self
+    }
+
+    pub(crate) fn believed_leavers(&self) -> impl Iterator<Item = &Address> {
+        self.leavers().filter(|leaver| !self.doubted.contains(leaver))
+    }
+
     /// Whether this is an admin who knows that a signed-out device still opens a leaf.
     pub(crate) fn has_outdated_leaves(&self, keys: &LatestKeys) -> bool {
         let holders = self.is_admin().then_some(self).filter(|_| !keys.is_empty()).and_then(Self::holders);

@@ -4,7 +4,7 @@ use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::DeviceKeys;
-use swarmpost_group::account::{AccountRecord, AccountState, Claim, Claims, Fact, Use};
+use swarmpost_group::account::{AccountRecord, AccountState, Claim, Claims, Decision, Decisions, Fact, Use};
 use swarmpost_group::{Charter, Entry, MembershipId};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::Shelves;
@@ -41,7 +41,17 @@ fn fact() -> impl Strategy<Value = Fact> {
         version,
         is_blocked,
     });
-    prop_oneof![group, name, block, (0..3_u8).prop_map(|id| Fact::Device([id; 16]))]
+    let decision = (0..30_u64, any::<bool>()).prop_map(|(version, is_blocked)| Decision {
+        version,
+        is_blocked,
+        ..Decision::default()
+    });
+    let blocks = btree_set(decision, 0..=16).prop_map(|all| Fact::Blocks {
+        person: key(0),
+        mailbox: me().mailbox(),
+        decisions: Decisions(all),
+    });
+    prop_oneof![group, name, block, blocks, (0..3_u8).prop_map(|id| Fact::Device([id; 16]))]
 }
 
 /// Writes `state` by the swarm's rules, and returns how many records that took.

@@ -1,15 +1,16 @@
 //! Mail from blocked senders. It is passed over, and the device keeps only its numbers.
 //!
-//! Another of the worker's devices may have ended the block already. If the list then says so, the mailbox is read
-//! again. See `journal/shared-blocks.md`.
+//! The worker's list says where in each mailbox a block began and ended. If it shows later that some of that mail was
+//! wanted, the mailbox is read again. See `journal/shared-blocks.md`.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
-use swarmpost_envelope::{Content, Opened};
-use swarmpost_group::account::{AccountState, Fact};
+use swarmpost_envelope::{Address, Content, Opened};
+use swarmpost_group::account::{AccountState, Came, Decision, Decisions, Fact, Subject};
 use swarmpost_store::{Keys, Left, Mailbox, Setting};
+use swarmpost_wire::mail::Page;
 
 use crate::crowding::{is_among, joined};
 use crate::take::{Arrival, short_hash};
@@ -17,6 +18,10 @@ use crate::{Result, Tx};
 
 /// For each mailbox.
 const PASSED: Setting<Passed> = Setting::new("passed over in");
+/// For each mailbox: the latest stamp on each sender's mail that was passed over.
+const LAST_WRITTEN: Setting<BTreeMap<PublicKey, WallTime>> = Setting::new("last passed over in");
+/// For each mailbox: when it was last found to have gone back. Earlier decisions' numbers may be other items'.
+const DIVERGED_AT: Setting<WallTime> = Setting::new("numbers changed in");
 /// For each sender. The oldest two are joined, which can only bring more back.
 const RUNS_MAX: usize = 8;
 
@@ -82,11 +87,16 @@ impl Tx<'_> {
         opened: &Opened,
     ) -> Result<bool> {
         let is_chat = matches!(opened.content, Content::Chat { .. });
-        if !self.is_blocked(&opened.from.0)? || !self.heeds_blocks(mailbox)? {
-            return Ok(is_chat && self.came_while_blocked(arrival, opened)?);
-        }
         let id = opened.message.unwrap_or(arrival.id);
-        let is_new = self.first_sight(&mailbox.name, id)? && self.first_sight(&mailbox.name, arrival.id)?;
+        if !self.is_under_block(arrival, opened)? {
+            let passes =
+                is_chat && self.was_under_block(arrival, opened)? && self.first_sight(&mailbox.name, id)?;
+            if passes && !arrival.passed {
+                self.count_passed(arrival, opened)?;
+            }
+            return Ok(passes);
+        }
+        let is_new = self.first_sight(&mailbox.name, id)?;
         let (mut passed, number) = (self.passed(&mailbox.name)?, arrival.number);
         let runs = passed.entry(opened.from.0).or_default();
         if !runs.has(number) || !self.db.seen().contains(&name_of(arrival))? {
@@ -96,6 +106,10 @@ impl Tx<'_> {
             self.set_setting(passed_in(&mailbox.name), &passed)?;
             if is_chat && is_new {
                 self.count_passed(arrival, opened)?;
+                let mut stamps = self.setting(of(LAST_WRITTEN, &mailbox.name))?.unwrap_or_default();
+                let last = stamps.entry(opened.from.0).or_default();
+                *last = opened.stamp.written_at.max(*last);
+                self.set_setting(of(LAST_WRITTEN, &mailbox.name), &stamps)?;
             }
         }
         Ok(is_chat && is_new)
@@ -103,12 +117,96 @@ impl Tx<'_> {
 
     /// Whether a head came during a block, and is not known to be wanted.
     pub(crate) fn came_while_blocked(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        Ok(self.is_under_block(arrival, opened)? || self.was_under_block(arrival, opened)?)
+    }
+
+    fn is_under_block(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        Ok(self.is_blocked(&opened.from.0)?
+            && self.heeds_blocks(&self.db.mailboxes().get(&arrival.mailbox)?)?
+            && self.decisions(&opened.from.0, &arrival.mailbox)?.place_of(arrival.number)
+                != Came::BeforeBlock)
+    }
+
+    fn was_under_block(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        if let Came::InPastBlock(last) =
+            self.decisions(&opened.from.0, &arrival.mailbox)?.place_of(arrival.number)
+            && opened.stamp.written_at <= last
+        {
+            return Ok(true);
+        }
         Ok(self.db.seen().contains(&name_of(arrival))?
             && self
                 .passed(&arrival.mailbox)?
                 .get(&opened.from.0)
                 .is_some_and(|runs| runs.has(arrival.number))
             && self.first_sight(&arrival.mailbox, arrival.id)?)
+    }
+
+    /// The facts that say where a decision about `person` takes effect: after what this device has judged so far.
+    pub(crate) fn places_of_decision(
+        &self,
+        person: PublicKey,
+        version: u64,
+        is_blocked: bool,
+    ) -> Result<Vec<Fact>> {
+        let mut facts = Vec::new();
+        for Mailbox { name, keys, cursor, counted_through, loss, .. } in self.db.mailboxes().all()? {
+            let mut decisions = self.decisions(&person, &name)?;
+            let is_concerned = match keys {
+                Keys::Group(group) => self.groups().may_have_posted(&group, &Address(person))?,
+                _ => name == self.identity().mailbox(),
+            };
+            if !is_concerned && decisions.0.is_empty() {
+                continue;
+            }
+            // A flood that waits in the swarm has not been judged.
+            let left = self.first_crowded_out(&name)?.map_or(u64::MAX, |first| first.saturating_sub(1));
+            let (after, ahead) = (cursor.number.max(counted_through).min(left), self.db.ahead());
+            let pages: [Option<(Page, WallTime)>; 2] =
+                [ahead.next(&name, cursor.number)?, ahead.last(&name)?];
+            let spared = match pages {
+                [Some((first, _)), Some((last, _))] if is_blocked => (first.after, last.next()),
+                _ => (0, 0),
+            };
+            let stamps = self.setting(of(LAST_WRITTEN, &name))?.unwrap_or_default();
+            let last_written = stamps.get(&person).copied().filter(|_| !is_blocked).unwrap_or_default();
+            decisions.0.insert(Decision { version, is_blocked, after, spared, loss, last_written });
+            facts.push(Fact::Blocks { person, mailbox: name, decisions });
+        }
+        Ok(facts)
+    }
+
+    /// Hears where a person's blocks began in a mailbox, and reads it again if mail from before one was passed over.
+    pub(crate) fn recall_spared_mail(&self, person: &PublicKey, name: &MailboxId) -> Result<()> {
+        let (mut passed, decisions) = (self.passed(name)?, self.decisions(person, name)?);
+        let Some(runs) = passed.get_mut(person) else { return Ok(()) };
+        let wanted = runs.open.extract_if(.., |run| decisions.spares_any(run.heads.first..=run.heads.last));
+        let Some(heads) = wanted.map(|run| run.heads).reduce(joined) else { return Ok(()) };
+        self.set_setting(passed_in(name), &passed)?;
+        self.recall(&mut self.db.mailboxes().get(name)?, heads)
+    }
+
+    fn recall(&self, mailbox: &mut Mailbox, heads: Left) -> Result<()> {
+        mailbox.repeated_through = mailbox.repeated_through.max(mailbox.cursor.number);
+        self.read_again_for(mailbox, heads)?;
+        let mut changes = self.changes.borrow_mut();
+        (changes.mailboxes, changes.unblocked) = (true, true);
+        Ok(())
+    }
+
+    /// Those whose numbers are of the mailbox's present history.
+    fn decisions(&self, person: &PublicKey, name: &MailboxId) -> Result<Decisions> {
+        let Some(Fact::Blocks { mut decisions, .. }) = self.fact(&Subject::Blocks(*person, *name))? else {
+            return Ok(Decisions::default());
+        };
+        // Until a page has been stored, the mark is not known.
+        let mailbox =
+            self.db.mailboxes().find(name)?.filter(|it| it.cursor.number.max(it.counted_through) > 0);
+        let since = self.setting(of(DIVERGED_AT, name))?.unwrap_or_default();
+        decisions
+            .0
+            .retain(|it| mailbox.as_ref().is_none_or(|now| now.loss == it.loss) && it.version >= since.0);
+        Ok(decisions)
     }
 
     /// The number of a mailbox's first message that was passed over, and may yet be wanted.
@@ -140,10 +238,7 @@ impl Tx<'_> {
                 self.set_setting(passed_in(&mailbox.name), &passed)?;
             }
             if let Some(heads) = wanted.into_iter().reduce(joined) {
-                mailbox.repeated_through = mailbox.repeated_through.max(mailbox.cursor.number);
-                self.read_again_for(&mut mailbox, heads)?;
-                let mut changes = self.changes.borrow_mut();
-                (changes.mailboxes, changes.unblocked) = (true, true);
+                self.recall(&mut mailbox, heads)?;
             }
         }
         Ok(())
@@ -156,6 +251,7 @@ impl Tx<'_> {
 
     /// Forgets the numbers of a mailbox whose history has changed, since they may be other items' now.
     pub(crate) fn forget_blocked_mail(&self, name: &MailboxId) -> Result<()> {
+        self.set_setting(of(DIVERGED_AT, name), &self.wall())?;
         Ok(self.db.remove_setting(passed_in(name))?)
     }
 
@@ -184,5 +280,9 @@ fn name_of(arrival: &Arrival) -> [u8; 16] {
 }
 
 fn passed_in(mailbox: &MailboxId) -> Setting<Passed> {
-    PASSED.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
+    of(PASSED, mailbox)
+}
+
+fn of<T>(setting: Setting<T>, mailbox: &MailboxId) -> Setting<T> {
+    setting.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
 }

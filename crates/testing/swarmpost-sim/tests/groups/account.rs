@@ -290,3 +290,39 @@ fn a_restored_device_gets_its_mail_while_the_swarm_of_its_list_is_down() {
     let (phone, sender) = (world.restore_from_phrase(laptop), world.address(friend));
     world.wait_for("the mail", Duration::from_secs(5), |world| texts(world, phone, sender.0) == ["hello"]);
 }
+
+#[test]
+fn every_device_judges_mail_alike_whichever_of_two_blocks_and_their_ends_it_hears_of_in_time() {
+    for syncs in 0..16 {
+        let mut world = world(366);
+        let ([laptop, phone], pest) = (two_devices(&mut world), world.add_worker());
+        let (group, sender) =
+            (world.command(laptop, |tx| tx.create_group("team")).unwrap(), world.address(pest));
+        world.command(laptop, |tx| tx.add_members(&group, &[sender])).unwrap();
+        exchange(&mut world, &[laptop, phone, pest]);
+        for (step, text) in ["before", "in the first", "between", "in the second", "after"].iter().enumerate()
+        {
+            go_offline(&mut world, &[phone]);
+            if step > 0 {
+                set_blocked(&mut world, laptop, pest, step % 2 == 1);
+            }
+            post(&mut world, pest, group, text);
+            write(&mut world, pest, laptop, text);
+            world.sync(&[laptop]);
+            if (syncs << 1) & (1 << step) != 0 {
+                exchange(&mut world, &[phone]);
+            }
+        }
+        let restored = world.restore_from_phrase(laptop);
+        exchange(&mut world, &[phone, restored]);
+        for (device, key) in
+            [laptop, phone, restored].into_iter().flat_map(|it| [(it, sender.0), (it, group)])
+        {
+            let mut shown = texts(&world, device, key);
+            shown.sort();
+            assert_eq!(shown, ["after", "before", "between"], "{syncs:04b} {device:?}");
+            assert_eq!(world.look(device, |tx| tx.missing_from(&sender)), 0);
+            assert_eq!(world.command(device, |tx| tx.take_missed()).unwrap().expired, 0);
+        }
+    }
+}

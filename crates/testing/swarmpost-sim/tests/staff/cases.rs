@@ -238,3 +238,82 @@ fn posts_wait_while_every_admin_is_revoked() {
     org.try_sync(bosco);
     assert_eq!(org.state(bosco, post), State::Saved);
 }
+
+/// Zoe's group, with Amina and a third member.
+fn friends(seed: u64) -> (Org, [Worker; 3], PublicKey) {
+    let (mut org, all @ [amina, zoe, third]) = Org::of(seed, 1);
+    let members = [amina, third].map(|worker| org.world.address(worker));
+    let key = org.world.command(zoe, |tx| tx.create_group("friends")).unwrap();
+    org.world.command(zoe, |tx| tx.add_members(&key, &members)).unwrap();
+    org.settle(&[zoe]);
+    org.settle(&all);
+    (org, all, key)
+}
+
+#[test]
+fn a_thief_who_is_signed_out_cannot_take_the_owner_out_of_a_group() {
+    for (seed, tells_admins) in [(40, true), (41, true), (42, false), (43, false)] {
+        let (mut org, [amina, zoe, third], key) = friends(seed);
+        let (owner, thief) = (org.world.address(amina), org.seize(amina));
+        org.world.set_online(thief, false);
+        org.world.command(thief, |tx| tx.leave_group(&key)).unwrap();
+        org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
+        org.world.set_online(amina, true);
+        org.world.wait_for("the lock", PATIENCE, |world| !world.look(amina, |tx| tx.is_lock_open()));
+        if tells_admins {
+            org.settle(&[amina]);
+        }
+        org.world.set_online(amina, false);
+        org.try_sync(thief);
+        org.write(third, key, "meanwhile");
+        let state = |org: &Org| {
+            let all = org.world.look(amina, |tx| tx.conversations()).into_iter();
+            all.filter(|one| one.name.as_deref() == Some("friends")).find_map(|one| one.group).unwrap().state
+        };
+        if tells_admins {
+            org.try_sync(amina);
+            assert_eq!(state(&org), Membership::Active, "{seed}");
+        }
+        org.world.sync(&[zoe]);
+        assert!(org.world.look(zoe, |tx| tx.members(&key, 10)).contains(&owner), "{seed}");
+        org.write(third, key, "later");
+        org.settle(&[amina]);
+        org.write(amina, key, "still here");
+        org.settle(&[zoe, third, amina]);
+        org.try_sync(thief);
+        assert!(["meanwhile", "later"].iter().all(|text| org.line(amina, key, text).is_some()), "{seed}");
+        assert!(org.line(third, key, "still here").is_some() && org.line(thief, key, "later").is_none());
+        assert_eq!(state(&org), Membership::Active);
+    }
+}
+
+#[test]
+fn the_owners_own_leave_holds_on_either_side_of_a_sign_out_and_from_a_lost_device() {
+    for (seed, is_before, is_lost) in [(44, true, false), (45, false, false), (46, true, true)] {
+        let (mut org, [mut amina, zoe, _], key) = friends(seed);
+        let leave = |org: &mut Org, device| {
+            org.world.command(device, |tx| tx.leave_group(&key)).unwrap();
+            org.try_sync(device);
+        };
+        if is_before {
+            leave(&mut org, amina);
+        }
+        if is_lost {
+            amina = org.restore(amina);
+        }
+        assert!(org.sign_out(amina, is_lost));
+        if !is_before {
+            leave(&mut org, amina);
+        }
+        org.settle(&[zoe]);
+        if is_lost {
+            // Nobody stands for that leave until the restored device is asked.
+            org.settle(&[amina]);
+            org.settle(&[zoe]);
+        }
+        assert!(
+            !org.world.look(zoe, |tx| tx.members(&key, 10)).contains(&org.world.address(amina)),
+            "{seed}"
+        );
+    }
+}

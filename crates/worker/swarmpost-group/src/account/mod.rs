@@ -2,6 +2,7 @@
 //!
 //! It is a set of [`Fact`]s. Two about one subject merge into one, whatever their order and however often each comes.
 
+mod blocks;
 mod names;
 mod record;
 mod released;
@@ -9,9 +10,10 @@ mod released;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, codec};
+use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_wire::mail::Era;
 
+pub use blocks::{Came, Decision, Decisions};
 pub use names::{Claim, Claims, NOBODY, NameHash, Use};
 pub use record::AccountRecord;
 
@@ -49,6 +51,15 @@ pub enum Fact {
         /// The era that it is for.
         era: Era,
     },
+    /// Where somebody's blocks began and ended in one mailbox.
+    Blocks {
+        /// Who.
+        person: PublicKey,
+        /// The worker's, or a group's.
+        mailbox: MailboxId,
+        /// The places.
+        decisions: Decisions,
+    },
 }
 
 /// What a [`Fact`] is about.
@@ -64,6 +75,8 @@ pub enum Subject {
     Device([u8; 16]),
     /// A hash of all that the fact says.
     Word([u8; 32]),
+    /// A person and a mailbox.
+    Blocks(PublicKey, MailboxId),
 }
 
 impl Fact {
@@ -76,6 +89,7 @@ impl Fact {
             Self::Group { entry, .. } => Subject::Group(entry.charter.conversation()),
             Self::Name(claim) => Subject::Name(claim.name, claim.owner),
             Self::Block { person, .. } => Subject::Block(*person),
+            Self::Blocks { person, mailbox, .. } => Subject::Blocks(*person, *mailbox),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }
@@ -96,6 +110,9 @@ impl Fact {
                 Self::Block { version, is_blocked, .. },
                 Self::Block { version: theirs, is_blocked: blocks, .. },
             ) if (theirs, blocks) > (version, is_blocked) => other.clone(),
+            (Self::Blocks { person, mailbox, decisions }, Self::Blocks { decisions: theirs, .. }) => {
+                Self::Blocks { person: *person, mailbox: *mailbox, decisions: decisions.merged(theirs) }
+            }
             _ => self.clone(),
         }
     }

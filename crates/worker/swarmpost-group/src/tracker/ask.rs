@@ -201,6 +201,7 @@ impl Tracker {
         let Some(group) = founding.or_else(|| self.group(cx.archive, cx.me)) else {
             return if self.is_in() && self.view.is_some() { self.doubt() } else { self.shut_out(cx, 0) };
         };
+        let group = group.doubting_leaves(cx.keys);
         if self.plan_merge(cx, &group) {
             return;
         }

@@ -9,6 +9,7 @@ use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
 use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
 use crate::bridge::may_follow;
+use crate::tree::open_leaf;
 use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
@@ -81,6 +82,9 @@ impl Tracker {
             }
             Err(Shut::Incomplete) if needed != 0 => self.trouble = Some(Trouble::Lost),
             Err(Shut::Incomplete | Shut::Unreadable) => self.trouble = Some(Trouble::Unreadable),
+            Err(Shut::NotMember) if self.may_be_false_leave(cx.me, &next) => {
+                self.trouble = Some(Trouble::FalseLeave)
+            }
             Err(Shut::NotMember) => {
                 // The swarm may have lost the record that an invitation speaks of.
                 self.offers.retain(|membership| membership.joined > id.number);
@@ -107,6 +111,15 @@ impl Tracker {
         let outcomes = carried.flatten().or_else(listed).unwrap_or_default();
         self.settle_attempt(cx, group.as_ref(), attempt.id().number, &outcomes);
         group
+    }
+
+    /// Whether a record that shuts the worker out still has their leaf, under a key that a signed-out device has.
+    fn may_be_false_leave(&self, me: &DeviceKeys, held: &Held) -> bool {
+        let Some(before) = me.before_last_move().filter(|_| self.standing() == Standing::Member) else {
+            return false;
+        };
+        self.leaves()
+            .any(|leaf| open_leaf(held.slots(), &self.entry.charter.mailbox, &before, leaf).is_some())
     }
 
     /// Every leaf that may be this worker's, the likeliest first.
@@ -148,6 +161,11 @@ impl Tracker {
             _ => (group.is_admin() && group.needs_record() || group.has_outdated_leaves(cx.keys))
                 .then_some(Chore::Renew),
         };
+        if group.is_admin() {
+            let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);
+            let leavers = new.flat_map(|note| &note.step.events).flat_map(|event| &event.people);
+            cx.effects.extend(leavers.copied().map(Effect::CheckLeaver));
+        }
         let effects_before = cx.effects.len();
 
         // Keys of lost records stay, for posts that were fetched and not yet opened.

@@ -8,6 +8,7 @@ use swarmpost_wire::record::{SUCCESSIONS, SUMS, Shelves};
 
 use super::{Archive, Context, Effect, Tracker, Trouble, Uploaded};
 use crate::bridge::may_follow;
+use crate::change::Plan;
 use crate::merge::lineage;
 use crate::{Cause, Charter, EventKind, Group, Lost, Question, Shut};
 
@@ -175,7 +176,8 @@ impl Tracker {
                 cx.hold(Question { wish, made_at: group.held.id().number, cause: Cause::Overtaken });
             }
         }
-        let (next, reader) = group.merged(cx.me, merge, trusted, self.oldest, cx.random)?;
+        let plan = Plan { keys: cx.keys, ..Plan::after(group, cx.me, self.oldest) };
+        let (next, reader) = group.merged_by(plan, merge, trusted, cx.random)?;
         self.attempt(cx.archive, group, next, &reader, Vec::new());
         Some(())
     }

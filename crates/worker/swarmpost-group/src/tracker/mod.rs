@@ -65,6 +65,9 @@ pub enum Trouble {
         "its swarm went back to a time when a former admin could change it, and somebody has. It is not read until an admin puts that right, or you accept it as it stands with `group join`"
     )]
     FormerAdmin,
+    /// The record has a leave note in the worker's name, which a signed-out device may have written.
+    #[error("a device that you signed out has tried to leave it; you read on once an admin has connected")]
+    FalseLeave,
 }
 
 /// What a member found in the last record that they opened.
@@ -277,6 +280,8 @@ pub enum Effect {
     Uninvite(Vec<Address>),
     /// Ask these admins to end a membership.
     Leave(Vec<Address>, MembershipId),
+    /// Find out, before the next record, whether somebody who has left by a note had signed devices out.
+    CheckLeaver(Address),
     /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
     Vouch(Address, Era),
     /// Show a change that is in force.
@@ -424,6 +429,11 @@ impl Tracker {
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
         self.queue.intents + u32::from(self.is_leave_waiting()) + u32::from(self.awaits_mirror())
+    }
+
+    /// Whether a change that waits shuts somebody out.
+    pub fn is_removing(&self) -> bool {
+        self.queue.is_removing
     }
 
     /// Whether a removal is in force, and not yet done, since the loss of one swarm would undo it.

@@ -14,7 +14,7 @@ impl Tx<'_> {
         Ok(self.db.account().all()?.into_iter().collect())
     }
 
-    pub(super) fn fact(&self, subject: &Subject) -> Result<Option<Fact>> {
+    pub(crate) fn fact(&self, subject: &Subject) -> Result<Option<Fact>> {
         let (topic, subject) = self.place_of(subject);
         Ok(self.db.account().get(&topic, &subject)?)
     }
@@ -67,7 +67,9 @@ impl Tx<'_> {
             Some(Fact::Block { version, .. }) => version,
             _ => 0,
         };
-        self.share([Fact::Block { person, version: self.wall().0.max(last.saturating_add(1)), is_blocked }])
+        let version = self.wall().0.max(last.saturating_add(1));
+        self.share(self.places_of_decision(person, version, is_blocked)?)?;
+        self.share([Fact::Block { person, version, is_blocked }])
     }
 
     fn place_of(&self, subject: &Subject) -> ([u8; 32], [u8; 16]) {

@@ -130,8 +130,7 @@ pub(crate) fn admit(
     if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
         return Ok(None);
     }
-    let blocked = tx.is_blocked(&opened.from.0)?;
-    let shown = matches!(opened.content, Content::Chat { .. }) && !blocked;
+    let shown = matches!(opened.content, Content::Chat { .. });
     if shown {
         tx.groups().note_author(&group, &opened.from)?;
     }
@@ -144,11 +143,10 @@ fn admit_personal(tx: &Tx, id: MessageId, opened: &Opened) -> Result<Option<Publ
         (Content::Group(event), _) => {
             tx.groups().hear_letter(&tx.identity().mailbox(), id, opened, event).map(|()| None)
         }
-        (Content::Chat { .. }, Some(about)) if !about.blocked => Ok(Some(conversation)),
+        (Content::Chat { .. }, Some(_)) => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {
             tx.put_about(&conversation, &contacts::About::default())?;
             Ok(Some(conversation))
         }
-        _ => Ok(None),
     }
 }

@@ -93,6 +93,12 @@ impl Groups<'_> {
         Ok(())
     }
 
+    /// Whether a group's mailbox may hold posts by `person`.
+    pub(crate) fn may_have_posted(self, key: &PublicKey, person: &Address) -> Result<bool> {
+        let Some(kept) = self.get(key)?.filter(|kept| kept.tracker.is_in()) else { return Ok(false) };
+        Ok(self.authors(&kept.tracker)?.is_none_or(|all| all.names(person) || all.has_now(person)))
+    }
+
     pub(crate) fn posts_before_joining(self, key: &PublicKey) -> Result<u64> {
         let Some(kept) = self.get(key)? else { return Ok(0) };
         Ok(kept.tracker.posts_before_joining(&self.archive(key)?))

@@ -7,8 +7,9 @@ use swarmpost_envelope::Address;
 use swarmpost_group::{Entry, MembershipId, Wish};
 use swarmpost_store::Setting;
 
-use super::{Groups, Kept};
+use super::{Groups, Kept, setting};
 use crate::Result;
+use crate::social::is_request;
 
 /// The setting that holds leaves which came before this device could open their group's record, oldest first.
 const EARLY: Setting<Vec<Leave>> = Setting::new("early leaves");
@@ -17,10 +18,47 @@ const EARLY_MAX: usize = 1024;
 /// Leaves that wait in one group until its record shows whether they are members'. Any more count as early.
 const UNPROVEN_MAX: usize = 64;
 
+/// For each group: the leavers whose locks its next record waits for, and how often the record has been fetched meanwhile.
+const CHECKED: Setting<(BTreeSet<Address>, u8)> = Setting::new("leavers checked in");
+/// After so many, a leaver's swarm is taken to be down. Answers are counted and not time, which also passes offline.
+const POLLS_MAX: u8 = 6;
+const POLLS_BEFORE_REMOVAL: u8 = 2;
+
 /// A group, its leaver, and the record that gave them their membership.
 type Leave = (PublicKey, Address, u32);
 
 impl Groups<'_> {
+    /// Has a leaver's lock read, since their word of a sign-out may be late, or never have left their device.
+    pub(super) fn check_leaver(self, key: &PublicKey, person: Address) -> Result<()> {
+        let mut people = self.0.setting(setting(CHECKED, key))?.unwrap_or_default().0;
+        people.insert(person);
+        self.0.set_setting(setting(CHECKED, key), &(people, 0))?;
+        if self.0.locks().is_open(&person)? { Ok(()) } else { self.0.locks().look(person) }
+    }
+
+    /// The same for a notice, if it would put somebody out.
+    pub(super) fn check_leave_notice(self, key: &PublicKey, from: Address) -> Result<()> {
+        let matters = from != self.0.identity().address()
+            && self.administers(key)?
+            && !is_request(self.0, key)?
+            && self.0.members_to_be(key)?.contains(&from);
+        if matters { self.check_leaver(key, from) } else { Ok(()) }
+    }
+
+    /// Whether the next record waits for a leaver's lock, after so many `more` fetches of this one.
+    pub(super) fn awaits_leavers(self, kept: &Kept, more: u8) -> Result<bool> {
+        let (tx, key) = (self.0, kept.key());
+        let Some((people, polls)) = tx.setting(setting(CHECKED, &key))? else { return Ok(false) };
+        let is_open =
+            people.iter().try_fold(false, |any, one| tx.locks().is_open(one).map(|it| it || any))?;
+        if !is_open
+            || polls + more >= if kept.tracker.is_removing() { POLLS_BEFORE_REMOVAL } else { POLLS_MAX }
+        {
+            return Ok(tx.db.remove_setting(setting(CHECKED, &key)).map(|()| false)?);
+        }
+        tx.set_setting(setting(CHECKED, &key), &(people, polls + more)).map(|()| kept.tracker.is_changing())
+    }
+
     pub(super) fn hear_leave(self, from: Address, key: &PublicKey, membership: MembershipId) -> Result<()> {
         let (kept, is_own) = (self.get(key)?, from == self.0.identity().address());
         match kept {
@@ -63,7 +101,8 @@ impl Groups<'_> {
             Wish::Release(person, joined) => Some((person, joined)),
             _ => None,
         }));
-        let group = kept.tracker.group(&archive, &self.0.keys()?);
+        let keys = self.0.locks().latest_keys()?;
+        let group = kept.tracker.group(&archive, &self.0.keys()?).map(|group| group.doubting_leaves(&keys));
         let (memberships, known_through): (BTreeSet<_>, _) = match group
             .and_then(|group| Some((group.roster()?, group.held.id())))
         {

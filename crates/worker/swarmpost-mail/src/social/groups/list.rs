@@ -273,7 +273,18 @@ impl Groups<'_> {
     pub(super) fn merge_list(self, list: &AccountRecord, held: &Held) -> Result<AccountState> {
         let mut state = list.state(held);
         state.merge(list.released_facts(held, |name| self.0.name_hash(name)));
-        self.0.merge_facts(state.facts().cloned())
+        let (mut facts, is_exposed) =
+            (Vec::from_iter(state.facts().cloned()), self.0.locks().is_list_moving()?);
+        // A thief can still write under the old key, and this device would make their leave in the owner's name.
+        for fact in facts.iter_mut().filter(|_| is_exposed) {
+            if let Fact::Group { entry, .. } = fact
+                && let Some(kept) =
+                    self.get(&entry.charter.conversation())?.filter(|kept| kept.tracker.is_in())
+            {
+                entry.left = kept.tracker.entry.left;
+            }
+        }
+        self.0.merge_facts(facts)
     }
 
     pub(super) fn take_entry(self, entry: &Entry) -> Result<()> {

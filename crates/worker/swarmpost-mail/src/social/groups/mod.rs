@@ -171,7 +171,13 @@ impl Groups<'_> {
         if super::is_request(tx, &key)? {
             kept.tracker.put_off_chores(&archive);
             effects.retain(|effect| {
-                !matches!(effect, Effect::InviteAgain(..) | Effect::AwaitAnswer(..) | Effect::Vouch(..))
+                !matches!(
+                    effect,
+                    Effect::InviteAgain(..)
+                        | Effect::AwaitAnswer(..)
+                        | Effect::Vouch(..)
+                        | Effect::CheckLeaver(_)
+                )
             });
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
             let is_told = effects.iter().any(|effect| matches!(effect, Effect::Leave(..)));
@@ -194,6 +200,7 @@ impl Groups<'_> {
                         self.notify(&key, person, Notice::Leave { group: key, membership })
                     })?;
                 }
+                Effect::CheckLeaver(person) => self.check_leaver(&key, person)?,
                 Effect::Uninvite(people) => {
                     self.withdraw_invitations(&key, &people)?;
                     self.tell_released_of_removal(&key, &people)?;

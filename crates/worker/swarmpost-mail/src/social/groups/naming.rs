@@ -31,6 +31,7 @@ impl Groups<'_> {
         for fact in news.facts() {
             match fact {
                 Fact::Block { .. } => self.follow_block(fact)?,
+                Fact::Blocks { person, mailbox, .. } => self.0.recall_spared_mail(person, mailbox)?,
                 Fact::Word { group, .. } => self.share_words(group)?,
                 Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
                 _ => {}

@@ -263,8 +263,12 @@ impl Groups<'_> {
         notice: &[u8],
     ) -> Result<()> {
         let (from, endorser) = (letter.from, letter.endorser);
+        let decoded = codec::decode_versioned(VERSION, notice);
+        if let Ok(Notice::Leave { group, .. }) = &decoded {
+            self.check_leave_notice(group, from)?;
+        }
         let is_endorsed = self.0.staff().is_endorsed(&from, endorser)?;
-        match codec::decode_versioned(VERSION, notice) {
+        match decoded {
             _ if *mailbox != self.0.identity().mailbox() => {
                 return if is_endorsed { self.hear(mailbox, from, notice) } else { Ok(()) };
             }
@@ -346,6 +350,10 @@ impl Groups<'_> {
             && (tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from));
         if is_known && kept.answers.len() < ANSWERS_MAX {
             kept.answers.extend(answer.filter(|answer| !kept.answers.contains(answer)));
+        }
+        if is_known && kept.tracker.entry.left.contains(&membership) && tx.keys()?.moved().is_some() {
+            // They may have taken the worker's leave for a thief's. The record shows that, and it is then made again.
+            kept.tracker.doubt_going(false);
         }
         if is_known && is_new && tx.keys()?.moved().is_some() && from != tx.identity().address() {
             // They may have sealed the leaf to a key that signed-out devices have.

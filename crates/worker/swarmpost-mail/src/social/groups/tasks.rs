@@ -175,10 +175,12 @@ impl Groups<'_> {
         match (task.name, self.join_pages(task, pages)?) {
             (TaskName::Group(key), Some((known, pages))) => {
                 self.take_pages(&key, known, Some(task.doubts), pages)?;
-                let is_polling = |Kept { tracker, .. }| {
+                let is_polling = |tracker: &Tracker| {
                     tracker.awaits_mirror() && !tracker.is_busy() || tracker.gives_admins_time(self.0.wall())
                 };
-                if self.get(&key)?.is_some_and(is_polling) {
+                if let Some(kept) = self.get(&key)?
+                    && (self.awaits_leavers(&kept, 1)? || is_polling(&kept.tracker))
+                {
                     return Ok(Answered::Again);
                 }
             }
@@ -332,9 +334,11 @@ impl Groups<'_> {
         let posts_wait = is_announced
             && (kept.tracker.awaits_admins() || self.is_suspected(&kept)?)
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
+        let awaits_leavers = self.awaits_leavers(&kept, 0)?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
             if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
                 || tracker.waits_for_admin() && !tracker.is_due(cx.now)
+                || awaits_leavers && !tracker.is_in_doubt()
             {
                 tracker.doubt();
             }
