@@ -152,8 +152,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Open
 
-- [K50: a signed-out thief can take the owner out of a group](bug-K50-signed-out-thief-leaves-a-group.md)
-- [K52: a second device misjudges mail after a block is made and lifted twice](bug-K52-blocks-changed-twice.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
 - [A wholly restored network answers a replaced operator's key](bug-K38-replaced-key-after-a-whole-restore.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
@@ -190,6 +188,8 @@ Each entry argues why the rest is a limit.
 
 ### Fixed
 
+- [K50: a signed-out thief can take the owner out of a group](bug-K50-signed-out-thief-leaves-a-group.md)
+- [K52: a second device misjudges mail after a block is made and lifted twice](bug-K52-blocks-changed-twice.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](bug-N1240-file-passes-backlog.md)
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
