@@ -85,6 +85,8 @@ async fn a_member_that_was_off_during_an_accepted_loss_is_refilled_and_its_old_l
         save(&alice, &letter(&bob, number)).await;
     }
     assert_eq!(reader.fetch().await.len(), 6);
+    // She would send the lost mail again, at a time of her own.
+    drop(alice);
     each(&mut fleet, &[c, d, off], LocalNode::kill);
     let empty = |fleet: &mut Fleet, node| {
         fs::remove_dir_all(fleet.network.node(node).config().data_folder()).unwrap()

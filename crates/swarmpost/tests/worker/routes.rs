@@ -199,9 +199,9 @@ fn an_idle_follower_rests_and_still_sends_what_another_process_queues() {
 
 /// Answers whatever comes first with `answer`, and passes on what that was.
 fn answerer(answer: &'static [u8]) -> (SocketAddr, std::sync::mpsc::Receiver<Vec<u8>>) {
-    let (listener, (heard, hearing)) =
-        (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), std::sync::mpsc::channel());
-    let address = listener.local_addr().unwrap();
+    // A port that the system picks for TCP may be taken for UDP.
+    let address = swarmpost_local::draw_address();
+    let (listener, (heard, hearing)) = (TcpListener::bind(address).unwrap(), std::sync::mpsc::channel());
     thread::spawn(move || {
         for mut worker in listener.incoming().flatten() {
             let heard = heard.clone();

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { browser, file, newWorker, start, world } from "./setting.js";
-import { UI_ONLY, hands } from "./world.js";
+import { UI_ONLY, hands, measure } from "./world.js";
 
 const DAY = 24 * 3600 * 1000;
 
@@ -171,9 +171,9 @@ test("on a phone Delete shows, and names break between words", async (context) =
   const { button, open, screenshot } = hands(page);
   await page.goto(await world.serve(me.home));
   await open("Depot");
-  assert.equal(await button("Delete").evaluate((button) => getComputedStyle(button).opacity), "1");
+  assert.equal(await measure(button("Delete"), (button) => getComputedStyle(button).opacity), "1");
   await button("Details").tap();
-  const lines = await page.locator("#details-body bdi", { hasText: "Abdirahman" }).evaluate((name) => {
+  const lines = await measure(page.locator("#details-body bdi", { hasText: "Abdirahman" }), (name) => {
     const word = new Range();
     word.setStart(/** @type {Node} */ (name.firstChild), 0);
     word.setEnd(/** @type {Node} */ (name.firstChild), "Abdirahman".length);

@@ -8,7 +8,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { refuseNext, stored } from "./posting.js";
 import { file, largePhoto, newWorker, start, world } from "./setting.js";
-import { UI_ONLY, askCore, keyBytes } from "./world.js";
+import { UI_ONLY, askCore, keyBytes, measure } from "./world.js";
 
 test("no name hides a tag", async (context) => {
   const { me, amina, page, screenshot } = await start(context);
@@ -16,11 +16,12 @@ test("no name hides a tag", async (context) => {
   stranger.run("group", "create", `Amina${" .".repeat(21)}`, me.address, "--wait");
   amina.run("group", "create", "W".repeat(48), me.address, "--wait");
   amina.run("send", "W".repeat(48), "Flood", "--urgent", "--wait");
+  for (const name of ["request", "urgent"]) await page.locator("nav .tag", { hasText: name }).waitFor();
   for (const width of [1100, 360]) {
     await page.setViewportSize({ width, height: 700 });
     for (const name of ["group", "request", "urgent"]) {
       const tag = page.locator("nav .tag", { hasText: name }).first();
-      const isWhole = await tag.evaluate((tag) => {
+      const isWhole = await measure(tag, (tag) => {
         const { right, top, height } = tag.getBoundingClientRect();
         return document.elementFromPoint(right - 4, top + height / 2) === tag;
       });

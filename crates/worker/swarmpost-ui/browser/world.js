@@ -250,6 +250,23 @@ export function hands(page) {
   };
 }
 
+/**
+ * Like `locator.evaluate`, whose element a redraw may take off the page before it is looked at. It then has no size or style.
+ * @template Result
+ * @param {import("playwright-core").Locator} locator
+ * @param {(element: Element) => Result} look
+ * @returns {Promise<Result>}
+ */
+export async function measure(locator, look) {
+  const [page, source] = [locator.page(), `({ look: ${look} })`];
+  /** @type {import("playwright-core").JSHandle<{look: (element: Element) => Result}>} */
+  const given = await page.evaluateHandle(source);
+  for (;;) {
+    const seen = await locator.evaluate((element, { look }) => (element.isConnected ? [look(element)] : []), given);
+    if (seen.length) return seen[0];
+  }
+}
+
 export const BROWSER_FLAGS = ["--disable-gpu"];
 
 /** @param {string} name */
