@@ -68,6 +68,9 @@ fn latest_state(line: &Line) -> String {
     match line.latest_state() {
         LineState::Received => "received",
         LineState::Queued => "queued",
+        LineState::Unknown if let Some(reason) = &line.reason => {
+            return format!("unknown: one try got no answer, and now {reason}");
+        }
         LineState::Unknown => "unknown: no answer yet",
         LineState::Refused => return format!("refused: {}", line.reason.as_deref().unwrap_or_default()),
         LineState::Saved => "saved",

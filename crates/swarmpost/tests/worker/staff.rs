@@ -80,6 +80,17 @@ fn groups(worker: &Worker) -> Vec<String> {
     column(&Vec::from_iter(all.into_iter().filter(|one| one["group"]["state"] == "active")), "name")
 }
 
+/// The one message in the outbox.
+#[track_caller]
+fn kept_as_revoked(worker: &Worker, text: &str) -> Value {
+    let [line] = worker.json(&["outbox"]).try_into().unwrap();
+    assert!(
+        line["text"] == text && line["reason"].as_str().is_some_and(|it| it.contains("revoked")),
+        "{line}"
+    );
+    line
+}
+
 #[test]
 fn a_sync_on_each_side_gives_names_teams_and_the_all_staff_list() {
     let (office, [amina, zoe, john]) = Office::running();
@@ -211,8 +222,15 @@ fn a_revoked_person_loses_their_mail_groups_and_name_and_senders_keep_theirs() {
 
     // Neither Amina's device nor Zoé's has heard.
     assert_eq!(amina.run(&["send", "John Smith (E3)", "evacuate", "--urgent", "--wait"]).code, 0);
-    zoe.fails(&["send", "Amina Yusuf", "after", "--wait", "--timeout", "2"], 3, "revoked");
-    assert_eq!(column(&zoe.json(&["outbox"]), "text"), ["after"]);
+    let sent = zoe.run(&["--json", "send", "Amina Yusuf", "after", "--wait", "--timeout", "2"]);
+    // One late hop leaves a text unknown, since a relay could still deliver it.
+    let code_for = |line: &Value| if line["state"] == "refused" { 3 } else { 4 };
+    assert_eq!(
+        (sent.code, sent.code == 3),
+        (code_for(&sent.lines()[0]), sent.stderr.contains("revoked")),
+        "{sent:?}"
+    );
+    assert_eq!(zoe.run(&["sync"]).code, code_for(&kept_as_revoked(&zoe, "after")));
     let line = john.json(&["fetch"]).remove(0);
     let shown = ["from_name", "urgent", "request", "doubt", "doubted_name"].map(|field| line[field].clone());
     assert_eq!(json!(shown), json!([null, false, true, "revoked", "Amina Yusuf"]));
@@ -295,11 +313,14 @@ fn a_successor_takes_over_the_name_and_teams_and_nothing_else() {
     zoe.ok(&["group", "create", "friends", "Amina Yusuf", "--wait"]);
     fs::copy(office.world.path("invites/E1"), office.world.path("invites/old")).unwrap();
     office.registrar.ok(&["staff", "replace", "E1", "--invites", &office.world.path("invites"), "--wait"]);
-    zoe.fails(&["send", "Amina Yusuf", "for the old key", "--wait", "--timeout", "2"], 3, "revoked");
+    // With a file the head never leaves, so the refusal is certain however late a hop is.
+    let (file, _) = office.world.file("report", 70_000);
+    zoe.ok(&["send", "Amina Yusuf", "for the old key", "--file", &file, "--timeout", "2"]);
     let [stale, successor] = [("old", "stale"), ("E1", "successor")].map(|(id, home)| office.join(id, home));
     office.registrar.ok(&["sync"]);
     stale.fails(&["sync"], 3, "revoked or replaced");
-    assert_eq!(zoe.run(&["sync"]).code, 3);
+    zoe.fails(&["sync"], 3, "1 message not saved");
+    assert_eq!(kept_as_revoked(&zoe, "for the old key")["state"], "refused");
     zoe.send("Amina Yusuf", "for the new key");
     assert_eq!(texts(&successor.json(&["fetch"])), ["for the new key"]);
     assert_eq!(groups(&successor), ["Logistics", "Water", "all-staff"]);

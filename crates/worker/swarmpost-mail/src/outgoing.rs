@@ -361,6 +361,13 @@ impl Outgoing<'_> {
         self.refuse(mailbox, from, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
     }
 
+    /// The last refusal that a message has met, though an unanswered attempt may keep it unknown.
+    pub(crate) fn last_refusal(&self, row: Row) -> Result<Option<Refusal>> {
+        let last = self.0.db.outbox().get(row)?.and_then(|queued| codec::decode(&queued.refusal?).ok());
+        // That one only marks a post that was held.
+        Ok(last.filter(|refusal| *refusal != Refusal::NotOwner))
+    }
+
     fn refuse(
         &self,
         mailbox: &MailboxId,

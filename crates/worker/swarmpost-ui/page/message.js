@@ -36,6 +36,7 @@ export function drawMessage(entry, where) {
   };
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
+  if (state === "unknown" && reason) label += `: ${reason}`;
   if (state === "failed" && reason) label = `Not sent: ${reason}`;
   if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
   const remove = attempt(async () => {

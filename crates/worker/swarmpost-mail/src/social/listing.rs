@@ -324,6 +324,7 @@ impl Tx<'_> {
                     Some(AWAITS_ALLOWANCE.to_owned())
                 }
                 State::Unknown if sending_again => Some(LOST.to_owned()),
+                State::Unknown => self.outgoing().last_refusal(entry.row)?.map(|it| it.to_string()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 // No swarm said that: it is how a held post is kept.

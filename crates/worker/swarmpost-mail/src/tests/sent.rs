@@ -145,3 +145,14 @@ fn an_urgent_file_that_is_refused_lets_the_file_that_it_overtook_go_in_every_rou
     device.save_all();
     assert_eq!(rows.map(|row| device.state(row)), [State::Saved, State::Refused(Refusal::MailboxFull)]);
 }
+
+#[test]
+fn a_message_that_one_unanswered_attempt_keeps_unknown_still_says_what_holds_it_up() {
+    let device = Device::new();
+    let row = device.queue(Message::text("hello"));
+    device.with(|tx| tx.outgoing().doubt(row));
+    let reason = || device.with(|tx| tx.line(tx.entry(row)?)).reason;
+    assert_eq!(reason(), None);
+    device.attempt(Verdict::NotStored);
+    assert_eq!((device.state(row), reason()), (State::Unknown, Some(Refusal::NoQuorum.to_string())));
+}
