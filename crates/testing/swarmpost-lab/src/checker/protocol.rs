@@ -35,7 +35,11 @@ pub enum Stage {
     Founded,
     /// Backlogs and lists of groups are stored.
     Stored,
-    /// Every client is open, and storage nodes on cheap disks have been restarted.
+    /// Storage nodes on cheap disks have been restarted.
+    Restarted,
+    /// The map has all that those restarts changed.
+    Settled,
+    /// Every client is open.
     Loaded,
     /// The measured time is over, faults are undone and catch-ups have ended.
     CaughtUp,

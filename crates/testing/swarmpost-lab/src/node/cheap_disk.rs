@@ -47,7 +47,7 @@ fn charge(file: c_int, bytes: impl FnOnce() -> usize) {
         return;
     };
     let is_on_disk = |path: PathBuf| disk.folders.iter().any(|folder| path.starts_with(folder));
-    if !fs::read_link(format!("/proc/self/fd/{file}")).is_ok_and(is_on_disk) {
+    if !is_file_or_folder(file) || !fs::read_link(format!("/proc/self/fd/{file}")).is_ok_and(is_on_disk) {
         return;
     }
     let done_at = {
@@ -56,6 +56,17 @@ fn charge(file: c_int, bytes: impl FnOnce() -> usize) {
         *free_at
     };
     thread::sleep(done_at.saturating_duration_since(Instant::now()));
+}
+
+/// Most calls are on sockets, and looking up a name would add much to their cost.
+fn is_file_or_folder(file: c_int) -> bool {
+    // SAFETY: zeros are a valid `stat`, and the call writes only to that.
+    let status = unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        libc::fstat(file, &mut status);
+        status
+    };
+    matches!(status.st_mode & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
 }
 
 fn cost(limits: DiskSpec, bytes: usize) -> Duration {

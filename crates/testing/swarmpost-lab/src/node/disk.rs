@@ -39,6 +39,10 @@ impl Disk for Faulty<dyn Disk> {
         Ok(self.wrap(self.inner.create(path)?))
     }
 
+    fn size(&self, path: &str) -> io::Result<u64> {
+        self.inner.size(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.inner.list(folder)
     }

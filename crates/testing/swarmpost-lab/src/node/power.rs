@@ -105,6 +105,10 @@ impl Disk for TrackedDisk {
         Ok(file)
     }
 
+    fn size(&self, path: &str) -> io::Result<u64> {
+        self.inner.size(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.inner.list(folder)
     }

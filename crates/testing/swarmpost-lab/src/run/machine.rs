@@ -115,11 +115,17 @@ impl Machine {
         }
         feed.pass(Stage::Founded).await?;
         feed.pass(Stage::Stored).await?;
-        if context.plan.scenario.fleet.disk.is_some() && !resumed {
+        let is_cooled = context.plan.scenario.fleet.disk.is_some();
+        if is_cooled && !resumed {
             self.say("restarting the storage nodes, so that their mail is cold");
             let stores = self.nodes.values().filter(|node| context.stores(node.index));
             try_join_all(stores.map(|node| node.restart())).await?;
         }
+        feed.pass(Stage::Restarted).await?;
+        if is_cooled && context.is_checker() && !self.operator.wait_until_settled().await {
+            feed.note("the map was still changing when the workers were given it".into());
+        }
+        feed.pass(Stage::Settled).await?;
         let measure_from = context.measure_from(feed.pass(Stage::Loaded).await?);
         let measure_to = measure_from + context.plan.duration;
         let (from, to) = (context.brief.start + measure_from, context.brief.start + measure_to);

@@ -20,6 +20,9 @@ const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKS_PER_NODE: u32 = 8;
 /// How long stragglers are waited for once the network serves.
 const READY_GRACE: Duration = Duration::from_secs(45);
+/// Longer than the gap between two versions of the largest fleet's map.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+const SETTLING_LOOKS_MAX: u32 = 10;
 
 pub struct Operator {
     key: SigningKey,
@@ -101,6 +104,18 @@ impl Operator {
             }
             sleep(RETRY_WAIT).await;
         }
+    }
+
+    /// Returns whether the workers' map has stopped changing. A swarm that restarts all at once begins an epoch in each shard.
+    pub async fn wait_until_settled(&self) -> bool {
+        for _ in 0..SETTLING_LOOKS_MAX {
+            let before = self.network().map.version;
+            sleep(SETTLED_AFTER).await;
+            if self.network().map.version == before {
+                return true;
+            }
+        }
+        false
     }
 
     async fn ask(&self, request: &Request) -> Result<Response, AdminError> {

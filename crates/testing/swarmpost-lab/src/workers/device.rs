@@ -58,7 +58,7 @@ impl Setup {
             store_mode: StoreMode::Scratch,
             dialer: self.dialer.clone(),
             observer: Some(Arc::new(move |event| witness.observe(event))),
-            map: Some(site.map.clone()),
+            map: Some(site.map.borrow().clone()),
             map_memo: site.map_memo.clone(),
             wall_clock: Arc::new(move || WallTime(((wall_at_zero + clock.now()) * 1000.0) as u64)),
         };

@@ -63,7 +63,7 @@ struct Site {
     feed: Feed,
     invite: Invite,
     /// The map that every client has cached at the start.
-    map: WorkerMap,
+    map: RefCell<WorkerMap>,
     map_memo: swarmpost_client::MapMemo,
     /// How late each step of the schedule was taken.
     lateness: RefCell<Vec<f64>>,
@@ -107,7 +107,7 @@ pub async fn main() -> Result<()> {
         correspondence,
         feed,
         invite,
-        map,
+        map: map.into(),
         map_memo: Default::default(),
         lateness: RefCell::default(),
     });
@@ -123,6 +123,9 @@ pub async fn main() -> Result<()> {
     for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
         sends.entry(writer).or_default().push(post);
     }
+    // What the lab's own restarts did to the map is no part of any scenario.
+    feed.pass(Stage::Settled).await?;
+    site.map.replace(first_map(&site.invite).await?);
     let mut open =
         |&worker: &usize| Worker::open(site.clone(), worker, sends.remove(&worker).unwrap_or_default());
     let mut workers = Vec::new();
