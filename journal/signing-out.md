@@ -46,8 +46,7 @@ A doubted notice is kept until it is claimed. A doubted invitation shows at once
 Notices also wait while their sender's lock is being read. That was first blamed for a thief's leave that took effect, but a trace showed the notice unheard:
 until an admin connects, a thief could still take the owner out of a group, by a leave note in its record ([K50](bug-K50-signed-out-thief-leaves-a-group.md)).
 
-**Left.** These are shown, but still without their name to a later reader: earlier posts, the lost device's own mail, a revoked person's, and a line that `fetch` prints before it reaches the claim.
-Whether a message came before the move still goes by the reader's time of receipt.
+That left posts, the lost device's own mail and a revoked person's without their names. So the second option was [built after all](bug-K51-earlier-mail-loses-its-name.md).
 
 ## Wrong guesses
 

@@ -62,3 +62,10 @@ pub fn decode_versioned<'a, T: Deserialize<'a>>(supported: u8, bytes: &'a [u8]) 
         None => Err(DecodeError::Malformed),
     }
 }
+
+/// For `deserialize_with`, on a field that was added at the very end of a stored value. Earlier values get its default.
+pub fn or_default<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}

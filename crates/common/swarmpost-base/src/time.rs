@@ -12,7 +12,7 @@ pub struct Now {
     pub moment: Moment,
     /// For the age of mail. It stands still in a suspension or a pause, and no time service or wall clock can hurry it.
     pub running: Moment,
-    /// For display only. It may be wrong, and may jump.
+    /// For display, and for dating mail. It may be wrong, and may jump.
     pub wall: WallTime,
 }
 

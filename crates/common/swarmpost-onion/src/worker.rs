@@ -6,6 +6,7 @@ use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{Extras, NodeId, SigningKey, codec};
 use swarmpost_map::{Map, OnionKey};
+use swarmpost_wire::dates::SAVED_AT;
 use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
 use zeroize::Zeroizing;
@@ -250,7 +251,11 @@ impl ReplyReader {
         let mut replies = Vec::new();
         while let Ok((len, rest)) = codec::decode_prefix::<usize>(&self.pending) {
             let Some(encoded) = rest.get(..len) else { break };
-            let (reply, extras) = Extras::decode_after(encoded).map_err(|_| ReadError::Damaged)?;
+            let (mut reply, extras) =
+                Extras::decode_after::<Reply>(encoded).map_err(|_| ReadError::Damaged)?;
+            if let Some(steps) = extras.get(SAVED_AT) {
+                reply.date(&steps);
+            }
             replies.push(reply);
             if !extras.is_empty() {
                 self.extras = extras;

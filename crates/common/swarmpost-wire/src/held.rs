@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, codec};
 
+use crate::dates::{Dates, Offered};
 use crate::keeping::Keeping;
 use crate::lock::{LOCK_EXTRA, Lock};
 use crate::mail::Era;
@@ -273,7 +274,12 @@ impl Held {
     }
 
     /// The put that merges `offer` into the mailbox's lock, unless that changes nothing.
-    pub fn put_for(&self, mailbox: &MailboxId, offer: &Lock) -> Result<Option<Put>, RecordError> {
+    pub fn put_for(
+        &self,
+        mailbox: &MailboxId,
+        offer: &Lock,
+        offered: Offered,
+    ) -> Result<Option<Put>, RecordError> {
         let next = match self.lock() {
             Some(lock) => Some(lock.merged(offer)).filter(|next| *next != lock),
             // No lock replaces a group's record, whose founder may no longer be an admin.
@@ -282,10 +288,13 @@ impl Held {
         };
         let Some(next) = next else { return Ok(None) };
         let number = self.id.number.checked_add(1).ok_or(RecordError::Full)?;
-        match offer.is_authentic(mailbox) {
-            true => Ok(Put::pieces(&next.record(mailbox, number), Vec::new(), Vec::new()).pop()),
-            false => Err(RecordError::Forged),
+        if !offer.is_authentic(mailbox) {
+            return Err(RecordError::Forged);
         }
+        let undated = || Some(Dates::default().with(&self.lock()?, Offered { by: None, ..offered }));
+        let dates = self.record.as_ref().and_then(Dates::of).or_else(undated).unwrap_or_default();
+        let record = next.record(mailbox, number, &dates.with(&next, offered));
+        Ok(Put::pieces(&record, Vec::new(), Vec::new()).pop())
     }
 
     /// Whether it has all that `other` has, and so may take its place.

@@ -2,12 +2,13 @@
 //!
 //! - [`mail`]: worker and swarm member, inside the onion, and [`custody`]: its extras.
 //! - [`record`]: a mailbox's signed record, [`held`]: how it changes, and [`keeping`]: what its swarm says of it.
-//! - [`lock`]: the record of a person's own mailbox.
+//! - [`lock`]: the record of a person's own mailbox, and [`dates`]: what came before it shut somebody out.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
 pub mod custody;
+pub mod dates;
 mod health;
 pub mod held;
 pub mod keeping;

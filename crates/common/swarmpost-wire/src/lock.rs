@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Signature, SigningKey, WallTime, codec};
 
+use crate::dates::Dates;
 use crate::held::Slots;
 use crate::record::{Record, SUMS, SignedRecord};
 
@@ -57,7 +58,7 @@ pub struct Organisation {
 pub struct Move {
     /// The new key.
     pub key: PublicKey,
-    /// By its maker's clock, and only for display.
+    /// By its maker's clock.
     pub at: WallTime,
     /// The key's seed and some before it, sealed to the rescue key.
     pub for_phrase: Bytes,
@@ -70,6 +71,16 @@ pub struct Ruling {
     pub serial: u64,
     /// If so, it takes no mail, and only the phrase reads what it has.
     pub is_revoked: bool,
+}
+
+impl Ruling {
+    /// Added to the serial of a ruling that is never to be undone.
+    pub const FOR_GOOD: u64 = 1 << 63;
+
+    /// By the registrar's clock. Earlier programs left that out of one that is for good.
+    pub fn made_at(self) -> WallTime {
+        WallTime((self.serial % Self::FOR_GOOD).checked_mul(1000).unwrap_or(0))
+    }
 }
 
 /// Orders the keys that one mailbox has had. The default is that of its own key.
@@ -193,14 +204,14 @@ impl Lock {
     }
 
     /// It, as record `number`. No admin signs that, since its parts are signed.
-    pub(crate) fn record(&self, mailbox: &MailboxId, number: u32) -> SignedRecord {
+    pub(crate) fn record(&self, mailbox: &MailboxId, number: u32, dates: &Dates) -> SignedRecord {
         SignedRecord::unsigned(Record {
             number,
             reader: self.reader(mailbox),
             poster: self.ruling().is_revoked.then_some(NOBODY),
             sums: Slots::default().hash(SUMS),
             body: codec::encode_versioned(VERSION, self).into(),
-            extras: vec![(LOCK_EXTRA, Bytes::new())],
+            extras: vec![(LOCK_EXTRA, codec::encode(dates).into())],
         })
     }
 }
@@ -219,6 +230,7 @@ impl<T: Serialize> Signed<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::dates::Offered;
     use crate::held::{Held, RecordError};
     use crate::record::SLOT_BYTES_MAX;
 
@@ -256,10 +268,11 @@ mod tests {
     }
 
     fn reader_after(offers: &[&Lock]) -> PublicKey {
-        let offer = |held: Held, offer: &&Lock| match held.put_for(&mailbox(), offer).unwrap() {
-            Some(put) => held.followed_by(put.record, []),
-            None => held,
-        };
+        let offer =
+            |held: Held, offer: &&Lock| match held.put_for(&mailbox(), offer, Offered::default()).unwrap() {
+                Some(put) => held.followed_by(put.record, []),
+                None => held,
+            };
         offers.iter().fold(Held::default(), offer).reader(&mailbox())
     }
 
@@ -303,7 +316,10 @@ mod tests {
             ruled(enrolled(), RESCUE, 1, false),
             ruled(unemployed, REGISTRAR, 1, true),
         ] {
-            assert_eq!(Held::default().put_for(&mailbox(), &forged), Err(RecordError::Forged));
+            assert_eq!(
+                Held::default().put_for(&mailbox(), &forged, Offered::default()),
+                Err(RecordError::Forged)
+            );
         }
     }
 
@@ -312,7 +328,7 @@ mod tests {
         let full =
             (0..MOVES_MAX as u8).fold(enrolled(), |lock, step| moved(lock, OWNER + step, OWNER + step + 1));
         let full = ruled(full, REGISTRAR, u64::MAX, true);
-        assert!(full.is_authentic(&mailbox()) && codec::encoded_len(&full) < SLOT_BYTES_MAX - 100);
+        assert!(full.is_authentic(&mailbox()) && codec::encoded_len(&full) < SLOT_BYTES_MAX - 1000);
         assert_eq!(full.moved(&mailbox(), &key(OWNER + MOVES_MAX as u8), to(99)), None);
     }
 }

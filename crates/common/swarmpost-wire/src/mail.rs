@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::padding::stored_len;
-use swarmpost_base::{Extra, MailboxId, MessageId, NodeId, codec};
+use swarmpost_base::{Extra, MailboxId, MessageId, NodeId, WallTime, codec};
 
 use crate::held::RecordError;
 use crate::keeping::Receipt;
@@ -236,7 +236,7 @@ impl PartRange {
     }
 }
 
-/// Random bytes that a leader drew for one item. Equal tags mean the same item, and the same items before it.
+/// Bytes that a leader drew for one item: see [`Tag::dated`]. Equal tags mean the same item, and the same items before it.
 ///
 /// Items that were stored before there were tags have the default, all zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -362,7 +362,7 @@ impl Unmarked {
     pub fn of(page: &Page) -> Self {
         let start = |id: MessageId| *id.0.first_chunk().expect("an ID has 16 bytes");
         let items = page.items.iter().map(|item| (start(item.id), item.kind, item.body.clone())).collect();
-        Self { page: Page { items: Vec::new(), ..*page }, items }
+        Self { page: Page { items: Vec::new(), saved_at: Vec::new(), ..*page }, items }
     }
 
     /// Puts them back, if `mark_of` knows each item's number.
@@ -372,7 +372,7 @@ impl Unmarked {
             let id = [&start[..], &mark_of(before.checked_add(place)?)?].concat().try_into().ok()?;
             Some(Item { id: MessageId(id), kind: *kind, body: body.clone() })
         });
-        Some(Page { items: items.collect::<Option<_>>()?, ..self.page })
+        Some(Page { items: items.collect::<Option<_>>()?, ..self.page.clone() })
     }
 }
 
@@ -425,6 +425,15 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// Gives a page the [`crate::dates::SAVED_AT`] that came with it.
+    pub fn date(&mut self, steps: &[i64]) {
+        match self {
+            Self::Page(page) if page.items.len() == steps.len() => page.set_steps(steps),
+            Self::Unmarked(Unmarked { page, items }) if items.len() == steps.len() => page.set_steps(steps),
+            _ => {}
+        }
+    }
+
     /// If `encoded` is the start of a [`Reply::Part`] with a body: which part it is, and its body so far.
     pub fn part_so_far(encoded: &[u8]) -> Option<(MessageId, u16, &[u8])> {
         const PART_VARIANT: u32 = 3;
@@ -469,6 +478,9 @@ pub struct Page {
     pub age_seconds: u32,
     /// Seconds until the first item may expire, so that a reader can warn of it. Zero on an empty page.
     pub expires_in_seconds: u32,
+    /// When each item was saved, or nothing if the member does not say. It travels as [`crate::dates::SAVED_AT`].
+    #[serde(skip)]
+    pub saved_at: Vec<WallTime>,
 }
 
 impl Page {

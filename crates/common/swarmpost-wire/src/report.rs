@@ -99,6 +99,13 @@ pub enum Control {
     WebKey(WebKey),
     /// From a storage node, ahead of a report: the shards that it leads in which a sender claims a loss, with no proof.
     ClaimedLosses(Vec<ShardId>),
+    /// Ahead of `Noted`, if the node's clock seems wrong.
+    Time {
+        /// The report's.
+        reported: WallTime,
+        /// By the fleet's median clock, when that came.
+        fleet: WallTime,
+    },
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

@@ -6,6 +6,7 @@
 mod addresses;
 mod cache;
 mod calls;
+mod clock;
 mod confirmations;
 mod gossip;
 mod introductions;
@@ -88,6 +89,7 @@ pub struct Agent<R> {
     /// Each job that stores them, and the call that waits for it.
     storing_addresses: BTreeMap<JobId, Option<CallId>>,
     machine: Machine,
+    clock: clock::FleetClock,
     proofs: proofs::Proofs,
     soundings: soundings::Soundings,
 }
@@ -118,6 +120,7 @@ impl<R: Role> Agent<R> {
             progress_told: Progress::default(),
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
             overload: Overload::default(),
+            clock: clock::FleetClock::default(),
             liaison: Liaison::new(key, genesis.directory(), &mut random),
             disks,
             random,
@@ -171,6 +174,7 @@ impl<R: Role> Agent<R> {
         act: impl FnOnce(&mut Option<R>, &mut Context<'_>) -> T,
     ) -> Option<T> {
         let before = out.len();
+        let now = if self.my_role == Some(NodeRole::Storage) { self.clock.correct(now) } else { now };
         let Self { network, keyring, random, last_job, .. } = self;
         let result =
             act(&mut self.role, &mut Context { now, me: self.me?, network, keyring, random, last_job, out });
@@ -240,7 +244,9 @@ impl<R: Role> Agent<R> {
                     self.gossip.ask_for_whole(now.moment, from, out);
                 }
             },
+            Control::Time { reported, fleet } if from_directory => self.clock.hear(reported, fleet, now.wall),
             Control::Noted(orders) if from_directory => {
+                self.clock.noted();
                 self.liaison.noted(now.moment, from);
                 for order in orders {
                     self.obey(now, order, out);

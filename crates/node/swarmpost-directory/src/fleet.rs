@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_base::{Moment, NodeId, Now, ShardId, WallTime};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId, WebKey};
 use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
@@ -354,6 +354,13 @@ impl Fleet {
         let mut offsets: Vec<_> = self.sightings.values().map(|sighting| sighting.clock_offset_ms).collect();
         offsets.sort_unstable();
         offsets.get(offsets.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// The time by that median, unless it is about what a node has just `reported`.
+    pub fn time_unless_near(&self, now: Now, reported: WallTime) -> Option<WallTime> {
+        const NEAR_MS: u64 = 250;
+        let time = now.wall.0.saturating_add_signed(self.median_clock_offset_ms());
+        (time.abs_diff(reported.0) > NEAR_MS).then_some(WallTime(time))
     }
 
     /// What a node that is up says of its copy.

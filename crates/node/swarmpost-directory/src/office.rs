@@ -134,6 +134,7 @@ impl Office {
         updates: &mut Updates,
     ) {
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
+        let reported = report.wall;
         let sighting = self.fleet.hear(cx.now, node, report);
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
@@ -144,6 +145,9 @@ impl Office {
             self.began.into_iter().for_each(|start| cx.send(node, Control::Began(start).frame()));
         }
         orders.retain(|_| self.is_sure(cx, state));
+        if let Some(fleet) = self.fleet.time_unless_near(cx.now, reported) {
+            cx.send(node, Control::Time { reported, fleet }.frame());
+        }
         cx.send(node, Control::Noted(orders).frame());
         self.has_news = true;
     }

@@ -25,10 +25,13 @@ impl<'a> CheckedRequest<'a> {
             | Op::Probe(_)
             | Op::Find(_)
             | Op::Retired
-            | Op::Lock(_)
             | Op::GetRecord(_)
             | Op::GetRecordFrom(..) => None,
             Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
+            Op::Lock(offer) => {
+                let registrar = offer.employer().map(|by| by.registrar);
+                registrar.filter(|key| unchecked.is_signed_by(key)).or(Some(offer.key(&request.mailbox)))
+            }
             Op::Drop { .. } => Some(held.admin(&request.mailbox)),
             Op::PostIn { .. } => held.record().and_then(|signed| signed.record.poster),
             Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put) => Some(put.record.record.reader),
@@ -41,7 +44,7 @@ impl<'a> CheckedRequest<'a> {
     }
 
     /// The key that a post or a put should be signed with, if it is. The record's own rules judge those two, since a
-    /// resend is saved, and a stale request is told so, whoever signed.
+    /// resend is saved, and a stale request is told so, whoever signed. For a lock, see [`swarmpost_wire::dates::Offered`].
     pub fn signer(&self) -> Option<PublicKey> {
         self.signer
     }

@@ -37,8 +37,16 @@ fn fork_of(mailbox: &MailboxId) -> Setting<Fork> {
     FORK.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
 }
 
-/// A page, and when its first item expires by the device's clock.
-type Kept = (Page, WallTime);
+type Kept = (Page, Times);
+
+#[derive(Serialize, Deserialize)]
+struct Times {
+    /// That of the page's first item, by the device's clock.
+    expires_at: WallTime,
+    /// See [`Page::saved_at`].
+    #[serde(deserialize_with = "swarmpost_base::codec::or_default")]
+    saved_at: Vec<WallTime>,
+}
 
 /// What a device holds of a mailbox beyond its cursor.
 #[derive(Clone, Copy)]
@@ -121,7 +129,7 @@ impl Incoming<'_> {
             return Ok(ahead.last::<Kept>(name)?.is_some_and(|(last, _)| last.next() == next));
         }
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
-        ahead.keep(name, next, &(page, expires_at))?;
+        ahead.keep(name, next, &(page, Times { expires_at, saved_at: page.saved_at.clone() }))?;
         tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
         let known = ahead.reserve(name, cursor, next)?;
         let (passed_over, filled) =
@@ -130,16 +138,26 @@ impl Incoming<'_> {
         tx.db.mailboxes().put(&mailbox)?;
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(tx, page, self.1)?);
         let awaited = &Awaited { any: true, is_crowded: tx.is_crowded()?, ..Awaited::default() };
-        for (number, item) in (page.after + page.gone() + 1..).zip(&page.items) {
+        for (number, (place, item)) in (page.after + page.gone() + 1..).zip(page.items.iter().enumerate()) {
             let Some(row) = ahead.row_for(name, number)? else { continue };
             let Ok(opened) = open_with_any(&keys, item) else { continue };
             if awaited.is_crowded && tx.is_crowding(&mailbox, &opened)? {
                 continue;
             }
             let (mailbox, id, timing, reserved) = (*name, item.id, &timing, Some(row));
-            let (passed, repeated) = (false, false);
-            let arrival =
-                Arrival { mailbox, id, number, expires_at, passed, repeated, reserved, timing, awaited };
+            let (passed, repeated, saved_at) = (false, false, page.saved_at.get(place).copied());
+            let arrival = Arrival {
+                mailbox,
+                id,
+                number,
+                saved_at,
+                expires_at,
+                passed,
+                repeated,
+                reserved,
+                timing,
+                awaited,
+            };
             if !tx.came_while_blocked(&arrival, &opened)? {
                 tx.show_head(&arrival, row, opened)?;
             }
@@ -167,14 +185,15 @@ impl Incoming<'_> {
     /// Moves the cursor past the page that was kept ahead and starts just `after` a number, if there is one.
     pub fn pass_ahead(&self, name: &MailboxId, after: u64) -> Result<Option<(Page, Digests)>> {
         let ahead = self.0.db.ahead();
-        let Some((page, expires_at)) = ahead.next::<Kept>(name, 0)?.filter(|(page, _)| page.after == after)
+        let Some((page, Times { expires_at, saved_at })) =
+            ahead.next::<Kept>(name, 0)?.filter(|(page, _)| page.after == after)
         else {
             return Ok(None);
         };
         let life = (expires_at.0.saturating_sub(self.0.wall().0) / 1000).try_into().unwrap_or(u32::MAX);
         let age_seconds = page.age_seconds.saturating_add(page.expires_in_seconds.saturating_sub(life));
         // What it said of the end and of losses is old news.
-        let page = Page { end: false, loss: None, age_seconds, expires_in_seconds: life, ..page };
+        let page = Page { end: false, loss: None, age_seconds, expires_in_seconds: life, saved_at, ..page };
         let digests = self.by(Source::Backlog).take_page(name, &page)?;
         ahead.discard(name, page.next())?;
         Ok(digests.map(|digests| (page, digests)))
@@ -217,7 +236,9 @@ impl Incoming<'_> {
         let mut awaited = Vec::new();
         for name in self.0.db.ahead().stranded()? {
             if self.awaited_expiry(&name)?.is_some() {
-                awaited.extend(self.0.db.ahead().next::<Kept>(&name, 0)?.map(|(_, at)| (name, at)));
+                awaited.extend(
+                    self.0.db.ahead().next::<Kept>(&name, 0)?.map(|(_, times)| (name, times.expires_at)),
+                );
             }
         }
         Ok(awaited)
@@ -318,10 +339,10 @@ impl Tx<'_> {
                         (opened.from.0, opened.message.unwrap_or(item.id)) == (record.from, record.id)
                     })
             };
-            while let Some((mut page, expires_at)) = ahead.next::<Kept>(&name, after)? {
+            while let Some((mut page, times)) = ahead.next::<Kept>(&name, after)? {
                 after = page.next();
                 if page.items.iter_mut().filter(is_it).map(|item| item.body = Bytes::new()).count() > 0 {
-                    ahead.replace(&name, after, &(page, expires_at))?;
+                    ahead.replace(&name, after, &(page, times))?;
                     self.db.sent().echoed(conversation, record.id, None)?;
                 }
             }

@@ -222,6 +222,7 @@ impl Tx<'_> {
             // It travels in whole seconds.
             written_at: WallTime(self.wall().0 / 1000 * 1000),
             stored_at: self.wall(),
+            saved_at: None,
             body: stored::body(content),
             to: Some(stored::to(to)),
         };

@@ -90,6 +90,8 @@ pub struct Entry {
     pub unread: bool,
     /// When it was queued or its head arrived, by the device's clock.
     pub stored_at: WallTime,
+    /// For received mail: when its swarm saved it, if that said.
+    pub saved_at: Option<WallTime>,
 }
 
 impl Entry {
@@ -333,6 +335,7 @@ impl Tx<'_> {
             delivery,
             unread,
             stored_at: record.stored_at,
+            saved_at: record.saved_at,
         })
     }
 }

@@ -233,7 +233,8 @@ impl Incoming<'_> {
                 return Ok(None);
             }
             let arrival = self.arrival(mailbox, item, number, expires_at, &timing, awaited)?;
-            self.take_item(mailbox, &keys, item, &arrival)
+            let saved_at = page.saved_at.get(place as usize - 1).copied();
+            self.take_item(mailbox, &keys, item, &Arrival { saved_at, ..arrival })
         });
         digests.collect()
     }
@@ -250,7 +251,18 @@ impl Incoming<'_> {
         let (passed, repeated) = (number <= mailbox.cursor.number, number <= mailbox.repeated_through);
         let (mailbox, id) = (mailbox.name, item.id);
         let reserved = if awaited.any && !passed { self.0.reach(&mailbox, number)? } else { None };
-        Ok(Arrival { mailbox, id, number, expires_at, passed, repeated, reserved, timing, awaited })
+        Ok(Arrival {
+            mailbox,
+            id,
+            number,
+            saved_at: None,
+            expires_at,
+            passed,
+            repeated,
+            reserved,
+            timing,
+            awaited,
+        })
     }
 
     fn take_item(

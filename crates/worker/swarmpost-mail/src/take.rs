@@ -15,6 +15,7 @@ pub(crate) struct Arrival<'a> {
     /// The item's, which need not be its message's.
     pub id: MessageId,
     pub number: u64,
+    pub saved_at: Option<WallTime>,
     pub expires_at: WallTime,
     /// Whether the cursor is past its number already.
     pub passed: bool,
@@ -67,6 +68,7 @@ impl Tx<'_> {
         };
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.staff().note_letter(&record, endorser)?;
         self.timers().note_received(row, &conversation, &record, timer)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
@@ -92,6 +94,7 @@ impl Tx<'_> {
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.staff().note_letter(&record, endorser)?;
         self.timers().note_received(row, &conversation, &record, timer)?;
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;
@@ -111,8 +114,18 @@ impl Tx<'_> {
         let Opened { from, stamp, content, .. } = opened;
         let (body, device, sequence, written_at, stored_at) =
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());
-        let record =
-            Record { mailbox, id, from: from.0, device, sequence, written_at, stored_at, body, to: None };
+        let record = Record {
+            mailbox,
+            id,
+            from: from.0,
+            device,
+            sequence,
+            written_at,
+            stored_at,
+            body,
+            to: None,
+            saved_at: arrival.saved_at,
+        };
         Ok((conversation, record))
     }
 

@@ -1,16 +1,31 @@
 //! Messages stay unread until a person has had each of them in front of them.
 
 use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
 
 use crate::{Entry, Result, Row, Tx, social};
 
 impl Tx<'_> {
-    /// A conversation's urgent messages that are unread, oldest first. A request has none.
+    /// A conversation's urgent messages that are unread, oldest first. None is a stranger's, or has lost its sender's name.
     pub fn unread_urgent(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
-        match social::is_request(self, conversation)? {
-            true => Ok(Vec::new()),
-            false => Ok(self.db.messages().unread_urgent(conversation)?),
-        }
+        self.each_unread_urgent(conversation)?.collect()
+    }
+
+    pub(crate) fn has_unread_urgent(&self, conversation: &PublicKey) -> Result<bool> {
+        Ok(self.db.messages().has_unread_urgent(conversation)?
+            && self.each_unread_urgent(conversation)?.next().transpose()?.is_some())
+    }
+
+    fn each_unread_urgent(&self, conversation: &PublicKey) -> Result<impl Iterator<Item = Result<Row>>> {
+        let is_strangers =
+            social::is_request(self, conversation)? && !self.staff().has_revoked(&Address(*conversation))?;
+        let marked =
+            if is_strangers { Vec::new() } else { self.db.messages().unread_urgent(conversation)? };
+        let sound = |row| match self.intact(row)? {
+            Some(record) if self.staff().doubts(&record)? => Ok(None),
+            _ => Ok(Some(row)),
+        };
+        Ok(marked.into_iter().map(sound).filter_map(Result::transpose))
     }
 
     /// The first `limit` of a conversation's messages that are unread, from a row on, in the order of [`Tx::history`].
@@ -37,13 +52,10 @@ impl Tx<'_> {
 
     /// [`Tx::mark_read`], which leaves each of [`Tx::unread_urgent`] for [`Tx::mark_one_read`].
     pub fn mark_read_but_urgent(&self, conversation: &PublicKey, row: Row) -> Result<()> {
-        match social::is_request(self, conversation)? {
-            true => self.mark_read(conversation, row),
-            false => {
-                self.db.messages().mark_read_but_urgent(conversation, row)?;
-                self.timers().start_read()
-            }
-        }
+        let urgent = self.unread_urgent(conversation)?;
+        self.db.messages().mark_read(conversation, row)?;
+        urgent.into_iter().try_for_each(|row| self.db.messages().mark_one_unread(row))?;
+        self.timers().start_read()
     }
 
     /// Counts one message as read.

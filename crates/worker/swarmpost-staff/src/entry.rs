@@ -65,7 +65,7 @@ impl Entry {
     /// What the lock of one of those is to say.
     pub fn ruling_for(&self, address: &Address) -> Ruling {
         if self.former.contains(address) {
-            Ruling { serial: u64::MAX, is_revoked: true }
+            Ruling { serial: Ruling::FOR_GOOD, is_revoked: true }
         } else {
             self.ruling
         }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_wire::dates::Dates;
 use swarmpost_wire::lock::{Lock, Rank};
 
 const KEYS_MAX: usize = 8;
@@ -40,9 +41,15 @@ impl Moves {
         self.keys.last().map(|(key, _)| (self.rank, *key))
     }
 
-    /// The keys of which one must have endorsed a letter that was `received` then. If there are none, any letter is sound.
-    pub fn endorsers(&self, received: WallTime) -> impl Iterator<Item = PublicKey> {
-        let in_force = self.keys.iter().rposition(|(_, since)| *since <= received);
-        self.keys[in_force.unwrap_or(self.keys.len())..].iter().map(|(key, _)| *key)
+    /// The keys of which one must have endorsed a letter that was `saved` then. If there are none, any letter is sound.
+    ///
+    /// The swarm's `dates` come before the movers' own.
+    pub fn endorsers(&self, dates: &Dates, saved: WallTime) -> Vec<PublicKey> {
+        let Some((_, latest)) = self.latest() else { return Vec::new() };
+        let undated = self.keys.iter().filter(|(key, _)| dates.keys.iter().all(|(dated, _)| dated != key));
+        let mut keys = Vec::from_iter(dates.keys.iter().chain(undated));
+        keys.sort_by_key(|(key, since)| (*key == latest, *since));
+        let in_force = keys.iter().rposition(|(_, since)| *since <= saved);
+        keys[in_force.unwrap_or(keys.len())..].iter().map(|(key, _)| *key).collect()
     }
 }

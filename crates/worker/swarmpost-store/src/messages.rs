@@ -356,11 +356,9 @@ impl Messages<'_> {
         self.0.run(sql, (conversation.0, self.0.display().position_in(conversation, through)?))
     }
 
-    /// The same, for all but the urgent ones.
-    pub fn mark_read_but_urgent(&self, conversation: &PublicKey, through: Row) -> Result<()> {
-        let sql = "UPDATE messages INDEXED BY messages_unread SET unread = 0
-                   WHERE conversation = ? AND unread AND display <= ? AND NOT urgent";
-        self.0.run(sql, (conversation.0, self.0.display().position_in(conversation, through)?))
+    /// Takes that back for one message.
+    pub fn mark_one_unread(&self, row: Row) -> Result<()> {
+        self.0.run("UPDATE messages SET unread = 1 WHERE row = ? AND NOT unread", [row])
     }
 
     /// Notes that a person has seen one message.

@@ -25,6 +25,9 @@ pub struct Record {
     pub body: Body,
     /// Present if this device wrote it.
     pub to: Option<To>,
+    /// For received mail: when its swarm saved it, if that said.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "swarmpost_base::codec::or_default")]
+    pub saved_at: Option<WallTime>,
 }
 
 impl Record {

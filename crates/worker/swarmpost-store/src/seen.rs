@@ -76,6 +76,11 @@ impl Seen<'_> {
         Ok(highest)
     }
 
+    /// Whether any has been noted from this sender.
+    pub fn has_sender(&self, sender: &PublicKey) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM senders WHERE key = blind(?))", [sender.0])
+    }
+
     /// What a sender's device is known by in one mailbox. Neither part links it with the same sender in another.
     pub(crate) fn source(&self, sender: &PublicKey, mailbox: &MailboxId, device: u32) -> (Blinded, u32) {
         let vault = &self.0.database.vault;

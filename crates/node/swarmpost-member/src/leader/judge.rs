@@ -209,7 +209,10 @@ impl Desk<'_> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
-        let tag = Tag(self.leader.random.random());
+        let tag = match item.kind.lane() {
+            Lane::Main => Tag::dated(self.now.wall, u64::from_le_bytes(self.leader.random.random())),
+            Lane::Bulk => Tag(self.leader.random.random()),
+        };
         // Mail to a person is sealed for no record.
         let record =
             Some(self.held(mailbox)).filter(|held| !held.is_lock()).map_or(0, |held| held.id().number);

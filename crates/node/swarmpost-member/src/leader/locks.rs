@@ -1,6 +1,7 @@
 //! The leader's decision on an offer for a person's lock. The lock is the mailbox's record, so it is logged and mirrored as one.
 
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_wire::dates::Offered;
 use swarmpost_wire::lock::Lock;
 use swarmpost_wire::mail::{Refusal, Reply};
 
@@ -10,13 +11,13 @@ use super::{Desk, Verdict};
 const FEATURE_LEVEL_MIN: u32 = 3;
 
 impl Desk<'_> {
-    pub(super) fn judge_lock(&mut self, mailbox: &MailboxId, offer: &Lock) -> Verdict {
+    pub(super) fn judge_lock(&mut self, mailbox: &MailboxId, offer: &Lock, by: Option<PublicKey>) -> Verdict {
         // These rules are in the log ahead of the lock, and a member that does not know their level stops there.
         if self.rules().feature_level < FEATURE_LEVEL_MIN {
             return Verdict::Now(Reply::Declined(Refusal::NotUpgraded));
         }
         let mut held = self.held(mailbox).clone();
-        match held.put_for(mailbox, offer) {
+        match held.put_for(mailbox, offer, Offered { at: self.now.wall, by }) {
             Err(error) => Verdict::OnCommit(Reply::Declined(error.into())),
             Ok(None) => Verdict::OnCommit(Reply::RecordPut),
             Ok(Some(put)) => {

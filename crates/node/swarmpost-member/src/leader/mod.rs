@@ -236,7 +236,7 @@ impl Desk<'_> {
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::PutRival(receipt, put) => self.judge_rival(mailbox, receipt, put, request.signer()),
-            Op::Lock(offer) => Ok(self.judge_lock(mailbox, offer)),
+            Op::Lock(offer) => Ok(self.judge_lock(mailbox, offer, request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),

@@ -3,7 +3,8 @@
 use swarmpost_base::Extras;
 use swarmpost_map::{EpochName, Epochs};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
-use swarmpost_wire::mail::{Lane, Page};
+use swarmpost_wire::dates::SAVED_AT;
+use swarmpost_wire::mail::{Lane, Page, Reply};
 
 use super::source::Source;
 
@@ -44,9 +45,15 @@ impl Fork {
         }
     }
 
-    /// What goes with the next reply.
-    pub fn take_news(&mut self) -> Option<&Extras> {
-        std::mem::take(&mut self.is_news).then_some(&self.told)
+    /// What goes with `reply`. A reader keeps only the last extras, so any repeat what it has been told.
+    pub fn extras_for(&mut self, reply: &Reply) -> Option<Extras> {
+        let is_news = std::mem::take(&mut self.is_news);
+        match reply {
+            Reply::Page(page) if self.latest.is_some() && !page.items.is_empty() => {
+                Some(self.told.clone().with(SAVED_AT, &page.steps()))
+            }
+            _ => is_news.then(|| self.told.clone()),
+        }
     }
 }
 

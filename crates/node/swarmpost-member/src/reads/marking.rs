@@ -11,7 +11,7 @@ use super::task::Failure;
 const SLICE_KIBIBYTES_MIN: u8 = 16;
 /// Room for the framing of a slice's pages and frames, so that its last frame is nearly full and needs little padding.
 const SLICE_FRAMING_BYTES: u32 = 448;
-const ITEM_FRAMING_BYTES: u32 = 14;
+const ITEM_FRAMING_BYTES: u32 = 17;
 
 /// It keeps what it has across waits for the disk.
 pub struct Marking {

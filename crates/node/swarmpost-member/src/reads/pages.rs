@@ -153,6 +153,7 @@ impl Pages {
             loss: source.loss(),
             age_seconds: seconds(age),
             expires_in_seconds: seconds(life.saturating_sub(age)),
+            saved_at: slots.iter().map(|(_, slot)| source.saved_at(slot)).collect(),
         };
         if next >= cursor.number {
             self.fetch.cursor = page.cursor();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
 use swarmpost_wire::record::{TURNS_MAX, Turn};
@@ -13,6 +13,9 @@ use super::task::{Failure, Next};
 use crate::clock::ShardTime;
 use crate::command::{Command, topic};
 use crate::ledger::{Fault, Ledger, Place, Slot};
+
+/// How far before and after the calendar's time a tag's may lie. The calendar stands still while a swarm is down.
+const DATE_ERRORS: [Duration; 2] = [Duration::from_hours(14 * 24), Duration::from_hours(24)];
 
 /// One mailbox, at a member that is current.
 pub struct Source<'a> {
@@ -108,6 +111,13 @@ impl Source<'_> {
             age.unwrap_or_default(),
             self.ledger.rules().map(|rules| rules.lifetime(Lane::Main)).unwrap_or_default(),
         )
+    }
+
+    /// When a head was saved. If its tag is an earlier release's, this is the latest that the calendar allows.
+    pub fn saved_at(&self, slot: &Slot) -> WallTime {
+        let age = self.age_and_life(slot).0.as_millis() as u64;
+        let (latest, date) = (WallTime(self.now.wall.0.saturating_sub(age)), slot.tag.date());
+        if latest - date <= DATE_ERRORS[0] && date - latest <= DATE_ERRORS[1] { date } else { latest }
     }
 
     pub fn known_slot(&self, lane: Lane, number: u64) -> Option<Slot> {

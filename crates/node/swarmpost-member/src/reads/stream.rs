@@ -101,14 +101,15 @@ impl Stream {
     pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
         self.awaiting_freshness_since = None;
         totals.count_reply(reply);
+        let extras = self.reader.as_mut().and_then(|reader| reader.fork.extras_for(reply));
         let reply = match reply {
             Reply::Page(page) if self.reader.as_ref().is_some_and(|reader| reader.is_slice) => {
                 &Reply::Unmarked(Unmarked::of(page))
             }
             reply => reply,
         };
-        match self.reader.as_mut().and_then(|reader| reader.fork.take_news()) {
-            Some(extras) => self.circuit.writer.write_with(reply, extras),
+        match extras {
+            Some(extras) => self.circuit.writer.write_with(reply, &extras),
             None => self.circuit.writer.write(reply),
         }
     }

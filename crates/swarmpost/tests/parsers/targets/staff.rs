@@ -91,7 +91,7 @@ impl Target for Locks {
             (steps::<Lock>(input), WORKER.mailbox(), Held::default());
         let keys = [mailbox.0, RESCUE.address().0, REGISTRAR.address().0];
         for offer in [enrolled()].into_iter().chain(offers) {
-            match held.put_for(&mailbox, &offer) {
+            match held.put_for(&mailbox, &offer, Default::default()) {
                 Ok(put) => put.iter().for_each(|put| held.apply(put)),
                 Err(_) => is_whole = false,
             }

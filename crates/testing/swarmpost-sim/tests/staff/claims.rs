@@ -4,7 +4,7 @@ use swarmpost_client::social::Doubt;
 
 use super::*;
 
-fn found(org: &mut Org, admin: Worker, name: &str, member: Worker) -> PublicKey {
+pub fn found(org: &mut Org, admin: Worker, name: &str, member: Worker) -> PublicKey {
     let member = org.world.address(member);
     let key = org.world.command(admin, |tx| tx.create_group(name)).unwrap();
     org.world.command(admin, |tx| tx.add_members(&key, &[member])).unwrap();
@@ -72,11 +72,18 @@ fn an_invitation_that_nobody_stands_for_is_only_a_request() {
     forewarn(&mut org, amina, zoe);
     let thief = org.seize(amina);
     let trap = found(&mut org, thief, "trap", zoe);
-    org.write(thief, trap, "bait");
+    org.write(thief, trap, "early");
+    org.world.command(thief, |tx| tx.post(&trap, Message::text("bait"), None)).unwrap();
     org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
+    // The thief posts once the move is in force, and before the owner has changed the group's keys.
+    org.world.set_online(amina, true);
+    org.world.wait_for("the move", PATIENCE, |world| !world.look(amina, |tx| tx.is_lock_open()));
+    org.world.set_online(amina, false);
+    org.try_sync(thief);
     org.try_sync(amina);
     org.settle(&[]);
     org.settle(&[zoe]);
+    assert!(org.line(zoe, trap, "early").unwrap().request);
     let bait = org.line(zoe, trap, "bait").unwrap();
     assert_eq!((bait.request, bait.from_name), (true, None));
 }

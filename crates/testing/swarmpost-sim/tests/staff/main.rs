@@ -3,6 +3,7 @@
 mod cases;
 mod claims;
 mod costs;
+mod earlier;
 mod stories;
 
 use std::time::Duration;

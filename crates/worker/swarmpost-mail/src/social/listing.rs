@@ -41,7 +41,7 @@ pub struct Conversation {
     pub blocked: bool,
     /// Messages after [`Tx::mark_read`], up to 100.
     pub unread: u32,
-    /// Whether an unread message is urgent. A request never is.
+    /// Whether an unread message is urgent. A stranger's never is.
     pub urgent: bool,
     /// The latest message, with only the start of its text.
     pub last: Option<Line>,
@@ -109,7 +109,7 @@ pub struct Line {
     pub request: bool,
     /// As the sender wrote it: escape it before showing it.
     pub text: String,
-    /// Whether its sender marked it urgent.
+    /// Whether its sender marked it urgent, and there is no `doubt`.
     pub urgent: bool,
     /// The seconds that it stays once it is read, or has left the outbox.
     pub disappears_after: Option<u32>,
@@ -248,7 +248,7 @@ impl Tx<'_> {
             address: group.is_none().then(|| self.address_text(&Address(key))).transpose()?,
             request,
             inviter: about.group.map(|group| self.address_text(&group.admin)).transpose()?,
-            urgent: !request && self.db.messages().has_unread_urgent(&key)?,
+            urgent: self.has_unread_urgent(&key)?,
             name: if about.name.is_some() { about.name } else { self.staff().name_of(&Address(key))? },
             revoked: self.staff().former_name(&Address(key))?,
             disappears_after: self.timer(&key)?,
@@ -293,12 +293,14 @@ impl Tx<'_> {
         }
         let sending_again =
             entry.resend.is_some() && self.db.outbox().get(entry.row)?.is_some_and(|it| it.place < 0);
+        let saved_at = entry.saved_at.unwrap_or(entry.stored_at);
         let doubt =
-            if entry.outgoing { None } else { self.staff().doubt(&entry.from, entry.id, entry.stored_at)? };
-        let (from_name, doubted_name) = match self.name_of(&entry.from)? {
-            name if doubt.is_none() => (name, None),
-            name => (None, name.or(self.staff().former_name(&entry.from)?)),
-        };
+            if entry.outgoing { None } else { self.staff().doubt(&entry.from, entry.id, saved_at)? };
+        let former = self.staff().former_name(&entry.from)?;
+        // What a colleague wrote before they were revoked is no stranger's.
+        let request = request && !(about.group.is_none() && former.is_some() && doubt.is_none());
+        let name = self.name_of(&entry.from)?.or(former);
+        let (from_name, doubted_name) = if doubt.is_none() { (name, None) } else { (None, name) };
         Ok(Line {
             file,
             sending_again,
@@ -313,7 +315,7 @@ impl Tx<'_> {
             group: about.group.and(about.name),
             request,
             text: entry.message.text,
-            urgent: entry.message.urgent && doubt != Some(Doubt::Revoked),
+            urgent: entry.message.urgent && doubt.is_none(),
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),

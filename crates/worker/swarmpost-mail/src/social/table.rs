@@ -27,6 +27,8 @@ pub(super) enum Kind {
     SavedNotices,
     DoubtedNotices,
     DoubtedGroup,
+    Dates,
+    Undated,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

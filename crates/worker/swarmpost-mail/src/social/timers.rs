@@ -163,7 +163,7 @@ impl Timers<'_> {
     fn may_set(self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         let (tx, from) = (self.0, Address(record.from));
         let is_entitled = tx.admin_of(conversation)?.is_none() || tx.admins(conversation)?.contains(&from);
-        Ok(is_entitled && tx.staff().doubt(&from, record.id, record.stored_at)?.is_none())
+        Ok(is_entitled && !tx.staff().doubts(record)?)
     }
 
     fn timed(self, row: Row, id: MessageId) -> Result<Option<Timed>> {

@@ -175,7 +175,7 @@ impl From<OldRecord> for Record {
             OldKeys::Person(_) => To::Person,
             OldKeys::Group(epoch, read, write) => To::Holders(SharedKeys { epoch, read, write }),
         });
-        Self { mailbox, id, from, device, sequence, written_at, stored_at, body, to }
+        Self { mailbox, id, from, device, sequence, written_at, stored_at, body, to, saved_at: None }
     }
 }
 
@@ -189,6 +189,7 @@ impl From<OldHead> for Record {
             sequence: 0,
             written_at: WallTime(0),
             stored_at: WallTime(0),
+            saved_at: None,
             body: Body::Sealed { parts, head: Some(body) },
             to: Some(To::Person),
         }

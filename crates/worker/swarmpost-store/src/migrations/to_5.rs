@@ -43,6 +43,7 @@ mod tests {
             sequence: 5,
             written_at: WallTime(6),
             stored_at: WallTime(6),
+            saved_at: None,
             body: Body::Group("event".into()),
             to: Some(To::Person),
         };

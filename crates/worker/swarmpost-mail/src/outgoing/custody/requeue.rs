@@ -100,6 +100,7 @@ impl Custody<'_> {
             sequence: 0,
             written_at: tx.wall(),
             stored_at: tx.wall(),
+            saved_at: None,
             body: Body::Sealed { parts: saved.parts_bytes.div_ceil(PART_BYTES_MAX) as u16, head },
             to: None,
         };

@@ -8,11 +8,12 @@ mod own;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, ShardId};
+use swarmpost_base::{PublicKey, ShardId, SigningKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_map::{EpochName, Map};
 use swarmpost_staff::Moves;
 use swarmpost_store::Setting;
+use swarmpost_wire::dates::Dates;
 use swarmpost_wire::lock::{Lock, Rank};
 use swarmpost_wire::mail::{Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId, RecordPage};
@@ -32,6 +33,8 @@ const EPOCHS: Setting<Vec<EpochName>> = Setting::new("epochs of locks");
 const AWAITS_UPGRADE: Setting<bool> = Setting::new("locks await an upgrade");
 /// So many are under way at once. It is far more than one swarm's share, which may be down.
 const ERRANDS_AT_ONCE: u32 = 1024;
+/// Long enough to dial on a bad link.
+const NEW_FOR_MS: u64 = 30_000;
 
 #[derive(Serialize, Deserialize)]
 struct Watched {
@@ -183,9 +186,28 @@ impl Locks<'_> {
         let task = |op, doubts| Some(Task::other(TaskName::Lock(person), person.mailbox(), op, None, doubts));
         Ok(match (self.errand(&person)?, self.of(&person)?) {
             (None, _) => None,
-            (Some(Errand::Offer), Some(lock)) => task(Op::Lock(lock.into()), 0),
+            (Some(Errand::Offer), Some(lock)) => {
+                let key = self.maker_of_news(&person, &lock)?;
+                Some(Task::other(TaskName::Lock(person), person.mailbox(), Op::Lock(lock.into()), key, 0))
+            }
             (Some(Errand::Look(doubts)), _) => task(Op::GetRecord(Known::default()), doubts),
             _ => task(Op::GetRecord(Known::default()), 0),
+        })
+    }
+
+    /// The key of a ruling or a move that this device has only just made. Signing with it has the swarm's clock date that.
+    fn maker_of_news(self, person: &Address, lock: &Lock) -> Result<Option<SigningKey>> {
+        let (tx, me) = (self.0, self.0.identity().address());
+        let is_new = |made_at: WallTime| made_at.0.abs_diff(tx.wall().0) < NEW_FOR_MS;
+        Ok(if *person == me {
+            let key = tx.keys()?.latest().signing_key().clone();
+            lock.moves()
+                .next_back()
+                .is_some_and(|last| last.key == key.public() && is_new(last.at))
+                .then_some(key)
+        } else {
+            let is_registrar = lock.employer().is_some_and(|by| by.registrar == me.0);
+            (is_registrar && is_new(lock.ruling().made_at())).then(|| tx.identity().signing_key().clone())
         })
     }
 
@@ -227,6 +249,9 @@ impl Locks<'_> {
         let theirs = record.and_then(Lock::of).filter(|lock| lock.is_authentic(&mailbox));
         if theirs.is_some() && tx.setting(AWAITS_UPGRADE)?.is_some() {
             tx.db.remove_setting(AWAITS_UPGRADE)?;
+        }
+        if let Some(theirs) = &theirs {
+            tx.staff().hear_dates(&person, theirs, record.and_then(Dates::of))?;
         }
         let lock = match (&theirs, self.of(&person)?) {
             (Some(theirs), Some(ours)) => Some(theirs.merged(&ours)),

@@ -47,7 +47,7 @@ impl Staff<'_> {
         if self.is_registrar()? || !self.0.groups().post_keys(&all_staff(&by))?.is_empty() {
             self.change_book(|state| state.doubts = state.doubts.wrapping_add(1))?;
         }
-        Ok(())
+        self.want_dates_again()
     }
 
     /// Hears that a group has another record. That is how readers who stay connected learn that the book has changed.

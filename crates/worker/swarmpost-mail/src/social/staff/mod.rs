@@ -3,6 +3,7 @@
 //! `docs/protocol/staff.md` explains the protocol, and `swarmpost-staff` holds its formats.
 
 mod book;
+mod doubts;
 mod enrolment;
 mod error;
 mod import;
@@ -20,10 +21,11 @@ use swarmpost_staff::{Code, Entry};
 use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Organisation};
 
+pub use doubts::Doubt;
 pub use enrolment::{Enrolment, Rebuff};
 pub use error::StaffError;
 pub use import::{Difference, DifferenceKind, Import};
-pub use names::{Colleague, ColleagueState, Doubt};
+pub use names::{Colleague, ColleagueState};
 pub use registrar::Invitation;
 
 use super::table::{Kind, Table};
@@ -208,6 +210,7 @@ impl Staff<'_> {
                 moved.insert(holder.address);
             }
         }
+        gone.union(&moved).try_for_each(|person| self.want_dates(*person))?;
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
         tx.groups().hear_of_return(&come)?;

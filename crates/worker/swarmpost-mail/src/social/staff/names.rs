@@ -3,16 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, PublicKey, WallTime};
+use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_staff::Entry;
-use swarmpost_store::Record;
 
 use super::{PEOPLE, Person, Staff, StaffError};
 use crate::social::table::{Kind, Table};
 use crate::social::{InputError, is_request, names::fold};
-use crate::take::short_hash;
-use crate::{Result, Row, Tx};
+use crate::{Result, Tx};
 
 const IDS_OF_NAME: Table<BTreeSet<String>> = Table::new(Kind::IdsOfName);
 /// What its staff call it.
@@ -51,16 +49,6 @@ pub enum ColleagueState {
     Revoked,
 }
 
-/// Why a message does not bear its sender's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Doubt {
-    /// The organisation has revoked that address.
-    Revoked,
-    /// It came after its sender had signed devices out, and from one of those. It may have been written before.
-    SignedOut,
-}
-
 impl Tx<'_> {
     /// The organisation's people in whose name, ID or office each word of `search` occurs, by name.
     pub fn colleagues(&self, search: &str, limit: usize) -> Result<Vec<Colleague>> {
@@ -92,7 +80,7 @@ impl Staff<'_> {
             || self.person_at(address)?.is_some_and(|it| it.entry.active() == Some(*address)))
     }
 
-    pub(in crate::social) fn has_revoked(self, address: &Address) -> Result<bool> {
+    pub(crate) fn has_revoked(self, address: &Address) -> Result<bool> {
         Ok(self.person_at(address)?.is_some_and(|person| person.entry.active() != Some(*address)))
     }
 
@@ -108,7 +96,7 @@ impl Staff<'_> {
     /// The name that a revoked address had.
     pub(in crate::social) fn former_name(self, address: &Address) -> Result<Option<String>> {
         let person = self.person_at(address)?.filter(|person| person.entry.active() != Some(*address));
-        Ok(person.map(|person| person.entry.details.name))
+        person.map(|person| self.called(&person.entry)).transpose()
     }
 
     /// Whom a name, an ID or both stand for. A revoked person's lead to their address, so that their mail can be found.
@@ -135,41 +123,6 @@ impl Staff<'_> {
     /// Whether a group that took this name would get a colleague's mail.
     pub(in crate::social) fn uses_name(self, text: &str) -> Result<bool> {
         Ok(self.organisation()?.is_some() && (fold(text) == REGISTRAR || !self.bearers(text)?.is_empty()))
-    }
-
-    /// Notes which key has endorsed a message, for when its sender is heard to have moved.
-    pub(crate) fn note_endorser(self, row: Row, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
-        let name = endorser.map(|key| endorsement(&Address(record.from), record.id, &key));
-        Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, Some(row)))?)
-    }
-
-    /// Whether a notice is not from a device that was signed out. While its sender's lock is being read, none is known to be.
-    pub(crate) fn is_endorsed(self, from: &Address, endorser: Option<PublicKey>) -> Result<bool> {
-        if *from != self.0.identity().address() && self.0.locks().is_open(from)? {
-            return Ok(false);
-        }
-        let latest = self.0.locks().moves(from)?.latest();
-        Ok(latest.is_none_or(|(_, key)| endorser == Some(key)))
-    }
-
-    /// Why a message that was `received` then should not bear its sender's name.
-    pub(in crate::social) fn doubt(
-        self,
-        from: &Address,
-        id: MessageId,
-        received: WallTime,
-    ) -> Result<Option<Doubt>> {
-        if self.has_revoked(from)? {
-            return Ok(Some(Doubt::Revoked));
-        }
-        let mut doubt = None;
-        for key in self.0.locks().moves(from)?.endorsers(received) {
-            if self.0.db.seen().contains(&endorsement(from, id, &key))? {
-                return Ok(None);
-            }
-            doubt = Some(Doubt::SignedOut);
-        }
-        Ok(doubt)
     }
 
     pub(super) fn describe(self, person: Person) -> Result<Colleague> {
@@ -255,9 +208,4 @@ impl Staff<'_> {
 
 fn in_full(entry: &Entry) -> String {
     format!("{} ({})", entry.details.name, entry.id)
-}
-
-/// What `seen` knows an endorsement by.
-fn endorsement(from: &Address, id: MessageId, endorser: &PublicKey) -> [u8; 16] {
-    short_hash(&endorser.0, &[&from.as_bytes()[..], &id.0].concat())
 }

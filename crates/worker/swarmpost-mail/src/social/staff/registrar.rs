@@ -130,12 +130,15 @@ impl Staff<'_> {
         if lock.employer().is_none_or(|by| by.registrar != me.address().0) {
             return Ok(lock);
         }
-        Ok(match self.person_at(address)?.map(|person| person.entry.ruling_for(address)) {
-            Some(ruling) if ruling > lock.ruling() => {
-                lock.ruled(&address.mailbox(), me.signing_key(), ruling)
-            }
-            _ => lock,
-        })
+        let Some(Person { entry, .. }) = self.person_at(address)? else { return Ok(lock) };
+        let mut ruling = entry.ruling_for(address);
+        if ruling <= lock.ruling() {
+            return Ok(lock);
+        } else if ruling.serial == Ruling::FOR_GOOD {
+            // So that it says when it was made.
+            ruling.serial |= entry.ruling.serial;
+        }
+        Ok(lock.ruled(&address.mailbox(), me.signing_key(), ruling))
     }
 
     /// Tells colleagues of somebody's new key. A thief may have left their teams meanwhile.

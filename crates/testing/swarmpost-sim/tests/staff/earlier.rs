@@ -1,0 +1,172 @@
+//! Mail keeps its name if it was saved before a sign-out or a revocation, and only then, however late it is fetched.
+
+use swarmpost_client::social::Doubt;
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Amina writes to Zoe, and to a group that nobody puts her out of until Zoe is back.
+struct Scene {
+    org: Org,
+    amina: Worker,
+    zoe: Worker,
+    friends: PublicKey,
+    /// A copy of Amina's device, with backdated mail in its outbox.
+    thief: Worker,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let (mut org, [amina, zoe]) = Org::of(seed, 2);
+        let friends = claims::found(&mut org, zoe, "friends", amina);
+        org.settle(&[amina]);
+        let thief = org.seize(amina);
+        let mut scene = Self { org, amina, zoe, friends, thief };
+        scene.set_clock(thief, -DAY_MS);
+        scene.queue(thief, "after");
+        scene
+    }
+
+    fn set_clock(&mut self, worker: Worker, error_ms: i64) {
+        let wrong = WallTime(clock(&self.org.world).0.saturating_add_signed(error_ms));
+        self.org.world.set_device_clock(worker, wrong);
+    }
+
+    fn queue(&mut self, from: Worker, text: &str) {
+        for to in [self.org.world.address(self.zoe).0, self.friends] {
+            let message = Message { urgent: true, ..Message::text(text) };
+            self.org.world.command(from, |tx| tx.post(&to, message, None)).unwrap();
+        }
+    }
+
+    fn send(&mut self, text: &str) {
+        self.queue(self.amina, text);
+        self.org.try_sync(self.amina);
+    }
+
+    /// Amina's device is lost, and a new one signs it out.
+    fn sign_out(&mut self, clock_error_ms: i64) {
+        let restored = self.org.restore(self.amina);
+        self.set_clock(restored, clock_error_ms);
+        self.org.world.command(restored, |tx| tx.sign_out_others(tx.identity().account())).unwrap();
+        self.org.try_sync(restored);
+    }
+
+    #[track_caller]
+    fn expect(&self, reader: Worker, text: &str, doubt: Option<Doubt>) {
+        for conversation in [self.org.world.address(self.amina).0, self.friends] {
+            let line = self.org.line(reader, conversation, text).unwrap();
+            let is_sound = doubt.is_none();
+            assert_eq!(
+                (line.doubt, line.from_name.as_deref()),
+                (doubt, is_sound.then_some("Amina")),
+                "{text}"
+            );
+            let urgent = self.org.world.look(reader, |tx| tx.unread_urgent(&conversation));
+            assert_eq!([line.urgent, urgent.contains(&line.row)], [is_sound; 2], "{text}");
+            assert!(!(is_sound && line.request), "{text}");
+        }
+    }
+
+    /// The thief sends, and then Zoe returns: on her own device, and on a new one.
+    #[track_caller]
+    fn check(&mut self, doubt: Doubt) {
+        self.org.try_sync(self.thief);
+        self.org.settle(&[self.zoe]);
+        for reader in [self.zoe, self.org.restore(self.zoe)] {
+            self.expect(reader, "before", None);
+            self.expect(reader, "after", Some(doubt));
+        }
+    }
+}
+
+#[test]
+fn a_revocation_parts_mail_where_it_was_saved_whatever_the_devices_clocks_say() {
+    for (seed, error_ms) in [(30, 0), (31, DAY_MS), (32, -DAY_MS)] {
+        let mut scene = Scene::new(seed);
+        scene.set_clock(scene.org.registrar, error_ms);
+        scene.set_clock(scene.zoe, error_ms);
+        // So that some is shown ahead of a backlog, and some comes in slices.
+        (0..150).for_each(|number| scene.queue(scene.amina, &number.to_string()));
+        scene.send("before");
+        scene.org.order(|tx| tx.revoke_staff("0"));
+        scene.check(Doubt::Revoked);
+        (0..150).step_by(7).for_each(|number| scene.expect(scene.zoe, &number.to_string(), None));
+    }
+}
+
+#[test]
+fn a_sign_out_parts_a_lost_devices_mail_likewise() {
+    for (seed, error_ms) in [(33, 0), (34, DAY_MS), (35, -DAY_MS)] {
+        let mut scene = Scene::new(seed);
+        scene.set_clock(scene.zoe, -error_ms);
+        scene.send("before");
+        scene.sign_out(error_ms);
+        scene.check(Doubt::SignedOut);
+    }
+}
+
+#[test]
+fn mail_that_was_fetched_before_a_successor_came_keeps_its_name() {
+    let mut scene = Scene::new(36);
+    scene.send("before");
+    scene.org.settle(&[scene.zoe]);
+    scene.org.order(|tx| tx.replace_staff("0"));
+    scene.check(Doubt::Revoked);
+}
+
+#[test]
+fn a_second_sign_out_or_a_successor_gives_no_name_to_what_followed_the_first() {
+    let mut scene = Scene::new(37);
+    scene.send("before");
+    scene.sign_out(0);
+    scene.org.try_sync(scene.thief);
+    scene.sign_out(0);
+    scene.check(Doubt::SignedOut);
+
+    let mut scene = Scene::new(38);
+    scene.send("before");
+    scene.org.order(|tx| tx.revoke_staff("0"));
+    scene.org.try_sync(scene.thief);
+    scene.org.order(|tx| tx.replace_staff("0"));
+    scene.check(Doubt::Revoked);
+}
+
+#[test]
+fn a_thiefs_mail_gets_no_name_when_its_owner_is_reinstated() {
+    let mut scene = Scene::new(39);
+    scene.send("before");
+    scene.org.order(|tx| tx.revoke_staff("0"));
+    scene.org.try_sync(scene.thief);
+    scene.sign_out(0);
+    scene.org.order(|tx| tx.reinstate_staff("0"));
+    scene.check(Doubt::SignedOut);
+}
+
+#[test]
+fn a_ruling_that_is_put_back_after_a_restore_keeps_its_date() {
+    for (seed, is_replaced) in [(40, false), (41, true)] {
+        let mut scene = Scene::new(seed);
+        scene.send("before");
+        scene.org.world.run(Duration::from_secs(5));
+        let backups = scene.org.world.back_up_swarms();
+        scene.org.order(|tx| if is_replaced { tx.replace_staff("0") } else { tx.revoke_staff("0") });
+        scene.org.world.restore_swarms(&backups);
+        scene.org.world.run(Duration::from_secs(60));
+        scene.check(Doubt::Revoked);
+    }
+}
+
+#[test]
+fn a_swarm_whose_clocks_are_wrong_dates_by_the_fleets() {
+    for (seed, error_ms) in [(42, DAY_MS), (43, -DAY_MS), (44, 30 * DAY_MS), (45, -30 * DAY_MS)] {
+        let mut scene = Scene::new(seed);
+        let nodes = scene.org.world.network().map.swarms.values().next().unwrap().clone();
+        nodes.into_iter().for_each(|node| scene.org.world.set_clock_error(node, error_ms));
+        scene.org.world.run(Duration::from_secs(10));
+        scene.send("before");
+        scene.org.order(|tx| tx.revoke_staff("0"));
+        scene.check(Doubt::Revoked);
+    }
+}

@@ -1,0 +1,146 @@
+//! Whether a letter bears its sender's name. That depends on when its swarm saved it, and never on when it was fetched.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, PublicKey, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_store::Record;
+use swarmpost_wire::dates::{Dates, Offered};
+use swarmpost_wire::lock::{Lock, Rank, Ruling};
+
+use super::Staff;
+use crate::social::table::{Kind, Table};
+use crate::take::short_hash;
+use crate::{Result, Row};
+
+const DATES: Table<Dated> = Table::new(Kind::Dates);
+/// Those who have written to this device, and whose locks have yet to show what the book says of them.
+const UNDATED: Table<Address> = Table::new(Kind::Undated);
+
+/// A lock's dates, and how far it had come.
+#[derive(Default, Serialize, Deserialize)]
+struct Dated {
+    rank: Rank,
+    ruling: Ruling,
+    dates: Dates,
+}
+
+/// Why a message does not bear its sender's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// It was saved after the organisation had revoked that address.
+    Revoked,
+    /// It was saved after its sender had signed devices out, and from one of those. It may have been written before.
+    SignedOut,
+}
+
+impl Staff<'_> {
+    /// Notes which key has endorsed a message, for when its sender is heard to have moved.
+    pub(crate) fn note_endorser(self, row: Row, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
+        let name = endorser.map(|key| endorsement(&Address(record.from), record.id, &key));
+        Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, Some(row)))?)
+    }
+
+    /// Whether a notice is not from a device that was signed out. While its sender's lock is being read, none is known to be.
+    pub(crate) fn is_endorsed(self, from: &Address, endorser: Option<PublicKey>) -> Result<bool> {
+        if *from != self.0.identity().address() && self.0.locks().is_open(from)? {
+            return Ok(false);
+        }
+        let latest = self.0.locks().moves(from)?.latest();
+        Ok(latest.is_none_or(|(_, key)| endorser == Some(key)))
+    }
+
+    /// Why a message that was `saved` then should not bear its sender's name.
+    pub(in crate::social) fn doubt(
+        self,
+        from: &Address,
+        id: MessageId,
+        saved: WallTime,
+    ) -> Result<Option<Doubt>> {
+        let dates = self.dated(from)?.dates;
+        if self.has_revoked(from)? && dates.revoked.is_none_or(|since| since <= saved) {
+            return Ok(Some(Doubt::Revoked));
+        }
+        let mut doubt = None;
+        for key in self.0.locks().moves(from)?.endorsers(&dates, saved) {
+            if self.0.db.seen().contains(&endorsement(from, id, &key))? {
+                return Ok(None);
+            }
+            doubt = Some(Doubt::SignedOut);
+        }
+        Ok(doubt)
+    }
+
+    pub(crate) fn doubts(self, record: &Record) -> Result<bool> {
+        let saved = record.saved_at.unwrap_or(record.stored_at);
+        Ok(self.doubt(&Address(record.from), record.id, saved)?.is_some())
+    }
+
+    /// Hears of a new message. Its sender's lock is fetched if its name depends on that.
+    pub(crate) fn note_letter(self, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
+        let from = Address(record.from);
+        if !self.has_written(&from)? {
+            self.0.db.seen().add(&writer(&from), None)?;
+        }
+        let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
+        if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
+    }
+
+    /// Has the lock of somebody who has moved or been revoked fetched, if they have written to this device.
+    pub(super) fn want_dates(self, person: Address) -> Result<()> {
+        if !self.has_written(&person)? || self.is_dated(&person)? {
+            return UNDATED.remove(self.0, person.as_bytes());
+        }
+        UNDATED.put(self.0, person.as_bytes(), &person)?;
+        if self.0.locks().is_open(&person)? { Ok(()) } else { self.0.locks().look(person) }
+    }
+
+    pub(super) fn want_dates_again(self) -> Result<()> {
+        UNDATED.all(self.0)?.into_iter().try_for_each(|person| self.want_dates(person))
+    }
+
+    /// Takes the dates of the `lock` that a swarm has. One that was put back has rougher ones, so the first heard stay.
+    pub(in crate::social) fn hear_dates(
+        self,
+        person: &Address,
+        lock: &Lock,
+        dates: Option<Dates>,
+    ) -> Result<()> {
+        let (old, rank, ruling) = (self.dated(person)?, lock.rank(), lock.ruling());
+        let claimed = || Dates::default().with(lock, Offered { at: self.0.wall(), by: None });
+        let mut dates = dates.unwrap_or_else(claimed);
+        if rank <= old.rank && ruling <= old.ruling {
+            return Ok(());
+        } else if rank <= old.rank {
+            dates.keys = old.dates.keys;
+        } else if ruling <= old.ruling {
+            dates.revoked = old.dates.revoked;
+        }
+        let new = Dated { rank: rank.max(old.rank), ruling: ruling.max(old.ruling), dates };
+        DATES.put(self.0, person.as_bytes(), &new)
+    }
+
+    fn is_dated(self, person: &Address) -> Result<bool> {
+        let (dated, moved) = (self.dated(person)?, self.0.locks().moves(person)?.latest());
+        let ruling = self.person_at(person)?.map(|it| it.entry.ruling_for(person)).filter(|it| it.is_revoked);
+        Ok(ruling <= Some(dated.ruling) && moved.is_none_or(|(rank, _)| rank <= dated.rank))
+    }
+
+    fn dated(self, person: &Address) -> Result<Dated> {
+        Ok(DATES.get(self.0, person.as_bytes())?.unwrap_or_default())
+    }
+
+    fn has_written(self, person: &Address) -> Result<bool> {
+        Ok(self.0.db.seen().has_sender(&person.0)? || self.0.db.seen().contains(&writer(person))?)
+    }
+}
+
+/// What `seen` knows a sender by before the cursor has passed any of their mail.
+fn writer(from: &Address) -> [u8; 16] {
+    short_hash(from.as_bytes(), b"has written")
+}
+
+/// What `seen` knows an endorsement by.
+fn endorsement(from: &Address, id: MessageId, endorser: &PublicKey) -> [u8; 16] {
+    short_hash(&endorser.0, &[&from.as_bytes()[..], &id.0].concat())
+}
