@@ -113,7 +113,14 @@ async fn a_member_that_was_off_during_an_accepted_loss_is_refilled_and_its_old_l
     seen.sort();
     seen.dedup();
     assert_eq!(seen, (0..9).map(id).collect::<Vec<_>>());
-    assert_eq!(fleet.reader(&bob).fetch().await, [0, 6, 7, 8].map(id));
+
+    // The old log is no part of the new history, which gets its mail anew, and once.
+    let is_spent = |log: fs::DirEntry| log.path().join("handed-over").exists();
+    eventually("its mail is handed over", || fs::read_dir(&kept).unwrap().flatten().all(is_spent)).await;
+    assert_eq!(fleet.metric(off, "member_items_handed_over_total"), 5);
+    let mut all = fleet.reader(&bob).fetch().await;
+    all.sort_by_key(|one| *one >= id(6));
+    assert_eq!(all, seen, "each sender's mail is in order");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
