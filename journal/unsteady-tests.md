@@ -1,0 +1,25 @@
+# Tests that passed, and then failed on the same commit
+
+**The problem.** CI passed on 4d6e57db, and then three tests failed on it. Only the end of its output was kept, which named them and gave no panic. So the causes of the first two below are
+those that could be reproduced, and not ones that were read. `.ci/failures` now puts each message in the summary.
+
+**How to find one.** Plain repetition found two of the three. The third passed 60 times, at a load average of about 50, the later ones with pauses of up to 0.6 s. What found it was to stop the test's own
+processes at random, each about every 4 s, for up to 2.5 s and mostly for far less. That can mislead: it may wake a node that the test itself has paused.
+
+| test | failed | cause | fix | then failed |
+|---|---|---|---|---|
+| `staff::a_successor_…` | 15 of 36, with pauses | It wanted exit 3 for a text to a revoked person, within 2 s. One hop that is 350 ms late leaves a text unknown for good, which is right: a relay could still deliver it. But the worker was then told "no answer yet", however often the swarm said "revoked" | An unknown message gives its last refusal. The test sends a file, whose head never leaves, and waits for `sync`'s verdict | 0 of 36 |
+| `no name hides a tag` | 3 of 20, on two cores | Playwright finds an element and looks at it in two steps. A redraw between them leaves one with no size | `measure` looks only at one that is on the page | 0 of 40 |
+| `known/k32_flood_fills_disks` | 3 of 9 | The status wanted two refusals 3 to 10 s apart. The script's came 2 to 25 s apart, and a real worker's come up to a minute apart | A member is named while its ration has refused somebody in the last 90 s | 0 of 13 |
+| `routes::a_worker_who_chooses_tcp_…` | once | It bound UDP at a port that the system had picked for TCP | A loopback address of its own | |
+| `old_disks::a_member_that_was_off_…` | 4 of 8, with pauses | It still expected lost mail to stay lost, and passed only by outrunning the hand-over of the old log | It waits for that, and expects each message once | 0 of 15 in that way |
+
+**Not chosen.**
+
+- Refusing the probe of a revoked mailbox would make a text's refusal certain too. It would gain nothing once a send takes one trip, with no probe.
+- A calm of 90 s for every refusal would keep the status Degraded long after a full disk has been cleared. The ration's mark ends with the ration.
+
+**Wrong guesses.** The successor's names and teams were suspected, and were right in every run that reached them. In `old_disks` the sender's own resend was blamed, and it failed as before without the sender.
+
+**Left.** With pauses of up to 1.2 s, `accept-loss --yes` once said "ask again in a few seconds" just after its preview had found the loss. `links/file_passes_backlog` and `follower_of_many_groups`
+are known to have failed only at load averages of 235 and 615. At about 12 they take 24 s of their 30, and 3.2 s of their 5.
