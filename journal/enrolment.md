@@ -43,6 +43,25 @@ Left: a home restored from the phrase does not publish the rows of unused invite
 Nobody could put them out, so they read on. Members' devices now hold posts there, by the book alone, so a reinstatement frees them. There is no going on regardless, since that group could never shut anybody out again.
 At first a sync that heard of the reinstatement never ended, since nothing told the sender to look at those posts again. The simulator found that.
 
+## Restores and reinstatements
+
+A restore of every node undid a revocation until the registrar connected, which may take weeks.
+
+| Option | Outcome |
+|---|---|
+| Serve no enrolled mailbox until the registrar has vouched | Closes it once the restore is declared, and stops everybody's mail while the registrar is away. Rejected |
+| Locks among the operator's facts | The folder has only what came before its last command, and would list every leaver's mailbox. Not built |
+| Every colleague keeps every lock | 120 more requests in a three-day catch-up at 60,000 people, and 60,000 offers of each after a restore. Rejected |
+| **About 64 colleagues keep each** | Chosen. It is 0.13 requests in that catch-up, whatever the size. One who is connected has put it back within 10 s of `new-history`, in the simulator |
+
+A thief who is faster than all of them still reads what waits, and the book stays old for a new device until the registrar syncs.
+
+Running the random stories on 75 more seeds found two faults, three times each.
+
+- **A reinstated person lost their teams for good.** The invitation overtook the lock, was refused, and was deleted. The registrar now waits for the lock, and any admin keeps such an invitation as an unanswered one.
+- **After a second restore, a group asked to be vouched for twice.** The first guess was that the registrar had synced before the new map. In fact `new-history` calls for an election, which began a second epoch with no loss named.
+  A stub from the history that was given up then proved a loss in it. That epoch now counts as part of the restore.
+
 ## Figures
 
 All are from one run of a development build, on a shared machine with a load of 30 to 40.

@@ -39,6 +39,9 @@ Each has a script whose control passes. The causes are from reading the code. Th
 - `save` on a signed-out device blames the network. In 4 s, neither a signed-out nor a revoked follower said why its mail had stopped.
 - After block, unblock, block and unblock on one device, another hid the mail from between the blocks, and showed that from the second.
 
+All have since been mended: see [K51](bug-K51-earlier-mail-loses-its-name.md), [K52](bug-K52-blocks-changed-twice.md) and [enrolment](enrolment.md#restores-and-reinstatements).
+Lost mail for a revoked person now says so. It stays `unknown`, since a device may have had it, and goes if they are reinstated.
+
 ## Wrong guesses
 
 The dropped mail first looked like a fault of revoking itself, but upgraded members refuse that `drop`. The held files first looked like a loss under faults.

@@ -85,6 +85,7 @@ async fn follow(
             tokio::select! {
                 ended = stay_fetched(client, output) => ended,
                 ended = keep_warning(client, warnings) => ended,
+                ended = link::shut_out(client) => ended,
             }
         };
         let error = match printer.print_while(watching).await {

@@ -47,7 +47,13 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         client.set_online(true);
         let has_ended =
             || Ok((client.call(ask::GetEntry { row })?.state != State::Downloading).then_some(()));
-        let arrival = async { Ok(client.until(has_ended).await?) };
+        let arrival = async {
+            let is_direct = entry.conversation == entry.from.0;
+            Ok(tokio::select! {
+                ended = client.until(has_ended) => ended,
+                ended = link::shut_out(&client), if is_direct => ended,
+            }?)
+        };
         save.patience.run(&client, link::progress_bar(session.output), arrival).await?;
     }
     // Its parts may be here, and unpack now.

@@ -238,3 +238,18 @@ pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Resu
     };
     session.output.result("dropped", &json!({ "kept": kept, "stopped_at": stopped_at }), text)
 }
+
+/// Ends, with the swarm's refusal, only if this device is signed out or revoked.
+pub async fn shut_out(client: &Handle) -> Result<(), swarmpost_client::Error> {
+    if client.call(ask::IsShutOut {})? {
+        // It may have been let back in since.
+        client.call(ask::CheckLock {})?;
+    }
+    let mut changes = client.changes();
+    while !client.call(ask::IsShutOut {})? {
+        if changes.changed().await.is_err() {
+            std::future::pending::<()>().await;
+        }
+    }
+    Err(swarmpost_client::Error::Declined(swarmpost_client::Refusal::NotOwner))
+}

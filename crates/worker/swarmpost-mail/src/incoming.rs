@@ -100,6 +100,13 @@ impl Incoming<'_> {
     pub fn key_refused(&self, name: &MailboxId) -> Result<bool> {
         match self.0.db.mailboxes().get(name)?.keys {
             Keys::Group(key) => self.0.groups().doubt(&key),
+            // No lock comes with a file's parts.
+            _ if *name == self.0.identity().mailbox()
+                && !self.0.is_lock_open()?
+                && !self.0.is_shut_out()? =>
+            {
+                self.0.check_lock().map(|()| true)
+            }
             _ => Ok(true),
         }
     }

@@ -6,6 +6,7 @@ use rand::RngExt;
 use swarmpost_base::{Extras, Moment};
 use swarmpost_map::{Epoch, EpochName, Kept, LossKind, SavedAt, ServedTime};
 use swarmpost_onion::UncheckedRequest;
+use swarmpost_replica::History;
 use swarmpost_wire::custody::{CHECKED, EPOCHS, LOST, STUB, Stub};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
@@ -81,11 +82,15 @@ impl Desk<'_> {
         if custody.term_in_epoch(term).is_none() || age != custody.age {
             let kind =
                 if age.history == custody.age.history { LossKind::Restored } else { LossKind::Declared };
+            // A new history of maps calls for one more election. Its epoch must not pass for a further loss.
+            let first_term =
+                History { number: swarmpost_map::History::log_number(age.maps), mark: 0 }.first_term();
+            let ends_restore = age.maps > 0 && custody.term < first_term && first_term <= term;
             let epoch = Epoch {
                 name: EpochName(self.leader.random.random_range(1..=u32::MAX).to_le_bytes()),
                 kept,
                 began: self.served_time(&custody),
-                loss: (age != custody.age).then_some(kind),
+                loss: (age != custody.age || ends_restore).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
             custody.mark.take_if(|_| age.history != custody.age.history);

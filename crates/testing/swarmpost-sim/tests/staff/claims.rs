@@ -1,6 +1,6 @@
 //! Readers who hear of a sign-out before they reach what was saved ahead of it.
 
-use swarmpost_client::social::Doubt;
+use swarmpost_client::social::{Doubt, TaskName};
 
 use super::*;
 
@@ -73,13 +73,19 @@ fn an_invitation_that_nobody_stands_for_is_only_a_request() {
     let thief = org.seize(amina);
     let trap = found(&mut org, thief, "trap", zoe);
     org.write(thief, trap, "early");
-    org.world.command(thief, |tx| tx.post(&trap, Message::text("bait"), None)).unwrap();
+    let post = org.world.command(thief, |tx| tx.post(&trap, Message::text("bait"), None)).unwrap();
     org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
-    // The thief posts once the move is in force, and before the owner has changed the group's keys.
-    org.world.set_online(amina, true);
-    org.world.wait_for("the move", PATIENCE, |world| !world.look(amina, |tx| tx.is_lock_open()));
-    org.world.set_online(amina, false);
-    org.try_sync(thief);
+    // Only the move reaches the swarm before the thief posts. The owner's device would change the group's keys too.
+    let name = TaskName::Lock(org.world.address(amina));
+    let offer = org.world.command(amina, |tx| tx.groups().task(name)).unwrap().unwrap();
+    let leader = org.world.leader(org.world.network().map.shard_of(&offer.request.mailbox)).unwrap();
+    let exchange = org.world.ask(leader, offer.request, offer.key.as_ref());
+    assert_eq!(org.world.finish(exchange), [Reply::RecordPut]);
+    // It does not fetch, since a device that hears that it is out holds its posts.
+    org.world.set_online(thief, true);
+    org.world
+        .wait_for("the post", PATIENCE, |world| world.look(thief, |tx| tx.entry(post)).state == State::Saved);
+    org.world.set_online(thief, false);
     org.try_sync(amina);
     org.settle(&[]);
     org.settle(&[zoe]);

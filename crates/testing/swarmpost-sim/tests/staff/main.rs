@@ -5,6 +5,7 @@ mod claims;
 mod costs;
 mod earlier;
 mod stories;
+mod undoing;
 
 use std::time::Duration;
 

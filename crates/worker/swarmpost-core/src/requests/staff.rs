@@ -43,6 +43,11 @@ queries!(
         Standing::of(tx)
     }
 
+    /// Whether the swarm has shown that this device may not read its mailbox.
+    fn IsShutOut(tx: &Tx) -> Result<bool> {
+        tx.is_shut_out()
+    }
+
     /// The first `limit` of the organisation's people in whose name, ID or office each word of `search` occurs.
     fn ListStaff(tx: &Tx, search: String, limit: u32) -> Result<Vec<Colleague>> {
         tx.colleagues(&search, limit as usize)

@@ -325,7 +325,10 @@ impl Tx<'_> {
                 State::Unknown if sending_again && self.awaits_allowance(entry.row)? => {
                     Some(AWAITS_ALLOWANCE.to_owned())
                 }
-                State::Unknown if sending_again => Some(LOST.to_owned()),
+                State::Unknown if sending_again => Some(match self.outgoing().last_refusal(entry.row)? {
+                    Some(refusal @ Refusal::Revoked) => format!("{LOST}, and {refusal}"),
+                    _ => LOST.to_owned(),
+                }),
                 State::Unknown => self.outgoing().last_refusal(entry.row)?.map(|it| it.to_string()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),

@@ -423,7 +423,7 @@ impl Tx<'_> {
     }
 
     /// A group's members once the changes that wait are made.
-    pub(super) fn members_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
+    pub(in crate::social) fn members_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
         let mut members = BTreeSet::from_iter(self.members(key, GROUP_MEMBERS_MAX)?);
         for wish in self.groups().archive(key)?.wishes() {
             match wish {

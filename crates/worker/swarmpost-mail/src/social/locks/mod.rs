@@ -63,6 +63,12 @@ impl Tx<'_> {
         Locks(self)
     }
 
+    /// Whether the swarm has shown that no key of this device's reads the worker's mailbox.
+    pub fn is_shut_out(&self) -> Result<bool> {
+        let Some(watched) = LOCKS.get(self, self.identity().address().as_bytes())? else { return Ok(false) };
+        Ok(self.locks().reader()?.is_some_and(|(key, _)| key.public() != watched.seen.1))
+    }
+
     /// Whether a change to a lock is not in force, and cannot be until the operator has upgraded every node.
     pub fn locks_await_upgrade(&self) -> Result<bool> {
         Ok(self.setting(AWAITS_UPGRADE)?.unwrap_or(false) && self.locks().owed()? > 0)

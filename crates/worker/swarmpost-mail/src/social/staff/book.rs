@@ -1,5 +1,6 @@
 //! Keeping this device in step with the book: a worker reads it, and the registrar also writes what it lacks.
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_group::tracker::is_time_to_repeat;
@@ -23,6 +24,8 @@ const STATE: Setting<State> = Setting::new("state of the book");
 const RECORD: Setting<Held> = Setting::new("record of the book");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
+/// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
+const WITNESSES: u64 = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct State {
@@ -229,7 +232,26 @@ impl Staff<'_> {
             self.doubt_teams()?;
             changed.iter().try_for_each(|(old, new)| self.enforce(old.as_ref(), new))?;
         }
-        self.follow(&changed).map(|()| !entries.is_empty())
+        self.follow(&changed)?;
+        self.witness(&changed).map(|()| !entries.is_empty())
+    }
+
+    /// Has this device's share of the locks that have changed fetched, and so kept. A newcomer is spared the past.
+    fn witness(self, changed: &[(Option<Entry>, Entry)]) -> Result<()> {
+        let (tx, mut people) = (self.0, Vec::new());
+        for (old, new) in changed.iter().filter_map(|(old, new)| Some((old.as_ref()?, new))) {
+            let has_moved = old.active() == new.active() && old.holder != new.holder;
+            people.extend(old.active().filter(|_| has_moved || old.active() != new.active()));
+        }
+        let staff = if people.is_empty() { 0 } else { PEOPLE.count(tx)? };
+        for person in people.into_iter().filter(|person| *person != tx.identity().address()) {
+            if tx.random(|random| random.random_range(0..=staff)) <= WITNESSES
+                && !tx.locks().is_open(&person)?
+            {
+                tx.locks().look(person)?;
+            }
+        }
+        Ok(())
     }
 
     fn book_state(self) -> Result<State> {

@@ -103,12 +103,20 @@ impl Staff<'_> {
         let mut wanted = BTreeMap::<[u8; 16], (Option<String>, BTreeSet<Address>)>::new();
         // For each address, whether its teams are known. An old one's are: none.
         let mut concerned = BTreeMap::new();
+        let (listed, mut awaited) = (tx.members_to_be(&list)?, BTreeSet::new());
         for (id, _) in &unsettled {
             let Some(person) = self.person(id)? else { continue };
-            let active = person.entry.active();
-            concerned.extend(
-                person.entry.addresses().map(|one| (one, person.teams.is_some() || Some(one) != active)),
-            );
+            let mut active = person.entry.active();
+            // Until a reinstatement is in force, their swarm would refuse the invitations.
+            if let Some(address) = active.filter(|address| !listed.contains(address))
+                && tx.locks().is_open(&address)?
+            {
+                awaited.insert(id);
+                active = None;
+            }
+            concerned.extend(person.entry.addresses().map(|one| {
+                (one, person.teams.is_some() && active.is_some() || Some(one) != person.entry.active())
+            }));
             let teams = person.teams.into_iter().flatten().chain([ALL_STAFF.to_owned()]);
             for (team, address) in teams.filter_map(|team| Some((team, active?))) {
                 wanted.entry(nonce(&team)).or_insert((Some(team), BTreeSet::new())).1.insert(address);
@@ -128,7 +136,8 @@ impl Staff<'_> {
                 && groups.set_members(&key, &people, |member| concerned.get(member) == Some(&true))?;
         }
         if is_done {
-            unsettled.iter().try_for_each(|(id, _)| UNSETTLED.remove(tx, fold(id).as_bytes()))?;
+            let mut settled = unsettled.iter().filter(|(id, _)| !awaited.contains(id));
+            settled.try_for_each(|(id, _)| UNSETTLED.remove(tx, fold(id).as_bytes()))?;
         }
         Ok(())
     }
