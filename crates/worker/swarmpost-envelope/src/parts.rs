@@ -112,9 +112,10 @@ impl Manifest {
             return Err(OpenError::Unreadable);
         }
         if let Some(Packing { codec, bytes, digest }) = self.packing {
-            let unpacked = Codec::numbered(codec).and_then(|codec| codec.unpack(&plaintext, bytes as usize));
-            plaintext =
-                unpacked.filter(|plain| blake3::hash(plain) == digest).ok_or(OpenError::Malformed)?.into();
+            let unpack = |codec: Codec| {
+                codec.unpack_to(&plaintext, bytes as usize, |plain| blake3::hash(plain) == digest)
+            };
+            plaintext = Codec::numbered(codec).and_then(unpack).ok_or(OpenError::Malformed)?.into();
         }
         if self.text_bytes > 0 {
             let text = plaintext.split_to(self.text_bytes as usize);

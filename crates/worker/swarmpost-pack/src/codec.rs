@@ -52,6 +52,16 @@ impl Codec {
         })
     }
 
+    /// [`Codec::unpack`] for a caller that knows the right result when it sees it, which allows a quicker try first.
+    pub fn unpack_to(self, packed: &[u8], bytes: usize, is_right: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+        let has_quick_way = self == Self::Ppmd && bytes <= packed.len().saturating_mul(RATIO_MAX);
+        let quick =
+            linked().filter(|_| has_quick_way).and_then(|codecs| (codecs.hopeful_ppmd)(packed, bytes));
+        quick
+            .filter(|plain| is_right(plain))
+            .or_else(|| self.unpack(packed, bytes).filter(|plain| is_right(plain)))
+    }
+
     /// Unpacks to exactly `bytes`, or fails.
     pub fn unpack(self, packed: &[u8], bytes: usize) -> Option<Vec<u8>> {
         if bytes > packed.len().saturating_mul(RATIO_MAX) {

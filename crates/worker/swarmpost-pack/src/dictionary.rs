@@ -1,5 +1,6 @@
 //! Compression of what goes in a head: zstd, with a dictionary.
 
+use std::cell::RefCell;
 use std::sync::OnceLock;
 
 use zstd_safe::{CCtx, CDict, CParameter, DCtx, DDict};
@@ -29,6 +30,11 @@ static FILES: [[&[u8]; 2]; COUNT] =
     dictionaries!["reports-1", "en-1", "fr-1", "es-1", "ar-1", "sw-1", "uk-1", "ht-1"];
 static FOR_PACKING: [OnceLock<CDict<'static>>; COUNT] = [const { OnceLock::new() }; COUNT];
 static FOR_UNPACKING: [OnceLock<DDict<'static>>; COUNT] = [const { OnceLock::new() }; COUNT];
+
+thread_local! {
+    /// Making one asks the processor what it can do, which under a hypervisor takes longer than unpacking a text.
+    static UNPACKER: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
 
 /// One of the dictionaries in the binary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +74,9 @@ impl Dictionary {
         let frame = [&FRAME_START, &header[..BLOCK_HEADER_BYTES], block].concat();
         let dictionary = FOR_UNPACKING[usize::from(self.0)].get_or_init(|| DDict::create(&self.bytes()));
         let mut plain = Vec::with_capacity(bytes_max);
-        DCtx::create().decompress_using_ddict(&mut plain, &frame, dictionary).ok()?;
+        UNPACKER
+            .with_borrow_mut(|context| context.decompress_using_ddict(&mut plain, &frame, dictionary))
+            .ok()?;
         Some(plain)
     }
 

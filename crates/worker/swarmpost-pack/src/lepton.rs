@@ -1,6 +1,8 @@
 //! Lepton, with the limits that its decoder lacks: it allocates and works as much as a file's header tells it to.
 
+use std::collections::HashMap;
 use std::io::{Cursor, Read};
+use std::sync::{Mutex, OnceLock};
 
 use flate2::bufread::ZlibDecoder;
 use lepton_jpeg::{EnabledFeatures, SingleThreadPool, decode_lepton, encode_lepton};
@@ -14,6 +16,9 @@ const PIXELS_PER_BYTE_MAX: usize = 256;
 /// A progressive file has about 10, and each is a pass over the picture.
 const SCANS_MAX: usize = 16;
 pub(crate) const FIXED_HEADER_BYTES: usize = 28;
+
+/// Pictures by their packed bytes, once [`crate::testing::remember_pictures`] has been called.
+pub(crate) static REMEMBERED: OnceLock<Mutex<HashMap<Vec<u8>, Vec<u8>>>> = OnceLock::new();
 
 fn features() -> EnabledFeatures {
     EnabledFeatures { max_partitions: 1, ..EnabledFeatures::compat_lepton_vector_write() }
@@ -35,7 +40,16 @@ pub(crate) fn pack(file: &[u8]) -> Option<Vec<u8>> {
     Some(packed)
 }
 
-pub(crate) fn unpack(mut packed: &[u8], bytes: usize) -> Option<Vec<u8>> {
+pub(crate) fn unpack(packed: &[u8], bytes: usize) -> Option<Vec<u8>> {
+    let Some(remembered) = REMEMBERED.get() else { return decode(packed, bytes) };
+    let mut remembered = remembered.lock().ok()?;
+    if !remembered.contains_key(packed) {
+        remembered.insert(packed.to_vec(), decode(packed, bytes)?);
+    }
+    remembered.get(packed).cloned()
+}
+
+fn decode(mut packed: &[u8], bytes: usize) -> Option<Vec<u8>> {
     check_header(packed, bytes)?;
     let mut file = Cursor::new(vec![0; bytes].into_boxed_slice());
     guarded(|| decode_lepton(&mut packed, &mut file, &features(), &SingleThreadPool {}))?.ok()?;

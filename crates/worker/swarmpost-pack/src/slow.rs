@@ -8,12 +8,14 @@ type Decode = fn(&[u8], usize) -> Option<Vec<u8>>;
 pub(crate) struct SlowCodecs {
     pub lepton: (Encode, Decode),
     pub ppmd: (Encode, Decode),
+    pub hopeful_ppmd: Decode,
     pub preview: Encode,
 }
 
 const ALL: SlowCodecs = SlowCodecs {
     lepton: (lepton::pack, lepton::unpack),
     ppmd: (ppmd::pack, ppmd::unpack),
+    hopeful_ppmd: ppmd::unpack_hopefully,
     preview: preview::make,
 };
 

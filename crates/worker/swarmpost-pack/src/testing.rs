@@ -8,6 +8,12 @@ use image::{Rgb, RgbImage, codecs::jpeg::JpegEncoder};
 use crate::Codec;
 use crate::lepton::FIXED_HEADER_BYTES;
 
+/// Has this process unpack each picture only once, and keep it for good. That saves a tenth of a second for each repeat.
+/// It is off because a device meets few, and is for a load test in which hundreds share a core. See journal/waking.md.
+pub fn remember_pictures() {
+    crate::lepton::REMEMBERED.get_or_init(Default::default);
+}
+
 /// A grainy JPEG whose top left quarter is red, and whose rest is blue.
 pub fn picture(width: u32, height: u32) -> Vec<u8> {
     let pixels = RgbImage::from_fn(width, height, |x, y| {

@@ -98,6 +98,19 @@ fn what_a_release_packed_still_unpacks() {
 }
 
 #[test]
+fn a_report_unpacks_at_the_quick_try_and_at_the_second_if_that_is_wrong() {
+    let report: String = (0..300).map(|row| format!("well {row},dry,{}\n", row * row % 977)).collect();
+    let packed = Codec::Ppmd.pack(report.as_bytes()).unwrap();
+    for (wrong_tries, tries, works) in [(0, 1, true), (1, 2, true), (2, 2, false)] {
+        let made = std::cell::Cell::new(0);
+        let is_right =
+            |plain: &[u8]| made.replace(made.get() + 1) >= wrong_tries && plain == report.as_bytes();
+        let unpacked = Codec::Ppmd.unpack_to(&packed, report.len(), is_right);
+        assert_eq!((made.get(), unpacked.is_some()), (tries, works));
+    }
+}
+
+#[test]
 fn a_file_takes_its_best_codec_and_ppmd_has_a_limit() {
     let row = |row: usize| format!("well {row},{},{}\n", ["working", "dry"][row % 7 / 5], row * row % 977);
     let report: String = (0..3000).map(row).collect();

@@ -57,7 +57,7 @@ impl Deliveries<'_> {
     pub fn asking(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let sql = format!(
             "SELECT place FROM outbox WHERE mailbox = ? AND (parts > 0) = 1 AND (place > 0 OR urgent) AND {IS_ASKING}
-             ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
+             ORDER BY parts > 0 AND NOT urgent, place LIMIT +?"
         );
         self.0.column(&sql, (mailbox.as_bytes(), limit as u32))
     }

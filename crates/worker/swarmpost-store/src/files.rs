@@ -141,7 +141,7 @@ impl Files<'_> {
 
     /// The first `limit` downloads, wanted or held.
     pub fn downloads(&self, limit: u32) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM downloads ORDER BY row LIMIT ?", [limit])
+        self.0.column("SELECT row FROM downloads ORDER BY row LIMIT +?", [limit])
     }
 
     /// The wanted downloads, oldest first, each with its mailbox and the bytes that are left.
