@@ -42,6 +42,8 @@ use worker::Worker;
 /// An acknowledged message must be visible this long after.
 const VISIBLE_SECONDS: f64 = 5.0;
 const DRAINS_AT_ONCE: usize = 64;
+/// More than so many in a process would mostly wait for each other's pictures to be unpacked, as no real device does.
+const OWN_PICTURES_WORKERS_MAX: usize = 50;
 
 /// What a worker process reads on its standard input. It is not JSON, which may change a float's last bit.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,9 @@ pub async fn main() -> Result<()> {
     }
     let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
     let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
+    if share.workers.len() > OWN_PICTURES_WORKERS_MAX {
+        swarmpost_pack::testing::remember_pictures();
+    }
     let corpus = Corpus::load(context.brief.corpus.as_deref(), &context.plan.scenario)?
         .prepare(&context.plan.scenario)?;
     let mut correspondence = Correspondence::new(&context.plan, owns);
