@@ -194,7 +194,7 @@ impl Outbox<'_> {
 
     /// The first `limit` messages.
     pub fn rows(&self, limit: u32) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM outbox WHERE +row > 0 ORDER BY place LIMIT ?", [limit])
+        self.0.column("SELECT row FROM outbox WHERE +row > 0 ORDER BY place LIMIT +?", [limit])
     }
 
     /// The messages for one mailbox, in order.
@@ -259,11 +259,13 @@ impl Outbox<'_> {
 
     /// A mailbox's first messages with parts, or without: each one's place, and whether parts wait. Urgent files go
     /// before other files.
+    ///
+    /// With a bare `LIMIT ?`, SQLite would compile the query anew for each call.
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
         let sql = format!(
             "SELECT place, {IS_ASKING} OR EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
              WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} AND NOT ({IS_LOST_FILE} AND {HAS_NEW_FILES})
-             ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
+             ORDER BY parts > 0 AND NOT urgent, place LIMIT +?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
@@ -293,7 +295,7 @@ impl Outbox<'_> {
             "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
              WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS} AND NOT ({IS_LOST_FILE} AND {HAS_NEW_FILES})
                  AND NOT {IS_ASKING}
-             ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?"
+             ORDER BY parts > 0 AND NOT urgent, place, part LIMIT +?"
         );
         self.0.rows(&sql, (mailbox.as_bytes(), limit as u32), |found| {
             let (place, index, refused) = found.try_into()?;
