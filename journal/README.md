@@ -100,6 +100,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [New mailboxes: a price that rises, in place of a most](new-mailboxes.md)
 - [Push-back at a member](member-backlog.md)
 - [Storms](storms.md)
+- [What a waking worker costs its own device](waking.md)
 - [A hot swarm on a starved core](starved-members.md)
 - [The cost of a send at the members](frames-between-members.md)
 - [Proving a fetch without the leader](headcounts.md)
