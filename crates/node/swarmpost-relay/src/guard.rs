@@ -38,7 +38,8 @@ pub struct Guard {
     lines: Lines,
     neighbours: Neighbours,
     spare_timer: SpareTimer,
-    spare_debt: u32,
+    /// A crowd earns its spares before it needs them, so this goes below zero, by one for each recent onion at most.
+    spare_debt: isize,
     unanswered_bytes: usize,
     queued_bytes: u64,
     circuit_base: u64,
@@ -117,7 +118,6 @@ impl Guard {
         load.streams += 1;
         load.unanswered += 1;
         load.unanswered_bytes += onion.payload.len();
-        self.spare_debt = self.spare_debt.saturating_sub(1);
         self.unanswered_bytes += onion.payload.len();
         self.streams.insert(key, Stream::Asking(Asking::new(cx, onion, rank)));
         if must_rest { self.push_back(cx, key) } else { self.start(cx, peers, key) }
@@ -140,6 +140,7 @@ impl Guard {
                 .left
                 .into_iter()
                 .for_each(|(_, number)| self.neighbours.note_answer(cx.now.moment, number));
+            self.spare_debt = (self.spare_debt - 1).max(-self.neighbours.count().cast_signed());
             peers.note_reply(leg.0, place);
             let asked = self.streams.insert(key, Stream::Flowing(Flow::new(leg))).expect("found above");
             self.release(cx, key, asked);

@@ -41,6 +41,11 @@ impl Neighbours {
         self.forgotten + self.recent.len() - 1
     }
 
+    /// How many onions have left lately.
+    pub fn count(&self) -> usize {
+        self.recent.len()
+    }
+
     pub fn note_answer(&mut self, now: Moment, number: usize) {
         if let Some(onion) = number.checked_sub(self.forgotten).and_then(|place| self.recent.get_mut(place)) {
             onion.answered_after = Some(now - onion.at);

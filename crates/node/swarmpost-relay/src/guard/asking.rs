@@ -17,13 +17,15 @@ use crate::{NEVER, pace::work, peers::Peers};
 
 /// Workers give up sooner. This only frees what a vanished one left behind.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(30);
-/// Each onion earns one point and each timed spare costs this many, so overload cannot double itself.
-const SPARE_COST: u32 = 5;
-const SPARE_DEBT_MAX: u32 = 50 * SPARE_COST;
+/// Each answer earns one point and each timed spare costs this many, so overload cannot double itself.
+const SPARE_COST: isize = 5;
+const SPARE_DEBT_MAX: isize = 50 * SPARE_COST;
 /// How soon an onion with no spare is looked at again: before its reader would ask anew. It is also the least that is
 /// added to an announced wait, since a busy guard is itself late.
 const REVIEW_AFTER: Duration = Duration::from_millis(700);
 const REVIEW_GAP_MAX: Duration = Duration::from_millis(1500);
+/// An excused onion is looked at again after this part of its age, so that its spare leaves soon after the excuse ends.
+const LOOKS_PER_AGE: u32 = 8;
 
 pub struct Asking {
     pub payload: Bytes,
@@ -37,6 +39,8 @@ pub struct Asking {
     pub left: Option<(Moment, usize)>,
     /// No route is tried after this. Only a stall takes so long, and the mail may have come and gone meanwhile.
     stale_at: Moment,
+    /// When its worker must next be told that it is excused.
+    tell_at: Moment,
     pub timer: Moment,
 }
 
@@ -51,6 +55,7 @@ impl Asking {
             ticket: None,
             left: None,
             stale_at: cx.now.moment + stall_limit(cx.network.roster.policy.retention),
+            tell_at: Moment::default(),
             timer: NEVER,
         }
     }
@@ -122,10 +127,15 @@ impl Guard {
         // A middle that says nothing at all may have died, and then the spare is needed however slow the rest is.
         let is_heard = asking.legs.iter().any(|&(middle, _)| peers.has_spoken_since(middle, left_at));
         if (is_heard || asking.untried.is_empty()) && self.neighbours.excuse(now, number) {
-            let gap = (now - left_at).clamp(REVIEW_AFTER, REVIEW_GAP_MAX);
-            self.excused_total += 1;
-            announce(cx, key, gap + REVIEW_AFTER);
-            return self.set_timer(key, now + gap);
+            let age = (now - left_at).max(REVIEW_AFTER);
+            if asking.tell_at <= now {
+                let gap = age.min(REVIEW_GAP_MAX);
+                asking.tell_at = now + gap;
+                self.excused_total += 1;
+                announce(cx, key, gap + REVIEW_AFTER);
+            }
+            let look_at = asking.tell_at.min(now + age / LOOKS_PER_AGE);
+            return self.set_timer(key, look_at);
         }
         if asking.untried.is_empty() {
             return match left_at + ANSWER_WAIT_MAX {

@@ -1,5 +1,7 @@
 //! One relay, driven event by event. Nodes 1 to 5 store mail, and 6 to 9 relay. The others have the duty that this one needs of them.
 
+mod storms;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -88,7 +90,7 @@ impl Bench {
         self.event(Event::Link(LinkId(link), LinkEvent::Opened(Hello { pass, duty, map_version })))
     }
 
-    fn step(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Output {
+    fn actions(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Vec<Action> {
         let mut out = Vec::new();
         let cx = &mut Context {
             now: Now::new(self.now, WallTime(0)),
@@ -101,8 +103,12 @@ impl Bench {
         };
         act(&mut self.relay, cx);
         self.relay.flush(cx);
+        out
+    }
+
+    fn step(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Output {
         let mut output = Output::default();
-        for action in out {
+        for action in self.actions(act) {
             match action {
                 Action::Send(node, _, frame) => output.sent.push((node.0, frame)),
                 Action::Link(_, LinkAction::Down(_, frame)) => output.downs.push(frame),
