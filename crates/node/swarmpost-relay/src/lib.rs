@@ -14,6 +14,7 @@ mod neighbours;
 mod pace;
 mod peers;
 mod reach;
+mod roll_call;
 mod spare_timer;
 mod token_bucket;
 mod watches;
@@ -29,7 +30,9 @@ use swarmpost_wire::link::{LinkId, Onion};
 use swarmpost_wire::peer::{Isolated, PeerFrame, Reach};
 use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
-use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers, watches::Watches};
+use crate::{
+    guard::Guard, links::Links, middle::Middle, peers::Peers, roll_call::RollCall, watches::Watches,
+};
 
 /// How long a stopping relay waits for requests that it has passed on.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -41,6 +44,7 @@ pub struct Relay {
     guard: Guard,
     middle: Middle,
     peers: Peers,
+    roll_call: RollCall,
     /// What it has told the guards, as a middle.
     reach: Reach,
     /// The swarms that it calls out, as a middle, and the middles that it hears, as a guard.
@@ -64,6 +68,7 @@ impl Relay {
             guard,
             middle,
             peers: Peers::default(),
+            roll_call: RollCall::default(),
             reach: Reach::Most,
             swarms_out: BTreeSet::new(),
             middles_heard: Vec::new(),
@@ -197,7 +202,7 @@ impl Role for Relay {
             tracing::info!(%node, "a node has fallen silent; dropping its circuits");
             self.drop_circuits_with(cx, node, true);
         }
-        self.peers.call_roll_after_loss(cx);
+        self.roll_call.follow_losses(cx, &mut self.peers);
         if std::mem::take(&mut self.peers.has_changed) {
             self.review_reach(cx);
         }

@@ -8,7 +8,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
 
-use crate::{NEVER, pace::Pace, reach, role_of};
+use crate::{NEVER, pace::Pace, role_of};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
@@ -19,18 +19,16 @@ const PING_AFTER_IDLE: Duration = Duration::from_secs(2);
 const AVOID_AFTER: Duration = Duration::from_millis(1200);
 /// An avoided node's circuits are dropped after this much silence, so that their readers have new mail within 5 s.
 const DROP_AFTER: Duration = Duration::from_millis(3500);
-/// Losses this soon after a roll call are its own findings, and cause no other.
-const ROLL_CALL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
     watched: BTreeSet<NodeId>,
     checked_at: Moment,
-    /// Whether anything that [`reach`] depends on has changed.
+    /// Whether anything that [`crate::reach`] depends on has changed.
     pub has_changed: bool,
-    has_lost_one: bool,
-    roll_call_ends: Moment,
+    /// Those that no roll call has heard of yet.
+    pub lost: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -69,7 +67,7 @@ impl Peers {
 
     pub fn set_isolated(&mut self, member: NodeId, is_isolated: bool) {
         self.all.entry(member).or_default().is_isolated = is_isolated;
-        self.has_lost_one |= is_isolated;
+        self.lost.extend(is_isolated.then_some(member));
         self.has_changed = true;
     }
 
@@ -82,22 +80,18 @@ impl Peers {
         self.has_changed = true;
     }
 
-    /// One lost peer may be the first sign of a cut, which idle links would not show for half a minute.
-    pub fn call_roll_after_loss(&mut self, cx: &mut Context<'_>) {
-        let now = cx.now.moment;
-        if !std::mem::take(&mut self.has_lost_one) || now < self.roll_call_ends {
-            return;
+    /// Asks whether `node` is there, unless that has been asked.
+    pub fn call(&mut self, cx: &mut Context<'_>, node: NodeId) {
+        let peer = self.all.entry(node).or_default();
+        if peer.pinged_at.is_none() {
+            peer.ping(cx, node);
         }
-        self.roll_call_ends = now + ROLL_CALL_TIME;
-        for node in reach::next_hops(cx) {
-            let peer = self.all.entry(node).or_default();
-            if !peer.avoided {
-                if peer.pinged_at.is_none() {
-                    peer.ping(cx, node);
-                }
-                self.watch(node, now);
-            }
-        }
+        self.watch(node, cx.now.moment);
+    }
+
+    /// Whether `node` has not been heard since it was asked.
+    pub fn is_missing(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.avoided || peer.pinged_at.is_some())
     }
 
     /// The least round trip seen to `node`, or zero.
@@ -175,7 +169,7 @@ impl Peers {
 
     pub fn down(&mut self, node: NodeId) {
         self.has_changed = true;
-        self.has_lost_one |= self.usable(node);
+        self.lost.extend(self.usable(node).then_some(node));
         self.all.insert(node, Peer { avoided: true, ..Peer::default() });
         self.watched.remove(&node);
     }
@@ -218,7 +212,8 @@ impl Peers {
                 None => {}
             }
             if peer.avoided && !was_avoided {
-                (self.has_changed, self.has_lost_one) = (true, true);
+                self.has_changed = true;
+                self.lost.push(node);
             }
             true
         });

@@ -1,0 +1,51 @@
+//! Whom a relay pings when it has lost a peer. That may be the first sign of a cut, which idle links would not show for half a minute.
+//!
+//! In a large fleet some node is always leaving, so a sample is asked first, and everybody only if it shows more missing.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_service::Context;
+
+use crate::{peers::Peers, reach};
+
+/// Losses this soon after everybody was asked are that roll call's own findings, and cause no other.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(2);
+/// No cut changes a relay's reach unless it takes a quarter of the members. Fewer than one sample in 10,000 misses that.
+const SAMPLE: usize = 48;
+const MISSING_MIN: usize = 2;
+const SAMPLE_WAIT: Duration = Duration::from_millis(750);
+
+#[derive(Default)]
+pub struct RollCall {
+    ends: Moment,
+    /// With when it is judged.
+    sample: Option<(Moment, Vec<NodeId>)>,
+}
+
+impl RollCall {
+    pub fn follow_losses(&mut self, cx: &mut Context<'_>, peers: &mut Peers) {
+        let (now, lost) = (cx.now.moment, std::mem::take(&mut peers.lost));
+        let is_wide = self.sample.take_if(|(due, _)| *due <= now).is_some_and(|(_, sample)| {
+            sample.into_iter().filter(|&node| peers.is_missing(node)).count() >= MISSING_MIN
+        });
+        if lost.is_empty() && !is_wide || now < self.ends {
+            return;
+        }
+        let mut hops = reach::next_hops(cx);
+        hops.retain(|&node| peers.usable(node));
+        if is_wide || hops.len() <= 2 * SAMPLE {
+            self.ends = now + ROLL_CALL_TIME;
+            return hops.into_iter().for_each(|node| peers.call(cx, node));
+        }
+        let network = cx.network;
+        let swarms = network.map.swarms.values().filter(|members| members.iter().any(|it| lost.contains(it)));
+        swarms.flatten().filter(|mate| hops.contains(mate)).for_each(|&mate| peers.call(cx, mate));
+        if self.sample.is_none() {
+            let sample = Vec::from_iter(hops.sample(cx.random, SAMPLE).copied());
+            sample.iter().for_each(|&node| peers.call(cx, node));
+            self.sample = Some((now + SAMPLE_WAIT, sample));
+        }
+    }
+}
