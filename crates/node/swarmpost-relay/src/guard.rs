@@ -14,6 +14,7 @@ use swarmpost_wire::peer::{Back, Forward, Reach};
 use crate::circuits::{Leg, forward, legs_with};
 use crate::habit::Habit;
 use crate::lines::{Lines, Rank};
+use crate::throttle::Throttle;
 use crate::{flow::Flow, links::Allowance, neighbours::Neighbours, peers::Peers, spare_timer::SpareTimer};
 use asking::Asking;
 
@@ -36,6 +37,7 @@ pub struct Guard {
     legs: BTreeMap<Leg, Attempt>,
     timers: BTreeSet<(Moment, StreamKey)>,
     lines: Lines,
+    pub throttle: Throttle,
     neighbours: Neighbours,
     spare_timer: SpareTimer,
     /// A crowd earns its spares before it needs them, so this goes below zero, by one for each recent onion at most.
@@ -120,7 +122,7 @@ impl Guard {
         load.unanswered_bytes += onion.payload.len();
         self.unanswered_bytes += onion.payload.len();
         self.streams.insert(key, Stream::Asking(Asking::new(cx, onion, rank)));
-        if must_rest { self.push_back(cx, key) } else { self.start(cx, peers, key) }
+        if must_rest { self.push_back(cx, key) } else { self.admit(cx, peers, key) }
     }
 
     pub fn note_lag(&mut self, link: LinkId, lag: Duration) {
@@ -276,6 +278,7 @@ impl Guard {
             Stream::Asking(asking) => {
                 self.timers.remove(&(asking.timer, key));
                 asking.ticket.into_iter().for_each(|ticket| self.lines.leave(ticket));
+                asking.left.into_iter().for_each(|(_, number)| self.throttle.note_end(number));
                 self.unanswered_bytes -= asking.payload.len();
                 self.loads.entry(key.0).and_modify(|load| {
                     load.unanswered -= 1;

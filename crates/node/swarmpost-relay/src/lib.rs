@@ -4,6 +4,7 @@
 //! worker. Neither holds mail, and this crate is never told a worker's address.
 
 mod circuits;
+mod delays;
 mod flow;
 mod guard;
 mod habit;
@@ -16,6 +17,7 @@ mod peers;
 mod reach;
 mod roll_call;
 mod spare_timer;
+mod throttle;
 mod token_bucket;
 mod watches;
 
@@ -98,6 +100,9 @@ impl Relay {
             (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
                 self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))
             }
+            (Some(NodeRole::Relay), PeerFrame::Pong) => {
+                self.guard.throttle.note_delay(self.peers.delays.high(cx.now.moment));
+            }
             (Some(NodeRole::Relay), PeerFrame::Reach(reach)) => {
                 self.peers.set_reach(from, reach);
                 self.watches.note_change();
@@ -142,6 +147,7 @@ impl Relay {
             if std::mem::replace(&mut self.middles_heard, heard) != self.middles_heard {
                 self.watches.note_change();
             }
+            self.guard.throttle.middles = self.middles_heard.len();
             return self.links.set_hampered(cx, reach::is_hampered(cx, &self.peers));
         }
         let reach = reach::of_middle(cx, &self.peers);

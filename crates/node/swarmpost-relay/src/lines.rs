@@ -1,4 +1,4 @@
-//! Onions that wait at their guard for room at a middle, and whose turn it is.
+//! Onions that wait at their guard for room, and whose turn it is.
 //!
 //! A guard knows no onion's destination, so neither a wait nor a refusal can show one.
 
@@ -27,6 +27,10 @@ impl Rank {
         Self(others / ONIONS_PER_STEP, priority)
     }
 
+    pub fn is_text(self) -> bool {
+        self.1 == Priority::Text
+    }
+
     pub fn is_urgent(self) -> bool {
         self.1 <= Priority::Newest
     }
@@ -41,9 +45,16 @@ impl Rank {
     }
 }
 
+/// What a line waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gate {
+    Throttle,
+    Middle(NodeId),
+}
+
 #[derive(Clone, Copy)]
 pub struct Ticket {
-    middle: NodeId,
+    gate: Gate,
     rank: Rank,
     number: u64,
 }
@@ -51,7 +62,7 @@ pub struct Ticket {
 #[derive(Default)]
 pub struct Lines {
     /// None is empty, at either level.
-    by_middle: BTreeMap<NodeId, BTreeMap<Rank, Line>>,
+    by_gate: BTreeMap<Gate, BTreeMap<Rank, Line>>,
     pub joined_total: u64,
 }
 
@@ -63,36 +74,39 @@ struct Line {
 }
 
 impl Lines {
-    pub fn join(&mut self, middle: NodeId, rank: Rank, key: StreamKey, work: u64) -> Ticket {
+    pub fn join(&mut self, gate: Gate, rank: Rank, key: StreamKey, work: u64) -> Ticket {
         self.joined_total += 1;
-        let line = self.by_middle.entry(middle).or_default().entry(rank).or_default();
+        let line = self.by_gate.entry(gate).or_default().entry(rank).or_default();
         line.onions.insert(self.joined_total, (key, work));
         line.work += work;
-        Ticket { middle, rank, number: self.joined_total }
+        Ticket { gate, rank, number: self.joined_total }
     }
 
-    pub fn leave(&mut self, Ticket { middle, rank, number }: Ticket) {
-        let Some(lines) = self.by_middle.get_mut(&middle) else { return };
+    pub fn leave(&mut self, Ticket { gate, rank, number }: Ticket) {
+        let Some(lines) = self.by_gate.get_mut(&gate) else { return };
         let Some(line) = lines.get_mut(&rank) else { return };
         line.work -= line.onions.remove(&number).map_or(0, |(_, work)| work);
         if line.onions.is_empty() {
             lines.remove(&rank);
         }
         if lines.is_empty() {
-            self.by_middle.remove(&middle);
+            self.by_gate.remove(&gate);
         }
     }
 
     /// What would leave before a newcomer.
-    pub fn work_ahead(&self, middle: NodeId, rank: Rank) -> u64 {
-        self.by_middle.get(&middle).map_or(0, |lines| lines.range(..=rank).map(|(_, line)| line.work).sum())
+    pub fn work_ahead(&self, gate: Gate, rank: Rank) -> u64 {
+        self.by_gate.get(&gate).map_or(0, |lines| lines.range(..=rank).map(|(_, line)| line.work).sum())
     }
 
     pub fn middles(&self) -> Vec<NodeId> {
-        self.by_middle.keys().copied().collect()
+        self.by_gate
+            .keys()
+            .filter_map(|gate| if let Gate::Middle(node) = gate { Some(*node) } else { None })
+            .collect()
     }
 
-    pub fn first(&self, middle: NodeId) -> Option<StreamKey> {
-        Some(self.by_middle.get(&middle)?.values().next()?.onions.values().next()?.0)
+    pub fn first(&self, gate: Gate) -> Option<StreamKey> {
+        Some(self.by_gate.get(&gate)?.values().next()?.onions.values().next()?.0)
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use swarmpost_base::Moment;
 
 /// The queue that is aimed at. It keeps a middle busy through the pauses of a crowded machine.
-const QUEUE_TIME: Duration = Duration::from_millis(150);
+pub const QUEUE_TIME: Duration = Duration::from_millis(150);
 /// In [`work`], as the next is. Replies also show what a middle has passed, so a calm guard sends no pings.
 const WORK_PER_PING: u64 = 32;
 const WINDOW_MIN: u64 = 2 * WORK_PER_PING;

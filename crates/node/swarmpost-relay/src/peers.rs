@@ -8,7 +8,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
 
-use crate::{NEVER, pace::Pace, role_of};
+use crate::{NEVER, delays::Delays, pace::Pace, role_of};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
@@ -19,6 +19,10 @@ const PING_AFTER_IDLE: Duration = Duration::from_secs(2);
 const AVOID_AFTER: Duration = Duration::from_millis(1200);
 /// An avoided node's circuits are dropped after this much silence, so that their readers have new mail within 5 s.
 const DROP_AFTER: Duration = Duration::from_millis(3500);
+/// So many pings leave on time even in a crowded fleet, to learn whether it still is.
+const TIMINGS_PER_CHECK: u32 = 4;
+/// Anything longer is taken for a queue, even if the peer has never been quicker.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Peers {
@@ -29,6 +33,7 @@ pub struct Peers {
     pub has_changed: bool,
     /// Those that no roll call has heard of yet.
     pub lost: Vec<NodeId>,
+    pub delays: Delays,
 }
 
 #[derive(Default)]
@@ -106,10 +111,10 @@ impl Peers {
     }
 
     /// An onion has just been sent to `middle`. Returns its place, for [`Peers::note_reply`].
-    pub fn note_onion(&mut self, cx: &mut Context<'_>, middle: NodeId, work: u64) -> u64 {
+    pub fn note_onion(&mut self, cx: &mut Context<'_>, middle: NodeId, work: u64, is_timed: bool) -> u64 {
         let pace = &mut self.all.entry(middle).or_default().pace;
         let place = pace.note_onion(work);
-        if pace.wants_ping(cx.now.moment) {
+        if is_timed || pace.wants_ping(cx.now.moment) {
             pace.note_ping(cx.now.moment);
             cx.send(middle, PeerFrame::Ping);
         }
@@ -151,6 +156,8 @@ impl Peers {
         peer.heard_at = now;
         (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
         if pong && let Some(took) = peer.pace.note_pong(now) {
+            let least = peer.round_trip.unwrap_or(Duration::MAX).min(ROUND_TRIP_MAX);
+            self.delays.note(node, now, took.saturating_sub(least));
             peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(took));
         }
     }
@@ -192,23 +199,31 @@ impl Peers {
         // If this node was itself stalled, the answers may be waiting unread.
         let stalled = now - self.next_check() > PING_AFTER_OWING;
         self.checked_at = now;
+        let (slack, mut timings) = (self.delays.slack(now), TIMINGS_PER_CHECK);
+        let waited = |since: Moment| (now - since).saturating_sub(slack);
         self.watched.retain(|&node| {
             let peer = self.all.entry(node).or_default();
             let was_avoided = peer.avoided;
             match peer.pinged_at {
                 Some(_) if stalled => peer.pinged_at = Some(now),
-                Some(at) if now - at >= AVOID_AFTER && now - peer.quiet_since >= DROP_AFTER => {
+                Some(at) if waited(at) >= AVOID_AFTER && waited(peer.quiet_since) >= DROP_AFTER => {
                     (peer.avoided, peer.quiet_since) = (true, now);
                     silent.extend(in_use(node).then_some(node));
                     peer.ping(cx, node);
                 }
-                Some(at) => peer.avoided |= now - at >= AVOID_AFTER,
-                None if peer.owing_since.is_some_and(|since| now - since >= PING_AFTER_OWING) => {
+                Some(at) => peer.avoided |= waited(at) >= AVOID_AFTER,
+                None if peer.owing_since.is_some_and(|since| waited(since) >= PING_AFTER_OWING) => {
+                    peer.ping(cx, node)
+                }
+                None if timings > 0
+                    && peer.owing_since.is_some_and(|since| now - since >= PING_AFTER_OWING) =>
+                {
+                    timings -= 1;
                     peer.ping(cx, node)
                 }
                 None if peer.owing_since.is_some() => {}
                 None if !in_use(node) => return false,
-                None if now - peer.quiet_since >= PING_AFTER_IDLE => peer.ping(cx, node),
+                None if waited(peer.quiet_since) >= PING_AFTER_IDLE => peer.ping(cx, node),
                 None => {}
             }
             if peer.avoided && !was_avoided {

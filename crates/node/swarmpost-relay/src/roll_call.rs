@@ -1,6 +1,6 @@
 //! Whom a relay pings when it has lost a peer. That may be the first sign of a cut, which idle links would not show for half a minute.
 //!
-//! In a large fleet some node is always leaving, so a sample is asked first, and everybody only if it shows more missing.
+//! In a large fleet some node is always leaving, so a sample is asked first, and everybody only if it shows many missing.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use crate::{peers::Peers, reach};
 
 /// Losses this soon after everybody was asked are that roll call's own findings, and cause no other.
 const ROLL_CALL_TIME: Duration = Duration::from_secs(2);
-/// No cut changes a relay's reach unless it takes a quarter of the members. Fewer than one sample in 10,000 misses that.
-const SAMPLE: usize = 48;
-const MISSING_MIN: usize = 2;
+/// No cut changes a relay's reach unless it takes a quarter of the members. About one sample in 10,000 misses that.
+const SAMPLE: usize = 96;
+const MISSING_MIN: usize = 10;
 const SAMPLE_WAIT: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl RollCall {
         if self.sample.is_none() {
             let sample = Vec::from_iter(hops.sample(cx.random, SAMPLE).copied());
             sample.iter().for_each(|&node| peers.call(cx, node));
-            self.sample = Some((now + SAMPLE_WAIT, sample));
+            self.sample = Some((now + SAMPLE_WAIT + peers.delays.slack(now), sample));
         }
     }
 }

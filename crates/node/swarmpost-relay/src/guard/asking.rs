@@ -12,7 +12,7 @@ use swarmpost_wire::peer::{CircuitId, Forward, Reach};
 use super::{Attempt, Guard, Stream, StreamKey, UNANSWERED_BYTES_MAX, UNANSWERED_MAX, down};
 use crate::circuits::{Leg, forward};
 use crate::habit::REST_MS;
-use crate::lines::{Rank, Ticket};
+use crate::lines::{Gate, Rank, Ticket};
 use crate::{NEVER, pace::work, peers::Peers};
 
 /// Workers give up sooner. This only frees what a vanished one left behind.
@@ -26,6 +26,8 @@ const REVIEW_AFTER: Duration = Duration::from_millis(700);
 const REVIEW_GAP_MAX: Duration = Duration::from_millis(1500);
 /// An excused onion is looked at again after this part of its age, so that its spare leaves soon after the excuse ends.
 const LOOKS_PER_AGE: u32 = 8;
+/// Waiting for the throttle costs less than asking again. No worker heeds a wait of over 20 s.
+const THROTTLE_WAIT_MAX: Duration = Duration::from_secs(15);
 
 pub struct Asking {
     pub payload: Bytes,
@@ -35,6 +37,7 @@ pub struct Asking {
     pub legs: Vec<Leg>,
     /// While it waits for room.
     pub ticket: Option<Ticket>,
+    was_throttled: bool,
     /// When it first left, and its number among its neighbours.
     pub left: Option<(Moment, usize)>,
     /// No route is tried after this. Only a stall takes so long, and the mail may have come and gone meanwhile.
@@ -53,6 +56,7 @@ impl Asking {
             untried: routes.map(|(place, route)| (place as u8, route)).rev().collect(),
             legs: Vec::new(),
             ticket: None,
+            was_throttled: false,
             left: None,
             stale_at: cx.now.moment + stall_limit(cx.network.roster.policy.retention),
             tell_at: Moment::default(),
@@ -62,15 +66,36 @@ impl Asking {
 }
 
 impl Guard {
+    /// Starts a new onion, unless it must wait for the throttle. A text never does.
+    pub(super) fn admit(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
+        let is_crowded = self.is_crowded();
+        let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
+        let rank = asking.rank;
+        if rank.is_text() || self.throttle.has_room() && self.lines.work_ahead(Gate::Throttle, rank) == 0 {
+            return self.start(cx, peers, key);
+        }
+        if is_crowded && !rank.is_urgent() {
+            return self.push_back(cx, key);
+        }
+        asking.ticket = Some(self.lines.join(Gate::Throttle, rank, key, 1));
+        asking.was_throttled = true;
+        announce(cx, key, THROTTLE_WAIT_MAX + REVIEW_AFTER);
+        self.set_timer(key, cx.now.moment + THROTTLE_WAIT_MAX);
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.unanswered() > UNANSWERED_MAX / 2 || self.unanswered_bytes > UNANSWERED_BYTES_MAX / 2
+    }
+
     /// Sends an onion by its first route with room. If none has any, it waits for the first, or is pushed back.
-    pub(super) fn start(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
-        let is_crowded =
-            self.unanswered() > UNANSWERED_MAX / 2 || self.unanswered_bytes > UNANSWERED_BYTES_MAX / 2;
+    fn start(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
+        let is_crowded = self.is_crowded();
         let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
         let (now, rank) = (cx.now.moment, asking.rank);
         let usable = |(_, route): &(u8, Route)| is_usable(cx, peers, self.reach, route.middle);
         while asking.untried.pop_if(|route| !usable(route)).is_some() {}
-        let is_free = |middle| peers.has_room(middle, now) && self.lines.work_ahead(middle, rank) == 0;
+        let is_free =
+            |middle| peers.has_room(middle, now) && self.lines.work_ahead(Gate::Middle(middle), rank) == 0;
         let Some(first) = asking.untried.len().checked_sub(1) else {
             return self.try_next_route(cx, peers, key);
         };
@@ -80,14 +105,14 @@ impl Guard {
             return self.try_next_route(cx, peers, key);
         }
         let middle = asking.untried[first].1.middle;
-        let wait = peers.wait_for(middle, now, self.lines.work_ahead(middle, rank));
+        let wait = peers.wait_for(middle, now, self.lines.work_ahead(Gate::Middle(middle), rank));
         // A refusal costs a guard nearly as much as service. One makes a link rest, so what was on its way is still taken.
         let is_told = self.loads.get(&key.0).is_some_and(|load| load.habit.is_resting(now));
         // What waits for long must leave room for what is urgent.
         if wait > rank.wait_aim() && !is_told || is_crowded && !rank.is_urgent() {
             return self.push_back(cx, key);
         }
-        asking.ticket = Some(self.lines.join(middle, rank, key, work(asking.payload.len())));
+        asking.ticket = Some(self.lines.join(Gate::Middle(middle), rank, key, work(asking.payload.len())));
         announce(cx, key, rank.wait_max() + REVIEW_AFTER);
         self.set_timer(key, now + rank.wait_max());
     }
@@ -97,11 +122,8 @@ impl Guard {
         for middle in self.lines.middles() {
             let is_usable = is_usable(cx, peers, self.reach, middle);
             while (!is_usable || peers.has_room(middle, cx.now.moment))
-                && let Some(key) = self.lines.first(middle)
-                && let Some(Stream::Asking(asking)) = self.streams.get_mut(&key)
-                && let Some(ticket) = asking.ticket.take()
+                && let Some(key) = self.take_first(Gate::Middle(middle))
             {
-                self.lines.leave(ticket);
                 if is_usable {
                     self.try_next_route(cx, peers, key);
                 } else {
@@ -109,13 +131,23 @@ impl Guard {
                 }
             }
         }
-        while let Some(&(at, key)) = self.timers.first() {
-            if at > cx.now.moment {
-                return at;
-            }
+        while let Some(&(_, key)) = self.timers.first().filter(|(at, _)| *at <= cx.now.moment) {
             self.review(cx, peers, key);
         }
-        NEVER
+        self.throttle.expire(cx.now.moment);
+        while self.throttle.has_room()
+            && let Some(key) = self.take_first(Gate::Throttle)
+        {
+            self.start(cx, peers, key);
+        }
+        self.timers.first().map_or(NEVER, |&(at, _)| at).min(self.throttle.next_expiry())
+    }
+
+    fn take_first(&mut self, gate: Gate) -> Option<StreamKey> {
+        let key = self.lines.first(gate)?;
+        let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return None };
+        self.lines.leave(asking.ticket.take()?);
+        Some(key)
     }
 
     fn review(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
@@ -170,20 +202,23 @@ impl Guard {
             peers.expect(middle, now);
             let is_hedge = asking.legs.len() > 1;
             forward(cx, leg, Forward::Open { header, payload: asking.payload.clone(), is_hedge });
-            let place = peers.note_onion(cx, middle, work(asking.payload.len()));
+            let number = asking.left.is_none().then(|| self.neighbours.note_departure(now, key.0));
+            let is_timed = number.is_some_and(|number| self.throttle.note_departure(now, number));
+            let place = peers.note_onion(cx, middle, work(asking.payload.len()), is_timed);
             self.legs.insert(leg, Attempt { stream: key, route, sent_at: now, place });
             if !asking.untried.is_empty() {
                 wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
             }
-            if asking.left.is_some() {
-                self.spares_total += 1;
-                down(cx, key, Down::Spare);
-            } else {
-                asking.left = Some((now, self.neighbours.note_departure(now, key.0)));
-                let was_told_of_long_wait = asking.timer != NEVER && !asking.rank.is_urgent();
+            if let Some(number) = number {
+                asking.left = Some((now, number));
+                let was_told_of_long_wait =
+                    asking.was_throttled || asking.timer != NEVER && !asking.rank.is_urgent();
                 if !asking.untried.is_empty() || was_told_of_long_wait {
                     announce(cx, key, wait);
                 }
+            } else {
+                self.spares_total += 1;
+                down(cx, key, Down::Spare);
             }
         } else if asking.legs.is_empty() {
             let why = if asking.left.is_some() { Breakage::Lost } else { Breakage::NoRoute };

@@ -37,7 +37,7 @@ fn lose_first_member(is_alive: impl Fn(u32) -> bool) -> (BTreeSet<u32>, Option<R
 fn one_lost_member_has_only_its_swarm_and_a_sample_pinged() {
     let (pinged, told) = lose_first_member(|_| true);
     assert!((101..105).all(|mate| pinged.contains(&mate)));
-    assert!(pinged.len() < 60 && told.is_none(), "{} {told:?}", pinged.len());
+    assert!(pinged.len() <= 100 && told.is_none(), "{} {told:?}", pinged.len());
 }
 
 #[test]
