@@ -9,8 +9,7 @@ No speed change lands while a known loss is open, and [the check from outside](s
 
 | patch | gains | state |
 |---|---|---|
-| `waking-cpu.patch` (`git am`) | A quarter of a waking worker's CPU, and cheaper crowds in the lab. `fleet-real` needs it | Tested |
-| `waking-spare-link.patch`, inside it | Half of a storm's handshakes | It or the next breaks two tests of bad links. Try each alone |
+| `waking-spare-link.patch` | Half of a storm's handshakes | It or the next breaks two tests of bad links. Try each alone |
 | `overload-greeting.patch` | A welcome after a dropped packet in 2.5 s, not 8.5 | Behind a policer it starts a race with TCP that takes 100 s |
 | `cost-of-a-map-version.patch` | A guard keeps 43 links, not 398, among 400 nodes. Two scans fewer for each version | Most simulations of workers have not run with it |
 | `headcounts.patch`, after that one | [A fetch proved without the leader](headcounts.md) | Seven simulator tests fail. Trace the staff story's seed 4 first, which could be a wrong answer |
@@ -20,9 +19,9 @@ No speed change lands while a known loss is open, and [the check from outside](s
 | area | next, best first |
 |---|---|
 | Catch-up: [urgent mail](urgent-first.md), [the first seconds](first-seconds.md) | Live mail's p99 on `edge` is 7.5 s, over the promised 5. The cell's p99 for everything rose from 83 to 95 s, and `geo`'s newest 50 from 4.2 to 5.2; slices that are asked again after a guard's pause are the suspect. A guard now holds up to 3 MB for a link, which no storm has tried. Colleagues known only by the book get no early place. A follower over TCP missed its 5 s when every follower dialled its send link early, for no known reason. Not begun: the one-trip send, photos in layers, quiet groups, the tail of lost hops, fewer bytes of text |
-| [Overload](overload.md) | A small storm's p99 is 1.15 times 0.4.0's, and the nodes' memory 1.2 times: trace those first. A starved guard misses all three targets, since its queue is in its socket: measure packets' age, and add a notice that needs no refused onion. Members fall to 0.77 of their peak for sends and 0.68 for polls. Late reads of backlogs are still cancelled. The 8,100 refusals for want of a quorum were not reproduced. Not begun: pushes, hot readers, UDP batching |
+| [Overload](overload.md) | A starved guard misses all three targets, since its queue is in its socket: measure packets' age, and add a notice that needs no refused onion. Members fall to 0.77 of their peak for sends and 0.68 for polls. Late reads of backlogs are still cancelled. Not begun: pushes, hot readers, UDP batching |
 | Churn and members | A version that admits a node still rebuilds the peers and writes both copies. The directory and workers still redo the whole map, and versions are no fewer. Not begun: idle upkeep, the group of 60,000 (encode each page once, then copies for reading) |
-| `fleet-real` | Not run since 0.4.0. Set `net.core.rmem_max` and `wmem_max` to 8 MiB on the nodes' machines, and give the workers about twice the cores. All 39,800 wake within one second |
+| `fleet-real` | [Its own entry](whole-fleet.md) has what is left |
 | [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables. `reading.rs` is over 700 lines |
 | [Hostile links](hostile-links.md) | The targets are met only in rehearsal. On real processes, some `reordered` workers take 1.5 times `control` (K46). `rough-links`' `throttled` is 12% slower. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted. The chain of flows has no fuzz target |
 | Sites | A slow site's p99 send wait is three times the usual, against two. The lab's `site-fire` has not been run again. Repair does not yield to mail on the wire. The directory's reserves have run only in the simulator |

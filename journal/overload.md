@@ -65,5 +65,32 @@ No promise broke. The lab called some waits partly its own in two runs of 0.4.0 
 | nodes' CPU, s | 58 (49 to 59) | 62 (61 to 64) |
 | nodes' peak memory, GB | 5.2 | **6.3** |
 
-Only the failed fetches improved. The target is 0.6 of the old p99, and this is 1.15. The cause is not traced, and every change since 0.4.0 is in the difference.
-The newest 50's tail grew by a second with its median unchanged, so look first at how long a lost hop now waits for its spare, and at late reads that stay open.
+Only the failed fetches improved. The target is 0.6 of the old p99, and this is 1.15.
+
+## Where that regression came from
+
+**The tail was decision 4's.** In a history, reads that met a lost hop took 2.5 to 6 s beside a median of 1.1. There were two causes:
+
+- An excused onion was not looked at again until its announced wait was over, up to 1.5 s after its neighbours had been answered.
+- The budget for spares could only be paid off, never saved. A crowd's onions all come before its spares, so a guard had 50 for the whole storm. The rest waited out the worker's timer, which the guard had just lengthened.
+
+`tests/relay/storms.rs` drives the real guard on a simulated clock: 1,800 reads in a second, 4% lost beyond it, 1% of replies lost, and answers that take a fixed time and an exponential queue.
+Each cell is the p99 in seconds, and the onions for each read. The model's queue does not grow with the load, which flatters the first row.
+
+| median answer, s | 0.66 | 1.03 | 2.8 |
+|---|---|---|---|
+| no excuses, as at 0.4.0 | 1.8; 1.35 | 2.5; 1.78 | 4.8; 3.54 |
+| decision 4 | 3.6; 1.07 | 5.2; 1.09 | 11.4; 1.14 |
+| answers earn spares ahead, alone | 3.1; 1.07 | 4.7; 1.10 | one took over 19 |
+| a look after each eighth of its age, alone | 3.3; 1.07 | 5.3; 1.09 | 11.0; 1.13 |
+| **both** | 2.4; 1.08 | 3.8; 1.11 | 10.1; 1.20 |
+| and the excuse ends at twice the neighbours' third quartile, less their median | 2.1; 1.15 | 3.7; 1.16 | 9.3; 1.25 |
+| that, and shorter announced waits | 2.1; 1.15 | 3.5; 1.18 | 9.2; 1.27 |
+
+The last two gain under a tenth, for more onions and more receipts, and were dropped.
+
+**The attempts were mostly the lab's.** It restarts all members at once so that their mail is cold, and since custody that begins an epoch in every shard. Its workers had taken their map before.
+So each waker downloaded 8 kB of map, and each first send was refused. With the map taken afterwards, 1.27 attempts became 1.20, in one run each.
+Real workers pay the same after a whole swarm has stopped at once: 25 bytes for each such shard, behind their newest mail. That is about 100 kB after a power cut of the whole fleet. By the code, a rolling restart begins no epoch.
+
+**Most of the memory is the lab's program.** Of a member's 38 MB, 26 are pages of the program, which the report counts once for each node. That program has grown since 0.4.0, but its share then was not measured.

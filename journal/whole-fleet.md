@@ -15,3 +15,52 @@ The targets are stated for nodes on 25 machines of eight cores. One more holds t
 A waker costs the lab about 20 ms, and five of a worker machine's eight cores go to the crowd. On the first run's 24 machines that is 6.6 s of a full thread, which leaves nothing of the target. On 40 it is 4 s.
 
 Each machine notes its CPU, its drops and each node's metrics (`run --metrics`) every 2 s, and five take profiles. The same script ran first on loopback, with a sixty-sixth of the workers.
+
+## The second run
+It passed and was valid: the driver was 0.08 s late at p99. A step of a waker waited 88 ms in the worst second, so the lab still calls some of the waits its own. It cost 120 core-hours.
+
+| | 0.4.0 | second run | target |
+|---|---|---|---|
+| wakers' catch-up, median / p99, s | 21 / 31 | 9.1 / 20.7 | 8 |
+| three days on `geo`: newest 50; overview; everything | 27; 58; 168 | 15.9; 40; 157 | 6; 30; 150 |
+| `online`'s send wait, p99 | 6.7 | 5.4 | 1.8 |
+| its median in the worst sampled 2 s of the join; of the leave, over the calm one | 1.9 | 1.12; 1.18 | 1.1 |
+| failed fetches; attempts | 10.3%; 1.25 | 5.5%; 1.18 | 5%; 1.10 |
+| CPU for a send; a node's peak memory | 31 ms; 76 MB | 20 ms; 74 MB | 14; 50 |
+
+Outside the storm's 18 s, sends took 0.79 s at the median and 1.55 at p99, with 1.11 attempts. So nearly every miss in time is the storm's.
+
+| machines, in the storm's worst 8 s | busy, % | of which nodes | packets out a second | dropped | real round trip, worst median, ms |
+|---|---|---|---|---|---|
+| 7 with read guards | 91 to 95 | 52 to 62 | 52,000 to 73,000 | 3 to 7% | 80 to 930 |
+| 6 with middles | 79 to 96 | 52 to 60 | 52,000 to 63,000 | 2 to 11% | 60 to 1,080 |
+| 7 with send guards | 74 to 91 | 49 to 56 | 37,000 | none | 50 to 180 |
+| 5 with members alone | 63 to 77 | 43 to 52 | 24,000 | none | 30 |
+
+Each also has 70 to 80 members. The rest of its time went to the tunnels and to its host. Thirteen machines were full, and everything on them suffered, other people's sends too. Then the overload fed itself:
+
+- **No onion was ever held.** A guard had about 15 on their way to each of 60 middles, and a middle's window is at least 64.
+- **Relays took slow peers for dead** 5,600 times in the storm, and dropped their circuits. Each loss had that middle ping all 1,800 members. An onion that took over 0.6 s caused a ping too.
+- **All but a few of the 11,000 refusals for want of a quorum** fell in those seconds, in 230 swarms. Members on full machines were late to hear each other. That most likely explains the first run's 8,100.
+- Workers left slow guards, which ended 12,000 reads. A waker sent 55 packets to its read guard, where a calm one sends about 20.
+
+## Changes
+1. **One window over all of a guard's middles** (`throttle.rs`). The queue then stands at the guard, which knows the priorities, and not in the kernels of full machines. It follows pongs, so it still shows no destination.
+   In `tests/relay/crowded_fleet.rs`, 3,600 reads come in a second, and 60 middles share one queue that serves 400 a second.
+
+   | longest wait, s | a text | own newest mail | a group |
+   |---|---|---|---|
+   | before | 8.4 | 8.4 | 8.4 |
+   | a window from the first late pongs on | 6.1 | 4.3 | 8.5 |
+   | always a window; it halves in a late round | 0.73 | 1.4 | 9.6 |
+   | **always a window; it loses a quarter** | 0.73 | 1.3 | 8.8 |
+
+   The first design was the per-middle one's, and failed: half the crowd is in before the first late pong. Where the fleet has room, the window's growth costs the same crowd up to 0.13 s.
+   On real processes, with 3,000 wakers and 64 nodes on two cores of a machine at a load of 140, one run each without and with it: catch-up p99 11.1 and 9.5 s, `geo`'s newest 10.1 and 5.3, `online`'s sends 3.4 and 2.7, failed fetches 8.0 and 5.4%. The median catch-up rose from 4.8 to 5.2.
+2. **Silence is judged against the other peers** (`delays.rs`). While most are late, pings and drops wait up to 3 s longer, so a node that really dies in a storm is noticed that much later. The first version put off all pings, and so starved itself of measurements.
+3. **A roll call starts with a sample** (`roll_call.rs`): 100 pings for a restart, not 1,800, at each middle. A real cut is known a second later.
+
+## Looked at, and left
+- **A calm waker's packets.** A trace shows full packets, one acknowledgment for four or five, and one receipt for each flight of requests. There is nothing large to remove.
+  A `mobile` link takes a packet each 3 to 6 ms, so segmentation offload has nothing to join, and `sendmmsg` across links would save system calls but no packets. Not built.
+- **A waker's own CPU** is about 12 ms for 27 messages: 16% running queries, 11% compiling each for the first time, 10% opening heads, 7% reports, 6% handshakes. Nothing stands out, and it is a hundredth of the wait.
