@@ -1,19 +1,22 @@
 //! Whom a node talks to, and about what.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::NodeId;
-use swarmpost_map::{Network, NodeRole, ShardPlan};
+use swarmpost_map::{Duty, Network, NodeRole, ShardPlan};
 use swarmpost_service::{Peers, stall_limit};
 use swarmpost_wire::peer::PeerFrame;
 
 use crate::addresses::Addresses;
 
-/// A relay keeps a link to every node that workers can name. A storage node keeps one to all who share a shard with it.
+/// A relay keeps links to this many more nodes in each site, for its soundings and to pass maps on.
+const SAMPLE_PER_SITE: usize = 12;
+
+/// A relay keeps a link to every node that it exchanges onions with. A storage node keeps one to all who share a shard with it.
 pub(crate) fn table(network: &Network, addresses: &Addresses, me: NodeId) -> Peers {
     let roster = &network.roster;
     let wanted: BTreeSet<NodeId> = match roster.nodes[&me].role {
-        NodeRole::Relay => network.map.onion_keys.keys().copied().collect(),
+        NodeRole::Relay => of_relay(network, me),
         NodeRole::Directory => roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect(),
         NodeRole::Storage => {
             let members = roster.shards.iter().map(ShardPlan::members);
@@ -26,6 +29,26 @@ pub(crate) fn table(network: &Network, addresses: &Addresses, me: NodeId) -> Pee
         warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
         stall_limit: stall_limit(roster.policy.retention),
     }
+}
+
+fn of_relay(Network { map, roster, .. }: &Network, me: NodeId) -> BTreeSet<NodeId> {
+    let is_middle = |node| roster.duty(node) == Some(Duty::Middle);
+    let (mut wanted, mut others) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    for &node in map.onion_keys.keys().filter(|node| **node != me) {
+        match is_middle(me) != is_middle(node) {
+            true => _ = wanted.insert(node),
+            false => others.entry(roster.site(node)).or_default().push(node),
+        }
+    }
+    // By the keys, so that the sample is spread over hosts, differs between relays, and outlasts a change of the map.
+    let number =
+        |node| roster.nodes.get(&node).and_then(|record| record.contact.key.0.first_chunk().copied());
+    let number = |node| number(node).map_or(0, u64::from_le_bytes);
+    for mut nodes in others.into_values() {
+        nodes.sort_by_cached_key(|&node| number(node) ^ number(me));
+        wanted.extend(nodes.into_iter().take(SAMPLE_PER_SITE));
+    }
+    wanted
 }
 
 /// Whether a node in role `from` has any business sending `frame` to one in role `to`.

@@ -407,3 +407,49 @@ fn a_founder_obeys_no_order_that_may_answer_a_report_of_its_last_process() {
     rig.tell(DIRECTORY, order);
     assert_eq!(rig.agent.role().unwrap().orders.len(), 1);
 }
+
+/// Storage nodes 1 to 5 and 31 to 330, and relays 6 to 9 and 331 to 420, of which 8 and 331 to 360 are middles.
+fn grow(rig: &mut Rig) -> Vec<Action> {
+    rig.test.change(|map, roster| {
+        for node in (31..=420).map(NodeId) {
+            let record = node_record(node, if node.0 <= 330 { NodeRole::Storage } else { NodeRole::Relay });
+            let host = roster.hosts.entry(record.host).or_insert(swarmpost_map::Host::named("h"));
+            host.take(&record.card(""), || if node.0 <= 360 { Duty::Middle } else { Duty::Read });
+            map.onion_keys.insert(node, map.onion_keys[&STORAGE].clone());
+            roster.nodes.insert(node, record);
+        }
+    });
+    rig.catch_up()
+}
+
+fn warm(actions: Vec<Action>) -> Option<Vec<u32>> {
+    actions.into_iter().find_map(|action| match action {
+        Action::Peers(peers) => Some(peers.warm.iter().map(|node| node.0).collect()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_relay_keeps_the_links_that_carry_mail_and_only_a_dozen_more() {
+    let of_guard = warm(grow(&mut Rig::enrolled(RELAY))).unwrap();
+    assert!((331..=360).chain([8]).all(|middle| of_guard.contains(&middle)));
+    assert_eq!(of_guard.len(), 31 + 12);
+    let of_middle = warm(grow(&mut Rig::enrolled(NodeId(8)))).unwrap();
+    assert!((1..=7).chain(31..=330).chain(361..=420).chain([9]).all(|hop| of_middle.contains(&hop)));
+    assert_eq!(of_middle.len(), 368 + 12);
+}
+
+#[test]
+fn a_move_is_stored_and_linked_at_once_by_its_members_and_stored_later_by_others() {
+    for (me, wait) in [(STORAGE, 0), (RELAY, 7)] {
+        let mut rig = Rig::enrolled(me);
+        grow(&mut rig);
+        rig.wait(Duration::from_secs(2));
+        rig.test.change(|_, roster| roster.shards[0].target[1] = NodeId(40));
+        assert_eq!(warm(rig.catch_up()), (me == STORAGE).then(|| vec![2, 3, 4, 5, 40]));
+        let stored = |rig: &Rig| rig.data.shared().read("map").unwrap().unwrap();
+        assert_eq!(stored(&rig) == rig.test.network.update_for_node(0), wait == 0);
+        rig.wait(Duration::from_secs(wait));
+        assert_eq!(stored(&rig), rig.test.network.update_for_node(0));
+    }
+}

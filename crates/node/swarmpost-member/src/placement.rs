@@ -18,7 +18,10 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas, was_told_lost: bool) 
     if was_told_lost || news.is_none_or(|news| news.is_lasting) {
         name_the_lost(cx, replicas, &[]);
     }
-    replicas.set_copy_pace(cx.network.copy_pace(cx.me));
+    if news.is_none_or(|news| news.is_lasting || news.members.contains(&cx.me)) || replicas.has_moving_group()
+    {
+        replicas.set_copy_pace(cx.network.copy_pace(cx.me));
+    }
     let shards = news.map_or_else(
         || (0..roster.shards.len() as u32).map(ShardId).collect(),
         |news| Vec::from_iter(news.shards.iter().copied()),

@@ -46,6 +46,8 @@ pub struct Links {
     maps_due: bool,
     /// The nodes whose onion keys every worker has been sent.
     announced: BTreeSet<NodeId>,
+    /// The last version that was searched for others.
+    searched_version: u64,
     /// When the relay first ran.
     pub started_at: Option<Moment>,
     stopping: bool,
@@ -258,8 +260,14 @@ impl Links {
     }
 
     /// A worker can follow a redirect only to a node whose key it has, so that key must get there before the shard does.
-    fn has_unannounced_target(&self, network: &Network) -> bool {
-        let mut targets = network.roster.shards.iter().flat_map(|plan| &plan.target);
+    fn has_unannounced_target(&mut self, network: &Network) -> bool {
+        let (plans, former) =
+            (&network.roster.shards, std::mem::replace(&mut self.searched_version, network.version));
+        let plans: Vec<_> = match network.news_since(former).filter(|news| !news.has_other_hops) {
+            Some(news) => news.shards.iter().map(|shard| &plans[shard.0 as usize]).collect(),
+            None => plans.iter().collect(),
+        };
+        let mut targets = plans.into_iter().flat_map(|plan| &plan.target);
         targets.any(|node| !self.announced.contains(node) && network.map.onion_keys.contains_key(node))
     }
 

@@ -11,7 +11,7 @@ use super::lifecycle::{Parked, State};
 use super::set_aside::SET_ASIDE;
 use super::{Replicas, SetAside};
 use crate::group::ShardCopy;
-use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex, Topics};
+use crate::{Freshness, GroupId, History, Lead, Plan, ReadError, ReadIndex, Topics};
 
 impl Replicas {
     fn working(&self, group: GroupId) -> Option<&ShardCopy> {
@@ -142,6 +142,12 @@ impl Replicas {
     /// Whether enough live voters have disk space to commit new entries.
     pub fn has_room(&self, now: Now, group: GroupId) -> bool {
         self.working(group).is_some_and(|group| group.has_room(&self.node, now.moment))
+    }
+
+    /// Whether the plan of some copy here names a member that is yet to hold it.
+    pub fn has_moving_group(&self) -> bool {
+        let is_moving = |plan: &Plan| plan.target.iter().any(|member| !plan.holders.contains(member));
+        self.groups.keys().chain(self.parked.keys()).filter_map(|id| self.plans.get(id)).any(is_moving)
     }
 
     /// The history that this node's copy is in.
