@@ -15,6 +15,7 @@ use swarmpost_wire::report::{CopyHealth, Order, RATIONING, Reached, RoleReport, 
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
+use crate::command;
 use crate::custody;
 use crate::errands::Errands;
 use crate::hand_over::HandOver;
@@ -107,6 +108,7 @@ impl Member {
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
         let (me, network) = (settings.me, settings.network);
+        let settings = Settings { is_for_all: command::is_for_all, ..settings };
         let replicas =
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {

@@ -43,6 +43,8 @@ pub struct Settings {
     pub term_jumps: std::ops::Range<u64>,
     /// How many of those a log remembers. A full disk must have room to write them all with each incarnation.
     pub jumps_kept: usize,
+    /// Whether an entry may change what every reader is told, so that none is answered past it while a leader can decide it.
+    pub is_for_all: fn(&[u8]) -> bool,
 }
 
 impl Settings {
@@ -58,6 +60,7 @@ impl Settings {
             segment_bytes,
             term_jumps: 1 << 13..1 << 16,
             jumps_kept: 256,
+            is_for_all: |_| false,
         }
     }
 }
@@ -187,7 +190,7 @@ pub enum Freshness {
     Unavailable,
 }
 
-/// A leader's word that nothing past `index` was committed at `asked_at`.
+/// Proof that nothing past `index` was committed at `asked_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadIndex {
     /// When this node asked.

@@ -4,6 +4,7 @@ mod copy;
 mod election;
 mod follow;
 mod handover;
+mod headcount;
 mod history;
 mod lag;
 mod lead;
@@ -69,6 +70,7 @@ pub struct ShardCopy {
     lag: lag::Lag,
     reads: read::Reads,
     peer_checks: peer_check::PeerChecks,
+    headcounts: headcount::Headcounts,
     following: notices::Following,
     departure: leave::Departure,
     lines: lines::Lines,
@@ -129,6 +131,7 @@ impl ShardCopy {
             lag: lag::Lag::default(),
             reads: read::Reads::new(first_id),
             peer_checks: peer_check::PeerChecks::new(first_id),
+            headcounts: headcount::Headcounts::new(first_id),
             following: notices::Following::default(),
             departure: leave::Departure::default(),
             lines: lines::Lines::new(node),
@@ -168,9 +171,11 @@ impl ShardCopy {
             Body::AskRead { id } => self.on_ask_read(node, from, id),
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
             Body::AskLast { id } => self.on_ask_last(node, from, id),
-            Body::Last { id, index } => self.on_last(from, note.standing, id, Position { index, term: 0 }),
+            Body::Last { id, index } => {
+                self.on_last(node, from, id, (note.standing, Position { index, term: 0 }))
+            }
             Body::Gaps { term, gaps } => self.on_gaps(from, term, gaps),
-            Body::LastAt { id, last } => self.on_last(from, note.standing, id, last),
+            Body::LastAt { id, last } => self.on_last(node, from, id, (note.standing, last)),
             Body::Follow(topics) => self.on_follow(node, from, topics),
             Body::AskWhere(theirs) => self.on_ask_where(node, from, theirs),
             Body::Diverged => self.on_diverged(from),
@@ -210,6 +215,10 @@ impl ShardCopy {
         self.answer_postponed(node);
         if self.leadership.is_none() {
             self.write(node);
+        }
+        if self.headcount_overdue_at().is_some() && self.end.is_none() {
+            self.weigh_headcounts(node);
+            self.send_read_requests(node);
         }
     }
 

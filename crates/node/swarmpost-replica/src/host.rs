@@ -3,6 +3,7 @@
 mod background;
 mod closing;
 mod gathering;
+mod headcounts;
 mod lifecycle;
 mod queries;
 mod salvage;
@@ -72,6 +73,7 @@ pub struct Replicas {
     set_aside: SetAside,
     sealed: sealed::SealedLogs,
     readers_wait: bool,
+    headcounts: headcounts::Headcounts,
 }
 
 impl Replicas {
@@ -133,6 +135,7 @@ impl Replicas {
             set_aside,
             sealed,
             readers_wait: false,
+            headcounts: headcounts::Headcounts::default(),
         })
     }
 
@@ -209,6 +212,7 @@ impl Replicas {
                 due.map(|(_, due)| due).filter(|due| *due > now).min().unwrap_or(Moment(u64::MAX));
         }
         self.found_groups();
+        let headcount_due = self.run_headcounts();
         self.dirty.append(&mut self.gathering.release(now));
         for id in std::mem::take(&mut self.dirty) {
             self.flush_group(id, io);
@@ -223,6 +227,7 @@ impl Replicas {
                 .min(self.campaign_due)
                 .min(self.node.peers.due())
                 .min(copies_due)
+                .min(headcount_due)
                 .min(self.gathering.due())
         } else {
             now
@@ -430,7 +435,12 @@ impl Replicas {
             match (self.groups.get_mut(&id), note.body) {
                 (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, (id, history), &part),
                 (_, Body::FetchedSnapshot(part)) => self.receive_fetched_snapshot(from, id, &part),
-                (Some(group), body) => group.receive(&mut self.node, from, wire::Note { body, ..note }),
+                (Some(group), body) => {
+                    let changes = group.read_changes();
+                    group.receive(&mut self.node, from, wire::Note { body, ..note });
+                    self.dirty.extend(group.must_ask_read().then_some(id));
+                    self.changed.extend((group.read_changes() != changes).then_some(id));
+                }
                 (None, body) => self.answer_without_copy(from, (id, history), body),
             }
         }

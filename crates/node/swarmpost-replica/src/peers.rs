@@ -250,11 +250,18 @@ impl Peers {
                 disk_full: self.disk_full,
             };
             if peer.pulse_due {
-                (peer.pulse_due, peer.sent_at) = (false, Some(now.moment));
+                // An empty frame is only for the release that drops the other, and it needs no more than pulses.
+                let is_pulse_recent = peer.sent_at.is_some_and(|sent_at| now.moment - sent_at < TICK / 2);
+                let skips_pulse =
+                    is_pulse_recent && peer.live_notes.is_empty() && !peer.recent_kind_notes.is_empty();
+                peer.pulse_due = false;
                 if !peer.line_notes.is_empty() {
                     send_frames(*to, Channel::Live, header, &mut peer.line_notes, out);
                 }
-                send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
+                if !skips_pulse {
+                    peer.sent_at = Some(now.moment);
+                    send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
+                }
                 if !peer.recent_kind_notes.is_empty() {
                     send_frames(*to, Channel::Live, header, &mut peer.recent_kind_notes, out);
                 }

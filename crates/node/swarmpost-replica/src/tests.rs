@@ -7,6 +7,7 @@ mod cluster;
 mod disks;
 mod frames;
 mod handovers;
+mod headcounts;
 mod health;
 mod histories;
 mod late;

@@ -91,6 +91,11 @@ impl<'a> Command<'a> {
     }
 }
 
+/// Whether `entry` changes the lifetime or the epoch that every reply names.
+pub fn is_for_all(entry: &[u8]) -> bool {
+    matches!(Command::decode(entry), Ok(Command::Rules(_) | Command::Custody(_)))
+}
+
 /// What a mailbox's readers follow.
 pub fn topic(mailbox: &MailboxId) -> Topics {
     Topics::of(mailbox.0.0[0])

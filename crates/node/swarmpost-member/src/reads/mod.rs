@@ -65,14 +65,17 @@ pub struct Reads {
     next_review: Moment,
 }
 
+/// The newest read index and headcount: when each was asked for, and whether it has been applied.
+type Proofs = [Option<(Moment, bool)>; 2];
+
 /// The readers that wait on one shard.
 #[derive(Default)]
 struct Audience {
     followers: BTreeSet<(MailboxId, CircuitKey)>,
     /// May name streams that have since ended.
     awaiting_freshness: Vec<CircuitKey>,
-    /// The newest read index when they began to wait: when it was asked for, and whether it had been applied.
-    awaited: Option<(Moment, bool)>,
+    /// As they stood when those began to wait.
+    awaited: Option<Proofs>,
     stale_since: Option<Moment>,
 }
 
@@ -344,7 +347,8 @@ impl Reads {
 }
 
 /// Changes whenever a reader that waits for freshness could stop waiting. A busy shard changes far more often.
-fn read_index_state(shards: &Shards, shard: ShardId) -> Option<(Moment, bool)> {
+fn read_index_state(shards: &Shards, shard: ShardId) -> Option<Proofs> {
     let applied = shards.held.get(&shard)?.serving()?.applied();
-    shards.replicas.read_index(shard).map(|read| (read.asked_at, applied >= read.index))
+    let proofs = [shards.replicas.read_index(shard), shards.replicas.headcount_proof(shard)];
+    Some(proofs.map(|proof| proof.map(|proof| (proof.asked_at, applied >= proof.index))))
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use swarmpost_base::{Moment, NodeId};
 
 use super::ShardCopy;
+use super::headcount::URGENT;
 use crate::node::Node;
 use crate::rule::{self, Standing};
 use crate::wire::{Body, Position};
@@ -27,7 +28,7 @@ pub struct PeerChecks {
     /// Whether a reader has been here since the last check.
     pub is_wanted: bool,
     /// When a leader was last heard. A member that has lost only the leader would get no mail, so its readers had better leave.
-    led_at: Moment,
+    pub led_at: Moment,
 }
 
 struct Check {
@@ -58,11 +59,14 @@ impl ShardCopy {
                 node.peers.heard_at(leader).filter(|_| leader != self.me).unwrap_or(now);
         }
         self.peer_checks.recent.retain(|check| now - check.asked_at <= READ_FRESHNESS);
+        // The reader that a headcount served has most likely gone.
+        self.peer_checks.is_wanted &=
+            self.headcounts.proof.is_none_or(|proof| now - proof.asked_at >= CHECK_PERIOD);
         let is_due = self.peer_checks.recent.back().is_none_or(|check| now - check.asked_at >= CHECK_PERIOD);
         if !is_due || !(std::mem::take(&mut self.peer_checks.is_wanted) || self.following.is_any()) {
             return;
         }
-        let (id, followed) = (self.peer_checks.last_id.wrapping_add(1), self.renew_following(node));
+        let (id, followed) = (self.peer_checks.last_id.wrapping_add(1) & !URGENT, self.renew_following(node));
         let answers = [(self.me, (self.standing, self.position(self.last_index())))].into();
         self.peer_checks.last_id = id;
         self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
@@ -72,16 +76,23 @@ impl ShardCopy {
     }
 
     pub(super) fn on_ask_last(&self, node: &mut Node, from: NodeId, id: u64) {
-        self.send_later(node, from, Body::Last { id, index: self.last_index() });
+        let last = self.position(self.last_index());
+        if id & URGENT != 0 {
+            return self.send(node, from, Body::LastAt { id, last });
+        }
+        self.send_later(node, from, Body::Last { id, index: last.index });
         if !self.raft.commit_to_current_term() {
-            self.send_later(node, from, Body::LastAt { id, last: self.position(self.last_index()) });
+            self.send_later(node, from, Body::LastAt { id, last });
         }
     }
 
-    pub(super) fn on_last(&mut self, from: NodeId, standing: Standing, id: u64, last: Position) {
+    pub(super) fn on_last(&mut self, node: &Node, from: NodeId, id: u64, said: (Standing, Position)) {
+        if id & URGENT != 0 {
+            return self.on_headcount_answer(node, from, id, said);
+        }
         let check = self.peer_checks.recent.iter_mut().find(|check| check.id == id);
         if let Some(check) = check.filter(|_| self.membership.votes(from)) {
-            check.answers.insert(from, (standing, last));
+            check.answers.insert(from, said);
         }
     }
 
@@ -124,7 +135,7 @@ impl ShardCopy {
     }
 
     /// Whether the configuration in force here is the last one up to `index`.
-    fn has_voters_of(&self, index: u64) -> bool {
+    pub(super) fn has_voters_of(&self, index: u64) -> bool {
         self.membership.index <= index
             && index <= self.disk.scanned
             && self.disk.recorded.membership.index == self.membership.index
@@ -132,7 +143,7 @@ impl ShardCopy {
     }
 
     /// A suspect may have forgotten entries, and a process that has lost its incarnation does not know what its twin holds.
-    fn is_recorded(&self, voter: NodeId, claim: Standing) -> bool {
+    pub(super) fn is_recorded(&self, voter: NodeId, claim: Standing) -> bool {
         self.incarnations().judge(voter, claim).is_current()
     }
 }

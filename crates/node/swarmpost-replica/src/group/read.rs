@@ -70,6 +70,10 @@ impl Reads {
         }
     }
 
+    pub fn ask_leader(&mut self) {
+        self.must_ask = true;
+    }
+
     pub fn follow(&mut self, leader: NodeId) {
         if self.leader.replace(leader) != Some(leader) {
             self.must_ask |= !self.open.is_empty();
@@ -92,6 +96,14 @@ impl ShardCopy {
         self.reads.answers.back().copied().filter(|_| self.is_current())
     }
 
+    pub fn headcount_proof(&self) -> Option<ReadIndex> {
+        self.headcounts.proof.filter(|_| self.is_current())
+    }
+
+    pub fn read_changes(&self) -> u64 {
+        self.reads.changes
+    }
+
     pub fn must_ask_read(&self) -> bool {
         self.reads.must_ask
     }
@@ -112,10 +124,17 @@ impl ShardCopy {
         let last_asked_at = self.reads.open.back().map(|(_, asked_at)| *asked_at);
         let is_asking = last_asked_at.is_some_and(|asked_at| asked_at >= since && now - asked_at < ASK_AGAIN);
         let newest = self.reads.answers.back().filter(usable);
+        // It lapses with the leader, as the voters' slower word does.
+        let counted = (self.headcounts.proof.filter(|proof| usable(&proof) && !lacks_notice))
+            .map(|proof| ReadIndex { asked_at: proof.asked_at.min(self.peer_checks.led_at), ..proof })
+            .filter(|proof| is_fresh(proof, now));
         let vouched = self
-            .vouched_by_peers(applied, is_wanted)
+            .vouched_by_peers(applied, &is_wanted)
             .map(|asked_at| ReadIndex { asked_at, index: applied })
-            .filter(|answer| usable(&answer) && !lacks_notice);
+            .filter(|answer| usable(&answer) && !lacks_notice)
+            .into_iter()
+            .chain(counted.filter(|proof| self.may_pass(node, applied, proof.index, &is_wanted)))
+            .max_by_key(|answer| answer.asked_at);
         let renew_at = newest
             .map(|answer| answer.asked_at + RENEWAL_AGE)
             .max(vouched.map(|answer| answer.asked_at + PEER_CHECK_OVERDUE));
@@ -126,7 +145,14 @@ impl ShardCopy {
             self.reads.waiting = None;
             return Freshness::Fresh;
         }
-        self.reads.must_ask |= newest.is_none() && !is_asking;
+        if newest.is_none() && !is_asking && !self.reads.must_ask {
+            match counted {
+                // Only the leader can say how an entry that the reader wants has fared.
+                Some(proof) => self.reads.must_ask = proof.index > self.committed(),
+                None if since == Moment::default() => self.reads.must_ask = true,
+                None => self.headcounts.is_wanted |= !self.headcounts.is_open_since(since),
+            }
+        }
         // While answers come and are applied, a reader that needs a newer one is only waiting its turn.
         let answered_at =
             self.reads.answers.iter().rfind(|answer| answer.index <= applied).map(|answer| answer.asked_at);

@@ -123,10 +123,16 @@ impl Replicas {
             return Freshness::Unavailable;
         };
         let freshness = copy.freshness(&self.node, applied, since, lacks_notice, is_wanted);
+        self.headcounts.wanted.extend(copy.wants_headcount().then_some(group));
         if copy.must_ask_read() {
             self.dirty.insert(group);
         }
         freshness
+    }
+
+    /// What the newest headcount has proved.
+    pub fn headcount_proof(&self, group: GroupId) -> Option<ReadIndex> {
+        self.working(group)?.headcount_proof()
     }
 
     /// The newest read index.
