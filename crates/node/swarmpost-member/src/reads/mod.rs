@@ -47,6 +47,10 @@ const TURN_BYTES: usize = 2048;
 /// an election, or to recover from a stall, and leaves a reader 2 s of the promised 5 to get its mail elsewhere.
 const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_millis(750);
 
+/// A middle pings a member that carries its subscriptions after 2 s of silence. Speaking first, to all middles in one tick,
+/// takes half the frames, and wakes this node for none.
+const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(1625);
+
 #[derive(Default)]
 pub struct Reads {
     streams: BTreeMap<CircuitKey, Stream>,
@@ -63,6 +67,8 @@ pub struct Reads {
     /// Subscriptions that the shard's leader has yet to hear of.
     newly_followed: Vec<(ShardId, Topics)>,
     next_review: Moment,
+    /// When the middles were last given a sign of life. `None` while nobody follows.
+    shown_alive_at: Option<Moment>,
 }
 
 /// The newest read index and headcount: when each was asked for, and whether it has been applied.
@@ -305,6 +311,7 @@ impl Reads {
         self.next_review = next_tick(now);
         self.audiences
             .retain(|_, audience| !audience.followers.is_empty() || !audience.awaiting_freshness.is_empty());
+        self.show_life(cx);
         let (mut woken, mut closed) = (Vec::new(), Vec::new());
         for (&shard, audience) in &mut self.audiences {
             woken.append(&mut audience.awaiting_freshness);
@@ -326,6 +333,20 @@ impl Reads {
                 stream.write_last(totals, &Reply::Declined(unavailable(cx, shards, stream.shard)));
                 self.transmit(cx, key);
             }
+        }
+    }
+
+    /// A middle drops a receipt that follows a reply, so the worker sees nothing of it.
+    fn show_life(&mut self, cx: &mut Context<'_>) {
+        let now = cx.now.moment;
+        if self.following.is_empty() {
+            self.shown_alive_at = None;
+        } else if now - *self.shown_alive_at.get_or_insert(now) >= SIGN_OF_LIFE_GAP {
+            self.shown_alive_at = Some(now);
+            let is_subscribed = |stream: &Stream| stream.reader.as_ref().is_some_and(Reader::is_subscribed);
+            let next = |from| self.streams.range((from, Unbounded)).find(|(_, stream)| is_subscribed(stream));
+            successors(next(Unbounded), |&(&(middle, _), _)| next(Excluded((middle, CircuitId(u64::MAX)))))
+                .for_each(|(&key, _)| circuit::queued(cx, key));
         }
     }
 

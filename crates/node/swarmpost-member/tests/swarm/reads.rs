@@ -37,6 +37,15 @@ fn an_acknowledgment_an_empty_poll_and_a_redirect_each_fill_one_smallest_frame()
 }
 
 #[test]
+fn a_middle_with_subscriptions_hears_from_the_member_once_before_each_ping_would_be_due() {
+    let mut fleet = Fleet::new(5);
+    let circuits = [1, 2].map(|owner| subscribe(&mut fleet, FOLLOWER, &Owner::new(owner)));
+    fleet.run_for(2 * SECOND);
+    assert_eq!(circuits.map(|circuit| fleet.stream(circuit).is_queued), [true, false]);
+    assert!(circuits.iter().all(|&circuit| !fleet.stream(circuit).ended));
+}
+
+#[test]
 fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=2000));
