@@ -170,7 +170,9 @@ impl Liaison {
                 self.report_due = now;
             }
         }
-        self.look_due = now + if now < self.stirred_until { LOOK_GAP_STIRRED } else { LOOK_GAP_CALM };
+        // A whole second is also one of a storage node's ticks, and so costs no waking of its own.
+        let next_second = Moment((now.0 + 1).next_multiple_of(LOOK_GAP_CALM.as_micros() as u64));
+        self.look_due = if now < self.stirred_until { now + LOOK_GAP_STIRRED } else { next_second };
         if now < self.report_due {
             return None;
         }

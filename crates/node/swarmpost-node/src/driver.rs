@@ -15,9 +15,9 @@ use swarmpost_map::NodeRole;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services, WorkerLinks};
 use swarmpost_service::{Action, Event, Exit, Service};
 use swarmpost_wire::report::RoleReport;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::rest::Rest;
@@ -37,6 +37,14 @@ const DRAIN_STEP: Duration = Duration::from_millis(5);
 const GREETINGS_MAX: usize = 4096;
 const FILE_HANDLES_WANTED: u64 = 1 << 20;
 
+/// All that does not come from the network. It shares a queue, since every source is polled at every turn.
+pub enum Urgent {
+    Event(Event),
+    Question(Question),
+    /// The node must stop, for this reason.
+    Failure(String),
+}
+
 pub struct Driver {
     key: SigningKey,
     clock: Clock,
@@ -47,12 +55,8 @@ pub struct Driver {
     events: mpsc::Receiver<Event>,
     event_sender: mpsc::Sender<Event>,
     /// Finished jobs do not queue behind the network: acknowledgments wait for them.
-    jobs_done: mpsc::UnboundedReceiver<Event>,
-    job_sender: mpsc::UnboundedSender<Event>,
-    questions: mpsc::Receiver<Question>,
-    /// Ends only if the node must stop, with the reason.
-    watch: JoinHandle<String>,
-    signals: [Signal; 2],
+    urgent: mpsc::UnboundedReceiver<Urgent>,
+    urgent_sender: mpsc::UnboundedSender<Urgent>,
     /// A relay has none, since workers time their links by it.
     rest: Option<Rest>,
     started: Moment,
@@ -69,10 +73,14 @@ impl Driver {
         data: Arc<dyn Disk>,
         clock: Clock,
     ) -> anyhow::Result<Self> {
-        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let (event_sender, events) = mpsc::channel(EVENTS_QUEUED_MAX);
-        let (job_sender, jobs_done) = mpsc::unbounded_channel();
-        let (question_sender, questions) = mpsc::channel(1);
+        let (urgent_sender, urgent) = mpsc::unbounded_channel();
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signal, urgent) = (signal(kind)?, urgent_sender.clone());
+            tokio::spawn(async move {
+                signal.recv().await.map(|()| urgent.send(Urgent::Event(Event::Stop)).is_ok())
+            });
+        }
         let cannot_bind = |address| move || format!("cannot listen on {address}");
 
         // Strangers get a quarter of the file handles and workers half, so that peers and logs always have some.
@@ -93,10 +101,10 @@ impl Driver {
         tokio::spawn(listener.serve(key.clone(), services, GREETINGS_MAX.min(handles / 4)));
         if let Some(address) = config.metrics {
             let listener = bind_monitor(address).with_context(cannot_bind(address))?;
-            tokio::spawn(monitor::serve(listener, config.role, question_sender.clone()));
+            tokio::spawn(monitor::serve(listener, config.role, urgent_sender.clone()));
         }
-        let watch = Watch { peers: peers.clone(), events: job_sender.clone(), questions: question_sender };
-        let watch = tokio::spawn(watch.run(config.clone(), data.clone()));
+        let watch = Watch { peers: peers.clone(), driver: urgent_sender.clone(), clock: clock.clone() };
+        tokio::spawn(watch.run(config.clone(), data.clone()));
         Ok(Self {
             key: key.clone(),
             started: clock.now().moment,
@@ -107,11 +115,8 @@ impl Driver {
             calls,
             events,
             event_sender,
-            jobs_done,
-            job_sender,
-            questions,
-            watch,
-            signals,
+            urgent,
+            urgent_sender,
             rest: (config.role == NodeRole::Storage).then(Rest::default),
             busy: Duration::ZERO,
             events_total: 0,
@@ -123,10 +128,10 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut service: Box<dyn Service>) -> Exit {
-        let (mut batch, mut actions) = (Vec::new(), Vec::new());
+        let (mut batch, mut urgent, mut actions) = (Vec::new(), Vec::new(), Vec::new());
         let mut timer = pin!(sleep(SLEEP_MAX));
-        let mut stop_by = None;
-        let exit = loop {
+        let (mut timer_ends, mut stop_by) = (Moment::default(), None);
+        let exit = 'turns: loop {
             let began = self.clock.now();
             self.events_total += batch.len() as u64;
             let batch_was_full = batch.len() >= BATCH_EVENTS_MAX;
@@ -143,29 +148,35 @@ impl Driver {
                 tracing::warn!("stopping without having handed all work over");
                 break Exit::Stopped;
             }
-            timer.as_mut().reset(Instant::now() + SLEEP_MAX.min(wake - now));
+            if std::mem::replace(&mut timer_ends, wake) != wake || timer.is_elapsed() {
+                timer.as_mut().reset(Instant::now() + SLEEP_MAX.min(wake - now));
+            }
             if batch_was_full || wake <= now {
                 // More work is ready, but what was just sent must get its turn to leave.
                 yield_now().await;
             } else {
                 self.make_way().await;
             }
-            let [terminate, interrupt] = &mut self.signals;
             tokio::select! {
+                biased;
                 _ = self.events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
-                Some(done) = self.jobs_done.recv() => batch.push(done),
+                Some(first) = self.urgent.recv() => urgent.push(first),
                 () = &mut timer, if wake > now => {}
                 () = async {}, if wake <= now => {}
-                Some(question) = self.questions.recv() => drop(question.send(self.report(&*service))),
-                Ok(reason) = &mut self.watch => break Exit::Failed(reason),
-                _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
-                    if stop_by.is_none() {
+            }
+            urgent.extend(std::iter::from_fn(|| self.urgent.try_recv().ok()));
+            for urgent in urgent.drain(..) {
+                match urgent {
+                    Urgent::Event(Event::Stop) if stop_by.is_some() => {}
+                    Urgent::Event(Event::Stop) => {
                         stop_by = Some(self.clock.now().moment + STOP_WAIT);
                         batch.push(Event::Stop);
                     }
+                    Urgent::Event(event) => batch.push(event),
+                    Urgent::Question(question) => drop(question.send(self.report(&*service))),
+                    Urgent::Failure(reason) => break 'turns Exit::Failed(reason),
                 }
             }
-            batch.extend(std::iter::from_fn(|| self.jobs_done.try_recv().ok()));
             let room = BATCH_EVENTS_MAX.saturating_sub(batch.len());
             batch.extend(std::iter::from_fn(|| self.events.try_recv().ok()).take(room));
         };
@@ -203,8 +214,10 @@ impl Driver {
             Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
             Action::Answer(call, answer) => self.calls.answer(call, answer),
             Action::Job(id, job) => {
-                let done = self.job_sender.clone();
-                tokio::task::spawn_blocking(move || done.send(Event::JobDone(id, job())).is_ok());
+                let done = self.urgent_sender.clone();
+                tokio::task::spawn_blocking(move || {
+                    done.send(Urgent::Event(Event::JobDone(id, job()))).is_ok()
+                });
             }
             Action::Call(id, contact, request) => {
                 let (key, events) = (self.key.clone(), self.event_sender.clone());
@@ -238,7 +251,7 @@ impl Driver {
 
     async fn drain(mut self) {
         self.events.close();
-        self.questions.close();
+        self.urgent.close();
         let workers_left = || self.workers.as_ref().is_some_and(|workers| workers.connected() > 0);
         let leaving = async {
             while !self.peers.is_flushed() || workers_left() {

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::driver::Urgent;
 use crate::metrics::{self, Page};
 
 const CONNECTIONS_MAX: usize = 16;
@@ -24,7 +25,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A request for the node's report.
 pub type Question = oneshot::Sender<RoleReport>;
 
-pub async fn serve(listener: TcpListener, role: NodeRole, questions: mpsc::Sender<Question>) {
+pub async fn serve(listener: TcpListener, role: NodeRole, questions: mpsc::UnboundedSender<Urgent>) {
     let mut connections = JoinSet::new();
     loop {
         if connections.len() == CONNECTIONS_MAX {
@@ -39,7 +40,7 @@ pub async fn serve(listener: TcpListener, role: NodeRole, questions: mpsc::Sende
             let (path, questions) = (request.uri().path().to_owned(), questions.clone());
             async move {
                 let (question, report) = oneshot::channel();
-                questions.send(question).await.ok();
+                questions.send(Urgent::Question(question)).ok();
                 Ok::<_, Infallible>(page(&path, role, report.await.ok()))
             }
         });

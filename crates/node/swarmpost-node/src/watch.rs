@@ -14,22 +14,25 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::Config;
-use crate::monitor::Question;
+use crate::clock::Clock;
+use crate::driver::Urgent;
 use crate::pulse::{Beat, Pulse};
 use crate::systemd::Systemd;
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
 const LOOKS_PER_SYNC: u32 = 4;
+/// While the node is in service.
+const LOOKS_PER_REPORT: u32 = 4;
 
 pub struct Watch {
     pub peers: PeerLinks,
-    pub events: mpsc::UnboundedSender<Event>,
-    pub questions: mpsc::Sender<Question>,
+    pub driver: mpsc::UnboundedSender<Urgent>,
+    pub clock: Clock,
 }
 
 impl Watch {
-    /// Returns only when the node must stop, with the reason.
-    pub async fn run(self, config: Config, data: Arc<dyn Disk>) -> String {
+    /// Returns only when the node must stop.
+    pub async fn run(self, config: Config, data: Arc<dyn Disk>) {
         let is_relay = config.role == NodeRole::Relay;
         let capped = is_relay.then(|| WorkerLinks::capped_buffer_bytes(config.listen_address()).ok()?);
         let capped_udp_bytes = capped.flatten().inspect(|(granted, wanted)| {
@@ -45,17 +48,18 @@ impl Watch {
         // A relay keeps nothing there that it cannot do without.
         let mut disk = (!is_relay).then(|| DiskWatch::new(data));
         let (mut told, mut was_ready, mut systemd) = (Machine::default(), false, Systemd::new());
-        loop {
+        for look in (0..LOOKS_PER_REPORT).cycle() {
             let disk_failure = match &mut disk {
                 None => None,
                 Some(disk) => match disk.look().await {
                     Beat::Sound => None,
                     Beat::Failed(reason) => Some(reason.clone()),
                     Beat::Replaced => {
-                        return format!(
+                        let reason = format!(
                             "{} was deleted or replaced while the node ran; start it again to catch up",
                             config.data_folder().display()
                         );
+                        return drop(self.driver.send(Urgent::Failure(reason)));
                     }
                 },
             };
@@ -72,23 +76,26 @@ impl Watch {
                     _ => {}
                 }
                 told = machine.clone();
-                self.events.send(Event::Machine(Box::new(machine))).ok();
+                self.driver.send(Urgent::Event(Event::Machine(Box::new(machine)))).ok();
             }
-            let report = self.report().await.unwrap_or_default();
-            let is_ready = report.ready;
-            systemd.tell(&report);
-            match (std::mem::replace(&mut was_ready, is_ready), is_ready) {
-                (false, true) => tracing::info!("in service"),
-                (true, false) => tracing::warn!("not serving for now"),
-                _ => {}
+            if look == 0 || !was_ready {
+                let report = self.report().await.unwrap_or_default();
+                systemd.tell(&report);
+                match (std::mem::replace(&mut was_ready, report.ready), report.ready) {
+                    (false, true) => tracing::info!("in service"),
+                    (true, false) => tracing::warn!("not serving for now"),
+                    _ => {}
+                }
             }
-            sleep(LOOK_GAP).await;
+            // In step with the replicas' ticks, so that a look costs no waking of its own.
+            sleep(LOOK_GAP - Duration::from_micros(self.clock.now().moment.0 % LOOK_GAP.as_micros() as u64))
+                .await;
         }
     }
 
     async fn report(&self) -> Option<RoleReport> {
         let (question, report) = oneshot::channel();
-        self.questions.send(question).await.ok();
+        self.driver.send(Urgent::Question(question)).ok();
         report.await.ok()
     }
 }
