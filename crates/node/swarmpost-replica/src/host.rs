@@ -401,7 +401,7 @@ impl Replicas {
         })
     }
 
-    fn receive(&mut self, from: NodeId, frame: &[u8]) {
+    fn receive(&mut self, from: NodeId, frame: &Bytes) {
         let (header, notes) = match wire::decode(frame) {
             Ok(_) if from == self.node.settings.me || from.0 == 0 => return,
             Ok(decoded) => decoded,

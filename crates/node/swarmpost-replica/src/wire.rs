@@ -141,7 +141,7 @@ pub enum Body {
     },
     /// `None` if the sender has no copy.
     Sample(Option<Sample>),
-    /// Follows [`Body::Last`] while nothing of the sender's term is committed, and names that entry.
+    /// Names the last entry. It answers a headcount, and follows [`Body::Last`] while nothing of the sender's term is committed.
     LastAt {
         id: u64,
         last: Position,
@@ -259,7 +259,8 @@ impl Header {
 }
 
 /// Reads a frame. Every note in the result is safe to show to the Raft library.
-pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
+/// Appended entries share `bytes`.
+pub fn decode(bytes: &Bytes) -> Result<(Header, Vec<Note>), DecodeError> {
     let (found, rest) = codec::decode_prefix::<u8>(bytes)?;
     if found != VERSION {
         return Err(DecodeError::Version { found, supported: VERSION });
@@ -268,7 +269,7 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
     let mut notes = Vec::new();
     while !rest.is_empty() {
         let note: Note;
-        (note, rest) = codec::decode_prefix(rest)?;
+        (note, rest) = decode_append(bytes, rest).or_else(|_| codec::decode_prefix(rest))?;
         if note.group.0 >= GROUPS_MAX || note.history.number >= History::NUMBER_LIMIT || !note.body.is_valid()
         {
             return Err(DecodeError::Malformed);
@@ -276,6 +277,22 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
         notes.push(note);
     }
     Ok((header, notes))
+}
+
+/// Fails for any other kind of note.
+fn decode_append<'a>(frame: &Bytes, bytes: &'a [u8]) -> Result<(Note, &'a [u8]), DecodeError> {
+    /// The first kind of [`Body`], with its data left where it is.
+    #[derive(Deserialize)]
+    enum Outline<'a> {
+        Append(u64, Position, u64, #[serde(borrow)] Vec<(u64, u8, &'a [u8])>),
+    }
+    let ((group, history, standing, declines_lead, lacks_voters, outline), rest) =
+        codec::decode_prefix(bytes)?;
+    let Outline::Append(term, previous, commit, entries) = outline;
+    let entries =
+        entries.into_iter().map(|(term, kind, data)| WireEntry { term, kind, data: frame.slice_ref(data) });
+    let body = Body::Append(Append { term, previous, commit, entries: entries.collect() });
+    Ok((Note { group, history, standing, declines_lead, lacks_voters, body }, rest))
 }
 
 impl Body {

@@ -689,7 +689,7 @@ impl Cluster {
         }
     }
 
-    fn transmit(&mut self, from: u32, to: u32, channel: Channel, frame: &[u8]) {
+    fn transmit(&mut self, from: u32, to: u32, channel: Channel, frame: &Bytes) {
         let Ok((header, notes)) = wire::decode(frame) else {
             return assert!(!self.applies, "a node sent a bad frame");
         };

@@ -10,8 +10,8 @@ use crate::wire::{self, Header};
 
 #[test]
 fn a_frame_of_another_version_is_refused() {
-    assert_eq!(wire::decode(&[1, 0]), Err(DecodeError::Version { found: 1, supported: 2 }));
-    assert_eq!(wire::decode(&[]), Err(DecodeError::Malformed));
+    assert_eq!(wire::decode(&vec![1, 0].into()), Err(DecodeError::Version { found: 1, supported: 2 }));
+    assert_eq!(wire::decode(&Default::default()), Err(DecodeError::Malformed));
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn mangled_frames_never_panic_a_node() {
                 2 => drop(frame.splice(place..=place, [0xff; 9].into_iter().chain([1]))),
                 _ => frame.truncate(place),
             }
-            accepted += usize::from(wire::decode(&frame).is_ok());
+            accepted += usize::from(wire::decode(&frame.clone().into()).is_ok());
             cluster.deliver(*from, *to, frame.into());
             cluster.run(ms(3));
         }
