@@ -372,9 +372,7 @@ impl<R: Role> Agent<R> {
             let news = self.network.news_since(former);
             news.is_some_and(|news| !news.is_lasting && !news.has_other_hops && !news.members.contains(&me))
         };
-        if self.me.is_some_and(is_as_it_was) {
-            self.liaison.stir(now.moment);
-        } else if !self.find_place(now, out) {
+        if !self.me.is_some_and(is_as_it_was) && !self.find_place(now, out) {
             self.adopted = 0;
             return;
         }
