@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use swarmpost_onion::OpenedHeader;
 use swarmpost_service::{Context, Running};
 
-use crate::queue::{Line, Queue};
+use crate::queue::Queue;
 
 /// Fewer than this are opened in the turn, which can also start them all.
 const JOB_HEADERS_MIN: usize = 16;
@@ -31,7 +31,7 @@ impl Openers {
             opened.extend(done);
             self.running.pop_front();
         }
-        while self.running.len() < JOBS_MAX && queue.has_any_in(Line::Reads) {
+        while self.running.len() < JOBS_MAX && queue.wants_reads_peeled() {
             let (headers, opener) = (queue.lend_headers(JOB_HEADERS_MAX), cx.keyring.member_opener());
             let is_crowd = headers.len() >= JOB_HEADERS_MIN;
             let open = move || {

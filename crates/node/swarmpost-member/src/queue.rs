@@ -25,6 +25,11 @@ const OVERHEAD_BYTES: usize = 2048;
 const RECEIPT_AFTER: Duration = Duration::from_millis(50);
 /// A send gets no receipt, which would show its guard that it is for a busy swarm. So it cannot wait long.
 const SEND_WAIT_MAX: Duration = Duration::from_millis(500);
+/// With this many lines of peeled reads, the wait is no one crowd's doing. Peeling more would let nobody pass, and take the
+/// time of those whose turn it is.
+const PEELED_LINES_MAX: usize = 32;
+/// New reads are then refused unpeeled while one has waited this long, so that the queue ends soon after the overload does.
+const UNPEELED_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MS: u32 = 2000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +121,10 @@ impl Queue {
         };
         let waiter = Waiter { place, line, onion };
         let ahead = self.lines.get(&waiter.line).map_or(0, |line| line.bytes);
-        if ahead + waiter.place.bytes > BYTES_MAX - self.bytes {
+        let is_late = |first: &Waiter| cx.now.moment - first.place.arrived >= UNPEELED_WAIT_MAX;
+        let is_swamped =
+            line == Line::Reads && self.has_peeled_enough() && self.first_in(line).is_some_and(is_late);
+        if is_swamped || ahead + waiter.place.bytes > BYTES_MAX - self.bytes {
             return waiter.turn_away(cx, totals);
         }
         self.insert(waiter);
@@ -135,7 +143,15 @@ impl Queue {
         self.take(self.first_in(line)?.place.number)
     }
 
-    pub fn has_any_in(&self, line: Line) -> bool {
+    pub fn wants_reads_peeled(&self) -> bool {
+        self.has_any_in(Line::Reads) && !self.has_peeled_enough()
+    }
+
+    fn has_peeled_enough(&self) -> bool {
+        self.lines.len() - self.lines.range(..=Line::Reads).count() >= PEELED_LINES_MAX
+    }
+
+    fn has_any_in(&self, line: Line) -> bool {
         self.lines.contains_key(&line)
     }
 

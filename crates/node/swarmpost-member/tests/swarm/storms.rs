@@ -90,6 +90,25 @@ fn reads_keep_a_share_in_a_flood_of_sends_and_each_send_hears_within_a_second() 
 }
 
 #[test]
+fn a_surge_over_many_mailboxes_is_peeled_only_as_it_is_served_and_leaves_a_short_queue() {
+    let (mut fleet, _) = starved();
+    let (owners, mut readers) = (Vec::from_iter((2..250).map(Owner::new)), Vec::new());
+    let peeled = fleet.metric(LEADER, "member_onions_total");
+    // Three times what the member can serve, for five seconds.
+    for turn in 0..100 {
+        let asking = owners.iter().cycle().skip(48 * turn).take(48);
+        readers.extend(asking.map(|owner| fleet.begin(LEADER, owner, Op::Fetch(owner.fetch()))));
+        fleet.run_for(TURN);
+    }
+    let served =
+        readers.iter().filter(|&&reader| matches!(fleet.stream(reader).replies[..], [Reply::Page(_)]));
+    let (served, peeled) = (served.count() as u64, fleet.metric(LEADER, "member_onions_total") - peeled);
+    assert!(served >= 1500 && peeled <= served + 200, "{served} of {peeled}");
+    fleet.run_for(3 * SECOND);
+    assert!(readers.iter().all(|&reader| fleet.stream(reader).ended));
+}
+
+#[test]
 fn readers_who_have_left_cost_no_peeling() {
     let (mut fleet, group) = starved();
     let peeled = fleet.metric(LEADER, "member_onions_total");
