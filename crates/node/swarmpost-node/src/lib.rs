@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod driver;
 pub mod files;
+mod heap;
 mod locks;
 mod log_queue;
 mod logging;
@@ -89,6 +90,7 @@ fn open_and_drive(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
     let tokio = swarmpost_net::napping_runtime()
         .max_blocking_threads(JOB_THREADS_MAX)
         .thread_name("disk")
+        .on_thread_start(heap::share_main_arena)
         .enable_all()
         .build()?;
     let exit = tokio.block_on(async {
