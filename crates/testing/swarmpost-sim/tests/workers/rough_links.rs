@@ -44,8 +44,8 @@ fn bytes_up_in_an_hour_of_outages(seed: u64) -> u64 {
 
 #[test]
 fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_without_statistics() {
-    let mut given_up = 0;
-    for seed in 710..730 {
+    let counts = on_seeds(710..790, |seed| {
+        let mut given_up = 0;
         let (mut world, profile) = (world(seed, 9, 5), SLOW_LINKS[seed as usize % 2]);
         let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
         if seed % 4 >= 2 {
@@ -65,9 +65,12 @@ fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_with
             wait(&mut world, "the file", 2 * MINUTE, |world| delivered(world, alice).contains(&id));
             given_up += usize::from(guards_in_use(&world, alice) != guards);
         }
-    }
-    println!("{given_up} in 100");
-    assert!(given_up <= 1);
+        given_up
+    });
+    // About one in 125 is. See journal/limits-and-luck.md.
+    let given_up: usize = counts.into_iter().sum();
+    println!("{given_up} in 400");
+    assert!(given_up <= 9);
 }
 
 #[test]

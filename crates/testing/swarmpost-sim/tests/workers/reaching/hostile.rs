@@ -46,7 +46,17 @@ fn come_back(
     Return { took, bytes, dials: after.attempts - before.attempts, is_tcp }
 }
 
-/// Checks each of three seeds, for a follower and for `sync`.
+/// Three seeds, for a follower and for `sync`.
+fn returns(name: &str, link: LinkSpec, has_udp: bool, files: [usize; 2]) -> Vec<Return> {
+    let runs = (900..903).flat_map(|seed| {
+        [Receive::Push, Receive::Manual].map(|it| come_back(seed, link, has_udp, files, it))
+    });
+    let runs = Vec::from_iter(runs);
+    let figures = Vec::from_iter(runs.iter().map(|run| (run.took.as_secs(), run.bytes / 1000, run.dials)));
+    println!("{name}: seconds, kB and dials: {figures:?}");
+    runs
+}
+
 fn assert_returns(
     name: &str,
     link: LinkSpec,
@@ -55,13 +65,8 @@ fn assert_returns(
     seconds: u32,
     bytes: u64,
 ) -> Vec<Return> {
-    let runs = (900..903).flat_map(|seed| {
-        [Receive::Push, Receive::Manual].map(|it| come_back(seed, link, has_udp, files, it))
-    });
-    let runs = Vec::from_iter(runs);
-    let figures = Vec::from_iter(runs.iter().map(|run| (run.took.as_secs(), run.bytes / 1000, run.dials)));
-    println!("{name}: seconds, kB and dials: {figures:?}");
-    assert!(runs.iter().all(|run| run.took <= seconds * SECOND && run.bytes <= bytes), "{name}: {figures:?}");
+    let runs = returns(name, link, has_udp, files);
+    assert!(runs.iter().all(|run| run.took <= seconds * SECOND && run.bytes <= bytes), "{name}");
     runs
 }
 
@@ -111,6 +116,7 @@ fn a_link_that_is_only_slow_stays_with_quic() {
 #[test]
 fn files_cross_a_network_that_cuts_every_flow() {
     let cut = |udp_flow_bytes, tcp_flow_bytes| LinkSpec { udp_flow_bytes, tcp_flow_bytes, ..CELL };
+    let mut runs = Vec::new();
     for (name, link, has_udp) in [
         ("UDP at 100 kB", cut(Some(100_000), None), true),
         ("UDP at 20 kB", cut(Some(20_000), None), true),
@@ -123,9 +129,19 @@ fn files_cross_a_network_that_cuts_every_flow() {
     ] {
         // Each move to another port costs full packets both ways.
         let bytes = if link.tcp_flow_bytes == Some(0) { 1_500_000 } else { 800_000 };
-        assert_returns(&format!("{name}, up"), link, has_udp, [300_000, 0], 90, bytes);
-        assert_returns(&format!("{name}, down"), link, has_udp, [0, 300_000], 90, bytes);
+        for (way, files) in [("up", [300_000, 0]), ("down", [0, 300_000])] {
+            runs.extend(
+                returns(&format!("{name}, {way}"), link, has_udp, files).into_iter().map(|run| (run, bytes)),
+            );
+        }
     }
+    // See journal/limits-and-luck.md.
+    assert_spread(runs.iter().map(|(run, _)| run.took.as_secs_f64()), 35.5, &[(90.0, 2), (135.0, 0)]);
+    assert_spread(
+        runs.iter().map(|(run, limit)| run.bytes as f64 / f64::from(*limit)),
+        0.665,
+        &[(1.0, 3), (1.6, 0)],
+    );
 }
 
 #[test]
