@@ -55,15 +55,15 @@ the operator decides is written at once.
 | Rarer file checks | Not done. They are 50 calls a second, about 2% of an idle node by arithmetic, and a deleted log would be noticed later |
 | One timer | Not done. The replicas and the member already share `next_tick` |
 
-## Waiting
-
-[cost-of-a-map-version.patch](cost-of-a-map-version.patch) has three more changes: guards keep fewer links, two scans leave each version, and releases use LTO.
-They wait until the known losses are fixed. With the first two, the agent's tests pass, and 450 of the simulator's, the member's, the relay's and the directory's. Only the benchmark was built with LTO.
+## Links, scans and LTO
 
 Every relay kept a link to every node, though a guard passes onions only to middles. A guard now keeps the middles, and a middle keeps the guards and the storage.
 Dropping all the rest would have broken the soundings: a guard would judge a site by its one middle, or call a site with none silent.
 So each relay also keeps twelve others in each site. In the agent's test, with 400 nodes of which 31 are middles, a guard's links fall from 398 to 43.
 
 Without the two scans, a version costs a middle 0.4 to 1.0 ms, and a member 0.4 to 0.7.
+
+Each version also had every node make its whole report 20 times a second for 3 s, in case it had news. The benchmark, with one turn for each version, could not show that.
+Now only a moving shard's members do. That saves others 19 wakings and reports a second while shards move, by arithmetic.
 
 LTO alone: nothing that this benchmark can tell, whose work is mostly assembly: medians of seven, 0.52 and 0.50 ms to 0.49 and 0.50. A prototype on 0.4.0 gave 0.90 to 0.93 of a send's CPU.

@@ -11,8 +11,6 @@ No speed change lands while a known loss is open, and [the check from outside](s
 |---|---|---|
 | `waking-spare-link.patch` | Half of a storm's handshakes | It or the next breaks two tests of bad links. Try each alone |
 | `overload-greeting.patch` | A welcome after a dropped packet in 2.5 s, not 8.5 | Behind a policer it starts a race with TCP that takes 100 s |
-| `cost-of-a-map-version.patch` | A guard keeps 43 links, not 398, among 400 nodes. Two scans fewer for each version | Most simulations of workers have not run with it |
-| `headcounts.patch`, after that one | [A fetch proved without the leader](headcounts.md) | Seven simulator tests fail. Trace the staff story's seed 4 first, which could be a wrong answer |
 
 ## The main job
 

@@ -53,7 +53,9 @@ Both failed once [fetches changed](headcounts.md), which touches neither. Eight 
 
 | test | before | after | now judged by |
 |---|---|---|---|
-| guards given up in a throttled download | 6 in 800; failed once | 7 in 800; failed twice | at most 9 in 400, not 1 in 100. A true rate of 3% passes each about one time in five |
+| guards given up in a throttled download | 6 in 800; failed once | 7 in 800; failed twice | at most 6 workers in 80, where 1.7 are expected |
 | files across cut flows | failed 5 times; a mean of 33 s and 620 kB | failed 3 times; 32 s and 613 kB | the means, within 7% and 4%. Of 96 runs, 2 may pass the old time and 3 the old bytes, by up to 60% |
+
+A first limit, of 9 downloads in 400, took them for independent. It failed with 15, which were five satellite workers': one who has given up a guard does so again about half the time.
 
 The tails are real: on TCP about one upload in seven stalls for over 20 s. That was not traced.

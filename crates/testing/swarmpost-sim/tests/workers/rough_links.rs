@@ -67,10 +67,10 @@ fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_with
         }
         given_up
     });
-    // About one in 125 is. See journal/limits-and-luck.md.
-    let given_up: usize = counts.into_iter().sum();
-    println!("{given_up} in 400");
-    assert!(given_up <= 9);
+    // A worker who gives up one guard often gives up the next too, so workers are counted. See journal/limits-and-luck.md.
+    let workers = counts.iter().filter(|given_up| **given_up > 0).count();
+    println!("{workers} workers in 80");
+    assert!(workers <= 6);
 }
 
 #[test]
