@@ -67,3 +67,4 @@ Each version also had every node make its whole report 20 times a second for 3 s
 Now only a moving shard's members do. That saves others 19 wakings and reports a second while shards move, by arithmetic.
 
 LTO alone: nothing that this benchmark can tell, whose work is mostly assembly: medians of seven, 0.52 and 0.50 ms to 0.49 and 0.50. A prototype on 0.4.0 gave 0.90 to 0.93 of a send's CPU.
+It is not in the release profile: with one codegen unit, a clean build on 32 cores took 520 s, against 124 for 0.4.0.

@@ -51,7 +51,7 @@ The figures include a second change, not timed alone: a frame that only has note
 
 ## The tests that it failed
 
-The simulator has one stream of random numbers, so fewer frames make every story another. The first design failed seven tests, and this one four. No fault of the proof was found.
+The simulator has one stream of random numbers, so fewer frames make every story another. The first design failed seven tests, and this one five. No fault of the proof was found.
 
 | test | finding |
 |---|---|
@@ -59,5 +59,5 @@ The simulator has one stream of random numbers, so fewer frames make every story
 | a member whom both lines added | A bug of its own, since fixed |
 | an invitation that nobody stands for | Its set-up was a race, lost on 10 of 12 other seeds without headcounts. It is now certain |
 | a name taken from a group | It asked for "team-2", which a second device may list first, and failed on 3 of 12 other seeds. It was replaced |
-| guards given up; files across cut flows | [Luck](limits-and-luck.md#two-more-met-by-headcounts) |
+| guards given up; files across cut flows; a stranger's urgent mail | [Luck](limits-and-luck.md#three-more-met-by-headcounts) |
 | three limits on a satellite, a slow download's bytes, and the order of a dummy's head and part | Each failed with one version of the change and passed with the next. They were not traced further |

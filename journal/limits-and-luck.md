@@ -47,14 +47,15 @@ each byte showed two faults. In both, the store's check found nothing, and write
 
 The repair loses nothing in either case, and the test now always includes both.
 
-## Two more, met by headcounts
+## Three more, met by headcounts
 
-Both failed once [fetches changed](headcounts.md), which touches neither. Eight values of `SWARMPOST_SEED_SHIFT`, before and after:
+They failed once [fetches changed](headcounts.md). The first two ran with eight values of `SWARMPOST_SEED_SHIFT`:
 
 | test | before | after | now judged by |
 |---|---|---|---|
 | guards given up in a throttled download | 6 in 800; failed once | 7 in 800; failed twice | at most 6 workers in 80, where 1.7 are expected |
 | files across cut flows | failed 5 times; a mean of 33 s and 620 kB | failed 3 times; 32 s and 613 kB | the means, within 7% and 4%. Of 96 runs, 2 may pass the old time and 3 the old bytes, by up to 60% |
+| a stranger's urgent mail waits | early on 6 seeds of 120 | 2 of 40 | at most 3 of 12 |
 
 A first limit, of 9 downloads in 400, took them for independent. It failed with 15, which were five satellite workers': one who has given up a guard does so again about half the time.
 

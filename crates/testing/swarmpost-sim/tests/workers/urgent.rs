@@ -68,10 +68,14 @@ fn urgent_texts_and_posts_pass_every_backlog_and_all_is_delivered_in_order() {
 
 #[test]
 fn a_strangers_urgent_mail_waits_its_turn() {
-    let (mut world, alice, ..) = pair(4);
-    let (stranger, own) = (writer(&mut world), world.address(alice).0);
-    let texts = write(&mut world, stranger, own, BACKLOG, &URGENT);
-    assert!(shown_with(&mut world, alice, &[texts[URGENT[0]]]) > URGENT[0]);
+    let counts = on_seeds(4..16, |seed| {
+        let (mut world, alice, ..) = pair(seed);
+        let (stranger, own) = (writer(&mut world), world.address(alice).0);
+        let texts = write(&mut world, stranger, own, BACKLOG, &URGENT);
+        shown_with(&mut world, alice, &[texts[URGENT[0]]])
+    });
+    // On one seed in twenty it comes early by chance.
+    assert!(counts.iter().filter(|count| **count <= URGENT[0]).count() <= 3, "{counts:?}");
 }
 
 #[test]
