@@ -47,7 +47,7 @@ const BALLAST_BYTES_MAX: u64 = 16 << 20;
 const OUTCOME_BYTES_MAX: usize = 1024;
 
 // One turn's work on new onions, which takes a few milliseconds. Replication and pings are heard between turns.
-const SENDS_PEELED_PER_TURN: usize = 256;
+const SENDS_PEELED_PER_TURN: usize = 64;
 const READS_STARTED_PER_TURN: usize = 16;
 /// While streams are left over from the last turn, new reads are better off in the queue, where they are told to wait.
 const READS_STARTED_PER_FULL_TURN: usize = 2;
