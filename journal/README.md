@@ -105,6 +105,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The cost of a send at the members](frames-between-members.md)
 - [Proving a fetch without the leader](headcounts.md)
 - [CPU for each send](cpu-per-send.md)
+- [A storage node's CPU and memory](members-cpu.md)
 - [Serving from a cold, cheap disk](cold-disks.md)
 - [Full depth on a real swarm](full-depth.md)
 
