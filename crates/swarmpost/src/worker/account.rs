@@ -1,6 +1,7 @@
 //! The identity: making, showing, protecting and restoring it.
 
-use std::{path::Path, time::Duration};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
@@ -13,7 +14,7 @@ use swarmpost_staff::Code;
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
-use super::{files, session::Session};
+use super::{backup, files, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -31,18 +32,38 @@ pub struct Join {
     passphrase: bool,
 }
 
+#[derive(Args)]
+pub struct Restore {
+    /// The invite from the network's operator, or a file that holds it [default: the backup's]
+    #[arg(long, value_name = "FILE_OR_TEXT", required_unless_present = "backup")]
+    invite: Option<String>,
+    /// Add the history in this file, from `swarmpost backup`. Given alone, it changes nothing else in a home that is there
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
+    /// Protect the key and your mail with a passphrase from the terminal or standard input. If SWARMPOST_PASSPHRASE_FILE is set, that is used unasked
+    #[arg(long)]
+    passphrase: bool,
+}
+
 impl Join {
+    /// Reads the invite and the passphrase.
+    pub(super) fn for_new_home(&self, session: &Session) -> anyhow::Result<(Invite, Option<String>)> {
+        if Home::exists(&session.folder) {
+            return Err(Error::HomeExists(session.folder.clone()).into());
+        }
+        Ok((
+            read_invite(&self.invite)?,
+            first_passphrase(self.passphrase, || Secrets::open()?.new_passphrase())?,
+        ))
+    }
+
     pub fn with(invite: &str) -> Self {
         Self { invite: invite.into(), ..Self::default() }
     }
 }
 
 pub async fn init(session: &Session, join: Join) -> anyhow::Result<()> {
-    if Home::exists(&session.folder) {
-        return Err(Error::HomeExists(session.folder.clone()).into());
-    }
-    let invite = read_invite(&join.invite)?;
-    let passphrase = first_passphrase(join.passphrase, || Secrets::open()?.new_passphrase())?;
+    let (invite, passphrase) = join.for_new_home(session)?;
     let identity = Identity::of_new_account(&mut swarmpost_base::system_random());
     let home = Home::create(&session.folder, identity, &invite, passphrase.as_deref())?;
     print_address(session, &home, false)?;
@@ -52,10 +73,28 @@ pub async fn init(session: &Session, join: Join) -> anyhow::Result<()> {
     if Code::of(&invite).is_some() { super::devices::ask_to_enrol(session, &home).await } else { Ok(()) }
 }
 
-pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
-    let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
+pub fn restore(session: &Session, given: Restore) -> anyhow::Result<()> {
+    let (invite, mut secrets) = (given.invite.as_deref().map(read_invite).transpose()?, Secrets::open()?);
     let identity = secrets.identity()?;
-    let passphrase = first_passphrase(join.passphrase, || secrets.new_passphrase())?;
+    let backed_up = given.backup.as_deref().map(|file| backup::check(file, &identity)).transpose()?;
+    let home = if invite.is_none() && !given.passphrase && Home::exists(&session.folder) {
+        // Its passphrase stays, and so does a linked device's lack of the phrase.
+        session.unlock()?
+    } else {
+        let passphrase = first_passphrase(given.passphrase, || secrets.new_passphrase())?;
+        restore_key(session, identity.clone(), invite.or(backed_up).ok_or(Error::NoInvite)?, passphrase)?
+    };
+    given
+        .backup
+        .map_or(Ok(()), |file| backup::read(&session.connect(&home)?, session.output, &file, &identity))
+}
+
+fn restore_key(
+    session: &Session,
+    identity: Identity,
+    invite: Invite,
+    passphrase: Option<String>,
+) -> anyhow::Result<Home> {
     let reclaimed = Home::reclaim(&session.folder, identity.clone());
 
     let (home, note) = match reclaimed {
@@ -79,7 +118,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
         None => (
             Home::found(
                 &session.folder,
-                &Founder { identity, invite, is_restored: true },
+                &Founder { identity, invite, is_restored: true, grant: None },
                 passphrase.as_deref(),
             )?,
             "Restored. `swarmpost fetch` brings back your contacts, blocks and groups, and the mail that has not expired."
@@ -92,7 +131,7 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     }
     print_address(session, &home, false)?;
     session.output.note(note);
-    Ok(())
+    Ok(home)
 }
 
 pub fn read_invite(file_or_text: &str) -> anyhow::Result<Invite> {
@@ -108,7 +147,7 @@ pub fn address(session: &Session, qr: bool) -> anyhow::Result<()> {
     print_address(session, &session.unlock()?, qr)
 }
 
-fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
+pub(super) fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
     // With a damaged store, the form without a check of the network reaches the same mailbox.
     let address =
         call(session, home, ask::OwnAddress {}).unwrap_or_else(|_| home.identity().address().to_string());

@@ -1,6 +1,7 @@
 //! Sending and reading mail.
 
 pub mod account;
+mod backup;
 mod batch;
 mod devices;
 mod disk;
@@ -10,6 +11,7 @@ mod files;
 mod groups;
 mod invites;
 mod link;
+mod linking;
 mod owed;
 mod page;
 mod people;
@@ -115,10 +117,18 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
+    /// Link another device to your identity, and list your devices
+    #[command(subcommand, after_help = linking::EXAMPLES)]
+    Device(linking::DeviceCommand),
+    /// Write your mail, files and contacts to a file that only your recovery phrase opens, for `restore --backup`
+    Backup {
+        /// The file. An earlier backup there is replaced
+        file: PathBuf,
+    },
     /// Sign out all your other devices, and any copy of this one
     SignOut(devices::SignOut),
     /// Bring an identity back from its recovery phrase, read from the terminal or standard input
-    Restore(account::Join),
+    Restore(account::Restore),
     /// Set or change the passphrase on your key and mail, read from the terminal or standard input
     Passphrase {
         /// Remove it instead
@@ -193,7 +203,9 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Phrase { forget: false, .. } => account::phrase(session),
         Command::Phrase { forget: true, patience } => devices::forget_phrase(session, patience).await,
         Command::SignOut(given) => devices::sign_out(session, given).await,
-        Command::Restore(join) => account::restore(session, join),
+        Command::Device(command) => linking::device(session, command).await,
+        Command::Backup { file } => backup::write(session, &file),
+        Command::Restore(given) => account::restore(session, given),
         Command::Passphrase { remove } => account::passphrase(session, remove),
         Command::Rejoin { invite } => account::rejoin(session, &invite).await,
         Command::Doctor(patience) => doctor::doctor(session, patience).await,

@@ -47,7 +47,11 @@ impl Home {
         invite: &Invite,
         passphrase: Option<&str>,
     ) -> Result<Self> {
-        Self::found(path, &Founder { identity, invite: invite.clone(), is_restored: false }, passphrase)
+        Self::found(
+            path,
+            &Founder { identity, invite: invite.clone(), is_restored: false, grant: None },
+            passphrase,
+        )
     }
 
     /// The same, from what [`crate::Founding::check`] gave. A restored device also looks for its groups and contacts.

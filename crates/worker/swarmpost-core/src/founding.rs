@@ -1,14 +1,14 @@
-//! The two commands that come before there is a core: joining a network, and restoring an identity.
+//! The commands that come before there is a core: joining a network, restoring an identity, and being linked to one.
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Random, WallTime};
 use swarmpost_envelope::Identity;
-use swarmpost_mail::social::InputError;
+use swarmpost_mail::social::{Grant, InputError};
 use swarmpost_mail::{Result, Store, Tx};
 use swarmpost_map::Invite;
 
-use crate::requests::parse_invite;
+use crate::requests::{from_text, parse_invite};
 
 /// A command that makes a device. It has the form of a [`crate::Call`], and needs no network.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,6 +26,13 @@ pub enum Founding {
         /// Its recovery phrase.
         phrase: String,
     },
+    /// Takes the identity that another device has handed over.
+    Link {
+        /// From the network's operator, or from that device.
+        invite: String,
+        /// From [`crate::requests::GetGrant`].
+        grant: String,
+    },
 }
 
 /// A [`Founding`] that has been checked.
@@ -36,14 +43,18 @@ pub struct Founder {
     pub invite: Invite,
     /// Whether the identity may have been used before.
     pub is_restored: bool,
+    /// What it came with, if it is from another device.
+    pub grant: Option<Grant>,
 }
 
 impl Founding {
     /// Reads the invite, and makes or restores the identity.
     pub fn check(&self, random: &mut Random) -> Result<Founder> {
-        let (Self::Join { invite } | Self::Restore { invite, .. }) = self;
+        let (Self::Join { invite } | Self::Restore { invite, .. } | Self::Link { invite, .. }) = self;
+        let mut grant = None::<Grant>;
         let identity = match self {
             Self::Join { .. } => Identity::of_new_account(random),
+            Self::Link { grant: text, .. } => grant.insert(from_text(text)?).identity.clone(),
             Self::Restore { phrase, .. } => {
                 Identity::from_phrase(phrase).map_err(|error| InputError::Unreadable(error.to_string()))?
             }
@@ -51,7 +62,8 @@ impl Founding {
         Ok(Founder {
             identity,
             invite: parse_invite(invite)?,
-            is_restored: matches!(self, Self::Restore { .. }),
+            is_restored: !matches!(self, Self::Join { .. }),
+            grant,
         })
     }
 }
@@ -67,6 +79,10 @@ impl Founder {
     /// The same, for a host that has begun the transaction.
     pub fn fill(&self, tx: &Tx) -> Result<()> {
         tx.create().and_then(|()| tx.set_invite(&self.invite))?;
-        if self.is_restored { tx.groups().note_restored() } else { tx.enrol(&self.invite) }
+        match &self.grant {
+            Some(grant) => tx.devices().note_linked(grant),
+            None if self.is_restored => tx.groups().note_restored(),
+            None => tx.enrol(&self.invite),
+        }
     }
 }

@@ -11,6 +11,7 @@ use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
+use crate::beat::Beat;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
@@ -41,6 +42,7 @@ pub(crate) struct Keeper {
     jobs: BTreeMap<TaskName, Job>,
     /// Rises whenever [`Keeper::is_flushed`] or [`Keeper::is_fetched`] may have changed.
     pub revision: u64,
+    pub beat: Beat,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Keeper {
     /// Forgets requests that the network has given up already.
     pub(crate) fn forget(&mut self) {
         self.jobs.clear();
+        self.beat.forget();
         self.wake();
     }
 
@@ -116,10 +119,17 @@ impl Keeper {
         if std::mem::take(&mut self.is_hurried) {
             tx.groups().look_again()?;
         }
-        if self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL) {
+        if self.looked_at.is_none() {
+            self.beat.has_peers = tx.devices().has_peers()?;
+        }
+        let is_linked = network.link().or(network.send_link()).is_some();
+        if is_linked && self.beat.advance(tx, now)?
+            || self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL)
+        {
             let stalled = self.jobs.iter().filter(|(name, job)| job.is_stalled_notice(name)).count();
             let notices = if stalled < NOTICES_STALLED_MAX { stalled + NOTICES_FRESH_MAX } else { 0 };
-            let tasks = BTreeMap::from_iter(tx.groups().tasks(notices)?);
+            let copies = self.beat.tasks.iter().map(|name| (*name, Urgency::Optional));
+            let tasks = BTreeMap::from_iter(copies.chain(tx.groups().tasks(notices)?));
             self.jobs
                 .retain(|name, job| job.is_open() || job.is_stalled_notice(name) || tasks.contains_key(name));
             tasks
@@ -127,7 +137,7 @@ impl Keeper {
                 .for_each(|(name, urgency)| self.jobs.entry(name).or_default().urgency = urgency);
             (self.looked_at, self.revision) = (Some(now), self.revision + 1);
         }
-        if network.link().or(network.send_link()).is_none() {
+        if !is_linked {
             return Ok(());
         }
         let mut room = [OTHERS_OPEN_MAX, if is_mail_leaving { 0 } else { NOTICES_OPEN_MAX }];
@@ -150,6 +160,7 @@ impl Keeper {
                 self.revision += 1;
                 *room -= usize::from(job.is_open());
                 self.looked_at.take_if(|_| job.task.is_none());
+                self.beat.tasks.retain(|task| task != name || job.task.is_some());
             }
         }
         Ok(())
@@ -194,6 +205,13 @@ impl Keeper {
                 Ok(if *taken == Answered::Done { Heard::Last } else { Heard::Wrong })
             }
             reply => match answered.insert(tx.groups().take_reply(task, &reply)?) {
+                Answered::Done if name == TaskName::ReadCopies => match reply {
+                    Reply::Page(page) if !page.end => Ok(Heard::More),
+                    _ => {
+                        self.beat.tasks.retain(|task| *task != name);
+                        Ok(Heard::Last)
+                    }
+                },
                 Answered::Done => Ok(Heard::Last),
                 _ => Ok(Heard::Wrong),
             },
@@ -251,7 +269,7 @@ impl Job {
     }
 
     fn is_stalled_notice(&self, name: &TaskName) -> bool {
-        is_notice(name) && (self.is_refused || self.keeps_failing())
+        matches!(name, TaskName::Notice(_)) && (self.is_refused || self.keeps_failing())
     }
 
     fn note_cause(&self, network: &mut Network, now: Moment) {
@@ -294,6 +312,7 @@ impl Job {
             key: key.as_ref(),
             priority: match name {
                 _ if is_large => Priority::Part,
+                TaskName::ReadCopies | TaskName::WriteCopies => Priority::Part,
                 // Mail may be held until it has come.
                 TaskName::List if is_read => Priority::Text,
                 _ => Priority::Group,
@@ -324,6 +343,7 @@ fn is_sequel(name: TaskName, op: &Op) -> bool {
     }
 }
 
+/// Copies go as notices do: behind mail, put off at random, and with no fetch waiting for them.
 fn is_notice(name: &TaskName) -> bool {
-    matches!(name, TaskName::Notice(_))
+    matches!(name, TaskName::Notice(_) | TaskName::WriteCopies)
 }

@@ -5,6 +5,7 @@
 //! flush with nothing but links to see to opens none.
 
 mod alive;
+mod beat;
 mod budget;
 mod context;
 mod custodian;
@@ -312,6 +313,7 @@ impl Engine {
     /// Chooses when to fetch.
     pub fn set_receive(&mut self, receive: Receive) {
         self.stir().network.set_staying(receive != Receive::Manual);
+        self.work.keeper.beat.is_staying = receive != Receive::Manual;
         self.work.reader.set_receive(&mut self.work.network, receive);
     }
 
@@ -319,6 +321,7 @@ impl Engine {
     pub fn fetch(&mut self, now: Moment) {
         self.hurry();
         self.work.gate.before_fetch();
+        self.work.keeper.beat.is_fetch_asked = true;
         self.work.reader.fetch(now);
     }
 

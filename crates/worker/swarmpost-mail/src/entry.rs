@@ -194,7 +194,8 @@ impl Tx<'_> {
 
     /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].
     pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
-        self.db.messages().mark_read(conversation, row)?;
+        self.devices()
+            .noting_reads(conversation, || Ok(self.db.messages().mark_read(conversation, row)?))?;
         self.timers().start_read()
     }
 

@@ -347,7 +347,11 @@ impl Outgoing<'_> {
         if let Some(conversation) = self.0.db.messages().conversation(parcel.row)? {
             self.0.db.sent().saved(&conversation, parcel.item.id)?;
         }
-        if parcel.place < 0 { Ok(()) } else { self.0.may_be_answered(parcel.row) }
+        if parcel.place < 0 {
+            return Ok(());
+        }
+        self.0.devices().note_saved(parcel.row)?;
+        self.0.may_be_answered(parcel.row)
     }
 
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.

@@ -53,7 +53,10 @@ impl Tx<'_> {
             _ => {}
         }
         if !is_new {
-            return Ok(());
+            // Where a sender's count has yet to begin, what was deleted before a backup would count as missing.
+            let counts =
+                self.devices().meets_carried(&mailbox.0, id)? && self.db.seen().has_sender(&opened.from.0)?;
+            return if counts { self.count_passed(arrival, &opened) } else { Ok(()) };
         }
         let (endorser, timer) = (opened.endorser, opened.timer);
         let (conversation, record) = self.admit(arrival, opened)?;
@@ -193,6 +196,18 @@ impl Tx<'_> {
         Ok(names.try_for_each(|name| self.db.seen().add(&name, None))?)
     }
 
+    /// Whether a message that has no row has been here, under any of its names.
+    pub(crate) fn has_deleted(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let me = self.identity().address().0;
+        let was_sent = record.from == me && self.meaning(conversation, record.id)?.is_some();
+        Ok(match record.to {
+            Some(To::Person) => was_sent,
+            Some(_) => was_sent || self.is_repeat(conversation, record)?,
+            None if was_sent && *conversation != me => true,
+            None => !self.first_sight(&record.mailbox, record.id)? || self.is_repeat(conversation, record)?,
+        })
+    }
+
     pub(crate) fn may_be_stored(&self, outgoing: Row) -> bool {
         let state = self.entry(outgoing).map(|entry| entry.state);
         matches!(state, Ok(State::Sending | State::Unknown | State::Saved | State::Abandoned))
@@ -217,6 +232,9 @@ impl Tx<'_> {
                 self.db.messages().mark_one_read(row)?;
             }
         } else if self.other_half(row)?.is_some() {
+            self.db.messages().mark_one_read(row)?;
+        }
+        if self.devices().was_read_elsewhere(conversation, record.id)? {
             self.db.messages().mark_one_read(row)?;
         }
         if !is_early {

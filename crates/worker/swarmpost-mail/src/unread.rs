@@ -53,14 +53,17 @@ impl Tx<'_> {
     /// [`Tx::mark_read`], which leaves each of [`Tx::unread_urgent`] for [`Tx::mark_one_read`].
     pub fn mark_read_but_urgent(&self, conversation: &PublicKey, row: Row) -> Result<()> {
         let urgent = self.unread_urgent(conversation)?;
-        self.db.messages().mark_read(conversation, row)?;
-        urgent.into_iter().try_for_each(|row| self.db.messages().mark_one_unread(row))?;
+        self.devices().noting_reads(conversation, || {
+            self.db.messages().mark_read(conversation, row)?;
+            Ok(urgent.into_iter().try_for_each(|row| self.db.messages().mark_one_unread(row))?)
+        })?;
         self.timers().start_read()
     }
 
     /// Counts one message as read.
     pub fn mark_one_read(&self, row: Row) -> Result<()> {
-        self.db.messages().mark_one_read(row)?;
+        let Some(conversation) = self.db.messages().conversation(row)? else { return Ok(()) };
+        self.devices().noting_reads(&conversation, || Ok(self.db.messages().mark_one_read(row)?))?;
         self.timers().start_if_read(row)
     }
 }

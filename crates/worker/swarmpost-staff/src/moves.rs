@@ -36,6 +36,11 @@ impl Moves {
         Self { rank: other.rank, keys }
     }
 
+    /// Every key that is known, oldest first.
+    pub fn keys(&self) -> impl DoubleEndedIterator<Item = PublicKey> {
+        self.keys.iter().map(|(key, _)| *key)
+    }
+
     /// The key in force, with its place.
     pub fn latest(&self) -> Option<(Rank, PublicKey)> {
         self.keys.last().map(|(key, _)| (self.rank, *key))

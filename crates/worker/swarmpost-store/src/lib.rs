@@ -7,6 +7,7 @@ mod account;
 mod addresses;
 mod ahead;
 mod answers;
+mod carrying;
 mod conversations;
 mod copies;
 mod deliveries;

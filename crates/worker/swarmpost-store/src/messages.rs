@@ -81,6 +81,8 @@ pub enum Loss {
     IdTaken = 7,
     /// They are here, but the program ended each time that it tried to unpack them.
     Untried = 8,
+    /// The message came without them, from another device or a backup.
+    Elsewhere = 9,
 }
 
 /// One row of the table.
@@ -325,6 +327,7 @@ impl Messages<'_> {
             Loss::Barred,
             Loss::IdTaken,
             Loss::Untried,
+            Loss::Elsewhere,
         ];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }

@@ -1,6 +1,7 @@
 //! Every request. Each is written as a function, whose arguments after the first become the fields of its struct.
 
 mod device;
+mod devices;
 mod files;
 mod groups;
 mod link;
@@ -12,13 +13,16 @@ mod sending;
 mod staff;
 
 pub use {
-    device::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*, staff::*,
+    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*,
+    staff::*,
 };
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
     device::QUERIES,
     device::COMMANDS,
     device::CONTROLS,
+    devices::QUERIES,
+    devices::COMMANDS,
     files::QUERIES,
     files::COMMANDS,
     groups::QUERIES,

@@ -10,7 +10,7 @@ mod released;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey, codec};
+use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
 use swarmpost_wire::mail::Era;
 
 pub use blocks::{Came, Decision, Decisions};
@@ -60,6 +60,21 @@ pub enum Fact {
         /// The places.
         decisions: Decisions,
     },
+    /// A device that keeps in step with the others.
+    Presence(Presence),
+}
+
+/// That a device is in use. Of two for the same device and key, the greater wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Presence {
+    /// The key that it had, so that a sign-out ends this.
+    pub key: PublicKey,
+    /// Random.
+    pub id: [u8; 8],
+    /// When it last said so.
+    pub seen_at: WallTime,
+    /// When it was linked or restored, or 0 for the worker's first.
+    pub added_at: WallTime,
 }
 
 /// What a [`Fact`] is about.
@@ -77,6 +92,8 @@ pub enum Subject {
     Word([u8; 32]),
     /// A person and a mailbox.
     Blocks(PublicKey, MailboxId),
+    /// A key and a device.
+    Presence(PublicKey, [u8; 8]),
 }
 
 impl Fact {
@@ -90,6 +107,7 @@ impl Fact {
             Self::Name(claim) => Subject::Name(claim.name, claim.owner),
             Self::Block { person, .. } => Subject::Block(*person),
             Self::Blocks { person, mailbox, .. } => Subject::Blocks(*person, *mailbox),
+            Self::Presence(it) => Subject::Presence(it.key, it.id),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }
@@ -113,6 +131,7 @@ impl Fact {
             (Self::Blocks { person, mailbox, decisions }, Self::Blocks { decisions: theirs, .. }) => {
                 Self::Blocks { person: *person, mailbox: *mailbox, decisions: decisions.merged(theirs) }
             }
+            (Self::Presence(own), Self::Presence(theirs)) => Self::Presence(*own.max(theirs)),
             _ => self.clone(),
         }
     }

@@ -41,7 +41,11 @@ impl Tx<'_> {
 
     /// Whether the worker is known to have had more than one device.
     pub fn has_other_devices(&self) -> Result<bool> {
-        Ok(!self.db.account().on::<Fact>(&DEVICES)?.is_empty())
+        Ok(!self.device_facts()?.is_empty())
+    }
+
+    pub(super) fn device_facts(&self) -> Result<Vec<Fact>> {
+        Ok(self.db.account().on(&DEVICES)?)
     }
 
     pub(super) fn claims(&self, name: &str) -> Result<Claims> {
@@ -75,7 +79,7 @@ impl Tx<'_> {
     fn place_of(&self, subject: &Subject) -> ([u8; 32], [u8; 16]) {
         let topic = match subject {
             Subject::Name(name, _) => *name,
-            Subject::Device(_) => DEVICES,
+            Subject::Device(_) | Subject::Presence(..) => DEVICES,
             _ => OTHERS,
         };
         let hash = self.identity().derive_secret("swarmpost 5 subject", &codec::encode(subject));

@@ -155,4 +155,7 @@ pub enum InputError {
     /// It concerns the organisation, or signing devices out.
     #[error(transparent)]
     Staff(#[from] super::StaffError),
+    /// It concerns linking a device, or a backup.
+    #[error(transparent)]
+    Device(super::DeviceError),
 }

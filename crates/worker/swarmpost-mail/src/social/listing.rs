@@ -380,6 +380,7 @@ impl File {
             state,
             reason: entry
                 .loss
+                .or((entry.state == State::Saved).then_some(Loss::Elsewhere))
                 .filter(|_| state == FileState::Lost)
                 .map(|loss| match loss {
                     // The swarm gives the same answer after an expiry, a drop and a loss.
@@ -390,6 +391,7 @@ impl File {
                     Loss::Wrong => "it is not what its sender announced",
                     Loss::Untried => "Swarmpost ended three times while unpacking it; saving it tries again",
                     Loss::Barred => "you are no longer in that group",
+                    Loss::Elsewhere => "it is not on this device; a backup from one that has it brings it",
                     Loss::IdTaken => ID_TAKEN,
                     Loss::Damaged => "it was damaged on this device",
                 })

@@ -5,6 +5,7 @@
 mod account;
 mod addresses;
 mod contacts;
+mod devices;
 mod error;
 mod groups;
 mod listing;
@@ -24,6 +25,9 @@ use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed}
 use swarmpost_store::Keys;
 
 pub use contacts::Membership;
+pub use devices::{
+    BACKUP_WINDOW_BYTES, BackupPlace, DeviceError, Devices, Grant, OtherDevice, Restoring, Tally, is_backup,
+};
 pub use error::InputError;
 pub use groups::{
     Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,

@@ -29,6 +29,7 @@ pub(super) enum Kind {
     DoubtedGroup,
     Dates,
     Undated,
+    OwedCopy,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

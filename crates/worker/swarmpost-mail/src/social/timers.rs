@@ -37,6 +37,7 @@ impl Tx<'_> {
         if self.admin_of(conversation)?.is_some() {
             self.groups().check_administered(conversation)?;
         }
+        self.devices().note_timer(conversation)?;
         let after = TIMERS.get(self, &conversation.0)?.map_or(0, |old| old.set_at + 1);
         TIMERS.put(self, &conversation.0, &Timer { set_at: after.max(self.wall().0 / 1000), seconds })
     }
@@ -122,11 +123,43 @@ impl Timers<'_> {
         self.start_if_read(row)
     }
 
+    pub(super) fn in_force(self, conversation: &PublicKey) -> Result<Option<Timer>> {
+        TIMERS.get(self.0, &conversation.0)
+    }
+
+    /// Takes the timer that another of the worker's devices has for a conversation.
+    pub(super) fn merge(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
+        let is_later = Some(timer) > self.in_force(conversation)?
+            && timer.set_at <= self.0.wall().0 / 1000 + AHEAD_SECONDS_MAX;
+        if is_later { TIMERS.put(self.0, &conversation.0, &timer) } else { Ok(()) }
+    }
+
+    /// A message's timer, and its end if it is running.
+    pub(super) fn countdown(self, row: Row, id: MessageId) -> Result<Option<(Timer, Option<WallTime>)>> {
+        Ok(self.timed(row, id)?.map(|timed| (timed.timer, timed.ends_at)))
+    }
+
+    /// Gives a message the timer that it had in another store. That store's clock cannot make it last longer.
+    pub(super) fn resume(
+        self,
+        row: Row,
+        id: MessageId,
+        timer: Timer,
+        ends_at: Option<WallTime>,
+    ) -> Result<()> {
+        self.add(Timed { row, id, timer, ends_at: None })?;
+        ends_at.map_or_else(|| self.start_if_read(row), |at| self.start_to_end_by(row, at))
+    }
+
     /// Starts a message's timer, if it has one that is not running.
     pub(crate) fn start(self, row: Row) -> Result<()> {
+        self.start_to_end_by(row, WallTime(u64::MAX))
+    }
+
+    fn start_to_end_by(self, row: Row, latest: WallTime) -> Result<()> {
         let tx = self.0;
         let Some(timed @ Timed { ends_at: None, .. }) = TIMED.get(tx, &subject(row))? else { return Ok(()) };
-        let at = WallTime(tx.wall().0 + u64::from(timed.timer.seconds) * 1000);
+        let at = WallTime(tx.wall().0 + u64::from(timed.timer.seconds) * 1000).min(latest);
         tx.set_setting(NEXT, &Some(tx.next_expiry()?.map_or(at, |next| next.min(at))))?;
         TIMED.put(tx, &subject(row), &Timed { ends_at: Some(at), ..timed })?;
         UNSTARTED.remove(tx, &subject(row))

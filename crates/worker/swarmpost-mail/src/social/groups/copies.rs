@@ -16,8 +16,13 @@ const BIRTH: Setting<u128> = Setting::new("birth of the file");
 impl Groups<'_> {
     /// Hears that this device was made from the recovery phrase.
     pub fn note_restored(self) -> Result<()> {
+        self.0.note_phrase_typed().and_then(|()| self.note_new_device(None))
+    }
+
+    /// A device that was linked has its `id` already.
+    pub(in crate::social) fn note_new_device(self, id: Option<[u8; 8]>) -> Result<()> {
         self.change_list(|state| state.untold = [true; 2])?;
-        self.0.note_phrase_typed()?;
+        self.0.devices().note_added(id)?;
         self.note_other_device().and_then(|()| self.search_for_list())
     }
 

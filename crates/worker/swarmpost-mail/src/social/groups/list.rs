@@ -174,8 +174,7 @@ impl Groups<'_> {
             _ => {}
         }
         self.0.merge_facts(self.group_facts()?)?;
-        let mut account = self.0.account()?;
-        account.merge(self.names_to_list()?);
+        let account = self.all_facts()?;
         let is_empty = account.facts().all(|fact| matches!(fact, Fact::Device(_)));
         let next = list.with(&held, &account).filter(|_| !is_empty);
         let next = next.or_else(|| (is_time && held.lacking() == Shelves::default()).then(|| held.clone()));
@@ -239,6 +238,7 @@ impl Groups<'_> {
         }
         self.align_names()?;
         self.follow_kept_blocks()?;
+        tx.devices().review()?;
         tx.review_blocked_mail(task.doubts, || list.state(&next))?;
         self.change_list(|state| {
             state.renewed_at = state.renewed_at.or(next.record().map(|_| WallTime(0)));
@@ -260,9 +260,20 @@ impl Groups<'_> {
     }
 
     fn take_facts_of(self, list: &AccountRecord, held: &Held) -> Result<()> {
-        let news = self.merge_list(list, held)?;
+        self.take_news(&self.merge_list(list, held)?)
+    }
+
+    /// All that this device would have on the list.
+    pub(in crate::social) fn all_facts(self) -> Result<AccountState> {
+        let mut account = self.0.account()?;
+        account.merge(self.group_facts()?.into_iter().chain(self.names_to_list()?));
+        Ok(account)
+    }
+
+    /// Acts on facts that have just been merged in.
+    pub(in crate::social) fn take_news(self, news: &AccountState) -> Result<()> {
         news.entries().try_for_each(|entry| self.take_entry(entry))?;
-        self.follow_account(&news)?;
+        self.follow_account(news)?;
         if self.is_list_unread()? {
             self.note_nameless(news.entries().map(|entry| entry.charter.conversation()))?;
         }

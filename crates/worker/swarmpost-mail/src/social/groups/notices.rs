@@ -16,9 +16,11 @@ use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 use super::claims::{Letter, Mark};
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::{Membership, is_request, staff};
+use crate::social::{Grant, Membership, is_request, staff};
 
 const VERSION: u8 = 2;
+/// What grants are filed under.
+const GRANTS: PublicKey = PublicKey([1; 32]);
 const ANSWERS_MAX: usize = 16;
 
 /// New variants go at the end.
@@ -58,6 +60,8 @@ pub(super) enum Notice {
     Staff(staff::Notice),
     /// These letters came from the device that has signed the others out.
     Claim(Vec<Mark>),
+    /// To a device that waits to be linked.
+    Grant(Box<Grant>),
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -120,6 +124,15 @@ impl Groups<'_> {
         self.add_notice(key, &Outgoing::Notice(to, id, notice.into()))
     }
 
+    pub(in crate::social) fn send_grant(self, to: Address, grant: Grant) -> Result<()> {
+        self.notify(&GRANTS, to, Notice::Grant(grant.into()))
+    }
+
+    /// Whether the keys for a new device have yet to be saved in its mailbox.
+    pub fn has_unsent_grant(self) -> Result<bool> {
+        Ok(self.0.db.groups().unsent_notices(Some(&GRANTS))? > 0)
+    }
+
     /// Answers a group's invitations, once the device has tried them and the worker's list has what came of that.
     /// An answer shows that the worker is online, so a stranger gets none.
     pub(super) fn answer(self, kept: &mut Kept) -> Result<()> {
@@ -156,7 +169,8 @@ impl Groups<'_> {
         let (mailbox, item) = match self.0.db.groups().notice(place)? {
             Some((_, Outgoing::Notice(to, id, notice))) => {
                 // The worker may be back by then. Their tracker repeats a leave for as long as it is meant.
-                is_repeatable = !matches!(*notice, Notice::Leave { .. });
+                // Nobody waits for a grant by then.
+                is_repeatable = !matches!(*notice, Notice::Leave { .. } | Notice::Grant(_));
                 let content = Content::Group(codec::encode_versioned(VERSION, &notice).into());
                 let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
                 let (to, stamp) =
@@ -182,7 +196,10 @@ impl Groups<'_> {
             // An invitation is sent again instead, and only if it has no answer.
             if !matches!(
                 **notice,
-                Notice::Invite { answer: Some(_), .. } | Notice::Staff(_) | Notice::Claim(_)
+                Notice::Invite { answer: Some(_), .. }
+                    | Notice::Staff(_)
+                    | Notice::Claim(_)
+                    | Notice::Grant(_)
             ) {
                 self.note_saved(*to, *id, &codec::encode_versioned(VERSION, notice))?;
             }
@@ -301,6 +318,7 @@ impl Groups<'_> {
             Ok(Notice::Vouched { group, tokens }) => self.hear_answer(from, &group, &tokens),
             Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
             Ok(Notice::Claim(_)) => Ok(()),
+            Ok(Notice::Grant(grant)) => self.0.devices().hear_grant(from, &grant),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

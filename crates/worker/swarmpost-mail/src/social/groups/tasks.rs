@@ -26,6 +26,10 @@ pub enum TaskName {
     Lock(Address),
     /// The organisation's book.
     Book,
+    /// Fetching what the worker's other devices have sent and read.
+    ReadCopies,
+    /// Telling them the same.
+    WriteCopies,
 }
 
 /// Who waits for a piece of work.
@@ -87,6 +91,16 @@ impl Task {
         }
     }
 
+    /// A send that is no group's, and of which no custody is kept.
+    pub(in crate::social) fn unrepeatable(name: TaskName, mailbox: MailboxId, op: Op, doubts: u32) -> Self {
+        Self { doubts, is_repeatable: false, ..Self::new(name, mailbox, op, None) }
+    }
+
+    /// The count that its maker gave it.
+    pub(in crate::social) fn doubts(&self) -> u32 {
+        self.doubts
+    }
+
     /// What it asks for, if that is a record.
     pub(super) fn known(&self) -> Option<Known> {
         match self.request.op {
@@ -132,6 +146,7 @@ impl Groups<'_> {
                 tasks.push((TaskName::Group(kept.key()), Urgency::Stuck));
             }
         }
+        tasks.extend(self.0.devices().tend_links(list.is_none())?);
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
@@ -166,6 +181,8 @@ impl Groups<'_> {
             TaskName::Notice(place) => self.notice_task(place),
             TaskName::Lock(person) => self.0.locks().task(person),
             TaskName::Book => self.0.staff().book_task(),
+            TaskName::ReadCopies => self.0.devices().read_task(),
+            TaskName::WriteCopies => self.0.devices().write_task(),
         };
         task?.map(|task| self.resume(task)).transpose()
     }
@@ -209,6 +226,11 @@ impl Groups<'_> {
 
     /// Takes any other reply.
     pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<Answered> {
+        if matches!(task.name, TaskName::ReadCopies | TaskName::WriteCopies)
+            && let Some(answered) = self.0.devices().take_reply(task, reply)?
+        {
+            return Ok(answered);
+        }
         let is_done = matches!(
             reply,
             Reply::RecordPut | Reply::Page(_) | Reply::Probed(_) | Reply::Sent { saved: 1.., .. }

@@ -158,6 +158,28 @@ impl Locks<'_> {
         self.offer(me, lock.clone()).map(|()| lock)
     }
 
+    pub(in crate::social) fn seeds(self) -> Result<Vec<[u8; 32]>> {
+        Ok(self.own()?.seeds)
+    }
+
+    /// Starts a new device with the keys of another, whose lock had come to `rank`.
+    pub(in crate::social) fn take_granted(self, seeds: Vec<[u8; 32]>, rank: Rank) -> Result<()> {
+        let mut own = Own { list: seeds.last().copied(), told: rank, ..self.own()? };
+        seeds.into_iter().for_each(|seed| own.add(seed));
+        self.0.set_setting(OWN, &own).and_then(|()| self.0.check_lock())
+    }
+
+    /// The same from a backup, which puts the lock back if the network has lost it. Only the phrase signs a device in, so
+    /// one that is not being restored takes nothing.
+    pub(in crate::social) fn take_backed_up(self, seeds: Vec<[u8; 32]>, lock: Lock) -> Result<()> {
+        let (me, own) = (self.0.identity().address(), self.own()?);
+        let is_new = own.is_restoring && own.seeds.is_empty() && self.0.groups().is_list_unread()?;
+        if !is_new || !lock.is_authentic(&me.mailbox()) {
+            return Ok(());
+        }
+        self.take_granted(seeds, lock.rank()).and_then(|()| self.offer(me, lock))
+    }
+
     /// The key that fetches the worker's mail, and the record that it is of. `None` while that is being settled.
     pub(crate) fn reader(self) -> Result<Option<(SigningKey, Option<Known>)>> {
         let tx = self.0;

@@ -41,6 +41,17 @@ impl Staff<'_> {
         Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, Some(row)))?)
     }
 
+    /// That key, if its sender is known to have moved to it.
+    pub(in crate::social) fn endorser_of(self, record: &Record) -> Result<Option<PublicKey>> {
+        let from = Address(record.from);
+        for key in self.0.locks().moves(&from)?.keys().rev() {
+            if self.0.db.seen().contains(&endorsement(&from, record.id, &key))? {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether a notice is not from a device that was signed out. While its sender's lock is being read, none is known to be.
     pub(crate) fn is_endorsed(self, from: &Address, endorser: Option<PublicKey>) -> Result<bool> {
         if *from != self.0.identity().address() && self.0.locks().is_open(from)? {

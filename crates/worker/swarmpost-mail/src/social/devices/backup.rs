@@ -1,0 +1,252 @@
+//! A backup: all of a device's history as a file that only the recovery phrase opens.
+//!
+//! It is written and read in steps, each one transaction, so that neither memory nor the store is held for long.
+//! Its host only moves bytes.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::codec;
+use swarmpost_base::crypto::Cipher;
+use swarmpost_envelope::{Account, Address, DeviceKeys};
+use swarmpost_group::account::Fact;
+use swarmpost_map::Invite;
+use swarmpost_store::{Body, Phase};
+
+use super::change::{self, Change, Changes};
+use super::{DeviceError, Devices};
+use crate::{Result, Row};
+
+/// How much of the file a step of reading is to be given, unless less is left.
+pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
+
+const MAGIC: &[u8] = b"swarmpost backup\0";
+const VERSION: u8 = 1;
+/// A frame ends with the change that passes this. No change is as large as a window less that.
+const FRAME_BYTES: usize = 128 * 1024;
+const STEP_BYTES: usize = 2 << 20;
+const ROWS_AT_ONCE: u32 = 2048;
+const FACTS_AT_ONCE: usize = 512;
+
+/// What a backup holds, or what reading one has added. The field names are its JSON.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Messages.
+    pub messages: u64,
+    /// Those of them that had not been saved. A restored device lists them as cancelled.
+    pub unsent: u64,
+    /// Files, and texts too long for one item.
+    pub files: u64,
+}
+
+/// How far the writing of a backup has come.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BackupPlace {
+    frames: Frames,
+    stage: Stage,
+    /// What has been written.
+    pub tally: Tally,
+}
+
+/// Each has what it follows. What is forgotten goes last, so that it covers a message which is deleted meanwhile.
+#[derive(Clone, Serialize, Deserialize)]
+enum Stage {
+    Messages(Row),
+    Meanings(Vec<u8>),
+    Forgotten(Vec<u8>),
+    Done,
+}
+
+/// How far the reading of one has come.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Restoring {
+    frames: Frames,
+    /// Where in the file the next window begins.
+    pub offset: u64,
+    /// What has been added.
+    pub tally: Tally,
+    /// Whether there is no more to read.
+    pub is_done: bool,
+    /// Whether some of the file is damaged or missing. The rest is taken all the same.
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Frames {
+    key: [u8; 32],
+    count: u64,
+}
+
+impl Frames {
+    /// Anybody can seal to the phrase's key, so it takes the address's secret too to write a backup.
+    fn new(me: &DeviceKeys, secret: &[u8; 32]) -> Self {
+        Self { key: me.derive_secret("swarmpost 5 backup", secret), count: 0 }
+    }
+
+    fn next(&mut self) -> (Cipher, [u8; 12]) {
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&self.count.to_le_bytes());
+        self.count += 1;
+        (Cipher::aes_256_gcm_siv(&self.key), nonce)
+    }
+
+    /// An empty frame is the last.
+    fn seal(&mut self, plain: &[u8], file: &mut Vec<u8>) {
+        let (cipher, nonce) = self.next();
+        codec::encode_onto(&Bytes::from(cipher.seal(nonce, &[], plain.to_vec())), file);
+    }
+
+    fn seal_all(&mut self, changes: &Changes, file: &mut Vec<u8>) {
+        let (mut frame, mut rest) = (&changes.0[..], &changes.0[..]);
+        while let Ok((_, after)) = codec::decode_prefix::<&[u8]>(rest) {
+            rest = after;
+            if rest.is_empty() || frame.len() - rest.len() > FRAME_BYTES {
+                self.seal(&frame[..frame.len() - rest.len()], file);
+                frame = rest;
+            }
+        }
+    }
+}
+
+/// Whether a file that has this `start` is a backup, of anybody's.
+pub fn is_backup(start: &[u8]) -> bool {
+    start.starts_with(MAGIC)
+}
+
+impl BackupPlace {
+    /// Whether the file is whole.
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done)
+    }
+}
+
+impl Restoring {
+    /// Opens a backup by its first window. Returns the invite that its device had, too.
+    pub fn begin(phrase: &Account, window: &[u8]) -> Result<(Self, Invite)> {
+        let rest = match window.strip_prefix(MAGIC) {
+            Some([VERSION, rest @ ..]) => rest,
+            Some([version, ..]) if *version > VERSION => return Err(DeviceError::NewerBackup.into()),
+            _ => return Err(DeviceError::NotABackup.into()),
+        };
+        let open = || {
+            let (sealed, rest) = codec::decode_prefix::<&[u8]>(rest).ok()?;
+            let header = phrase.rescue_keys().opening_key().open(MAGIC, sealed).ok()?;
+            let (secret, invite): ([u8; 32], &[u8]) = codec::decode(&header).ok()?;
+            let mut frames = Frames::new(&phrase.device_keys(), &secret);
+            let (cipher, nonce) = frames.next();
+            let invite = String::from_utf8(cipher.open(nonce, &[], invite)?).ok()?.parse().ok()?;
+            let (offset, tally) = ((window.len() - rest.len()) as u64, Tally::default());
+            Some((Self { frames, offset, tally, is_done: false, is_damaged: false }, invite))
+        };
+        Ok(open().ok_or(DeviceError::ForeignBackup)?)
+    }
+}
+
+impl Devices<'_> {
+    /// The next bytes of a backup, and where to go on. It changes nothing.
+    pub fn back_up(self, place: Option<BackupPlace>) -> Result<(Vec<u8>, BackupPlace)> {
+        let (mut file, mut changes) = (Vec::new(), Changes::default());
+        let mut place = place.map_or_else(|| self.begin_backup(&mut file, &mut changes), Ok)?;
+        while changes.0.len() < STEP_BYTES && !place.is_done() {
+            place.stage = self.carry_some(&place.stage, &mut place.tally, &mut changes)?;
+        }
+        place.frames.seal_all(&changes, &mut file);
+        if place.is_done() {
+            place.frames.seal(&[], &mut file);
+        }
+        Ok((file, place))
+    }
+
+    /// Adds what the `window` at [`Restoring::offset`] holds. Nothing that is here is changed or lost.
+    pub fn restore(self, mut place: Restoring, window: &[u8]) -> Result<Restoring> {
+        // Until it has left the store's log, it is on the disk twice.
+        self.0.check_room(2 * window.len() as u64)?;
+        let mut rest = window;
+        while !place.is_done
+            && let Ok((sealed, after)) = codec::decode_prefix::<&[u8]>(rest)
+        {
+            let (cipher, nonce) = place.frames.next();
+            match cipher.open(nonce, &[], sealed) {
+                Some(plain) if plain.is_empty() => place.is_done = true,
+                Some(plain) => self.apply_all(change::decode(&plain), &mut place.tally)?,
+                None => place.is_damaged = true,
+            }
+            rest = after;
+        }
+        place.offset += (window.len() - rest.len()) as u64;
+        if !place.is_done && rest.len() == window.len() {
+            (place.is_done, place.is_damaged) = (true, true);
+        }
+        Ok(place)
+    }
+
+    fn begin_backup(self, file: &mut Vec<u8>, changes: &mut Changes) -> Result<BackupPlace> {
+        let (tx, lock) = (self.0, self.0.locks().own_lock()?);
+        let rescue = tx.identity().account().map(|phrase| phrase.rescue_keys().address());
+        let key = rescue.or(lock.as_ref().map(|lock| Address(lock.rescue()))).and_then(|it| it.sealing_key());
+        let secret = tx.random(|random| random.random());
+        let mut frames = Frames::new(tx.identity(), &secret);
+        let (cipher, nonce) = frames.next();
+        let header = codec::encode(&(secret, cipher.seal(nonce, &[], tx.invite()?.to_string().into_bytes())));
+        let sealed = key.and_then(|key| key.seal(MAGIC, &header).ok()).ok_or(DeviceError::NoBackupKey)?;
+        file.extend([MAGIC, &[VERSION], &codec::encode(&sealed)].concat());
+
+        if let Some(lock) = lock {
+            changes.push(&Change::Keys(tx.locks().seeds()?, lock.into()));
+        }
+        // Groups go after their names.
+        let mut facts = Vec::from_iter(tx.groups().all_facts()?.facts().rev().cloned());
+        facts.retain(|fact| !matches!(fact, Fact::Presence(_) | Fact::Device(_)));
+        facts.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Facts(some.into())));
+        for person in tx.locks().latest_keys()?.into_keys() {
+            changes.push(&Change::Moves(person, tx.locks().moves(&person)?));
+        }
+        let conversations = BTreeSet::from_iter(tx.every_about()?.into_iter().map(|(key, _)| key));
+        conversations.into_iter().try_for_each(|key| self.carry_conversation(key, changes))?;
+        Ok(BackupPlace { frames, stage: Stage::Messages(Row(0)), tally: Tally::default() })
+    }
+
+    fn carry_some(self, stage: &Stage, tally: &mut Tally, changes: &mut Changes) -> Result<Stage> {
+        let (tx, tables) = (self.0, self.0.db.carrying());
+        Ok(match stage {
+            Stage::Messages(after) => {
+                let mut next = Stage::Meanings(Vec::new());
+                for row in tables.rows_after(*after, ROWS_AT_ONCE)? {
+                    let listed = tx.listed(row)?;
+                    let is_unsent = listed.record.to.is_some() && !self.is_saved(row, listed.phase)?;
+                    let is_withdrawn = is_unsent && listed.phase == Phase::Cancelled;
+                    if !is_withdrawn
+                        && matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. })
+                    {
+                        tally.messages += 1;
+                        tally.unsent += u64::from(is_unsent);
+                        tally.files += u64::from(self.carry(listed, true, changes)?);
+                    }
+                    next = Stage::Messages(row);
+                    if changes.0.len() >= STEP_BYTES {
+                        break;
+                    }
+                }
+                next
+            }
+            Stage::Meanings(after) => {
+                let all = tables.meanings_after(after, ROWS_AT_ONCE)?;
+                for (name, meaning) in &all {
+                    if tx.db.messages().id(meaning.row)?.is_none() {
+                        changes.push(&Change::Meant(*name, *meaning));
+                    }
+                }
+                all.last().map_or(Stage::Forgotten(Vec::new()), |(name, _)| Stage::Meanings(name.into()))
+            }
+            Stage::Forgotten(after) => {
+                let names = tables.forgotten_after(after, ROWS_AT_ONCE)?;
+                let next = names.last().map_or(Stage::Done, |name| Stage::Forgotten(name.into()));
+                changes.push(&Change::Forgotten(names));
+                next
+            }
+            Stage::Done => Stage::Done,
+        })
+    }
+}

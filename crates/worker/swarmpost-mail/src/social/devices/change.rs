@@ -1,0 +1,131 @@
+//! What one device tells another, or a backup keeps. Taking a change twice does no harm.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
+use swarmpost_envelope::{Address, Timer};
+use swarmpost_group::account::Fact;
+use swarmpost_staff::Moves;
+use swarmpost_store::{Meaning, Record};
+use swarmpost_wire::lock::Lock;
+
+use super::{Devices, Tally};
+use crate::social::contacts::About;
+use crate::{MessageRef, Result};
+
+/// New variants go at the end. A device passes over those that it cannot read.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change {
+    Message(Box<Carried>),
+    /// It follows its message.
+    Part {
+        conversation: PublicKey,
+        of: MessageRef,
+        is_new: bool,
+        index: u16,
+        body: Bytes,
+    },
+    Read(PublicKey, Vec<MessageId>),
+    Timer(PublicKey, Timer),
+    /// Its writer has missed some copies, and asks for the recent ones again.
+    Missed,
+    /// What follows in this batch is history for the device with this ID.
+    OnlyFor([u8; 8]),
+    Conversation(PublicKey, About),
+    /// So that a letter from a device which its sender has signed out stays in doubt.
+    Moves(Address, Moves),
+    Facts(Vec<Fact>),
+    /// The seeds of the keys that the worker has moved to, and their lock.
+    Keys(Vec<[u8; 32]>, Box<Lock>),
+    /// The store's blinded names for what was deleted or passed over, so that no swarm brings it back.
+    Forgotten(Vec<[u8; 20]>),
+    /// What the ID of a sent message stood for, now that it is deleted.
+    Meant([u8; 16], Meaning),
+}
+
+/// A message, with all that its device knows of it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Carried {
+    pub conversation: PublicKey,
+    /// Its place in the order of display.
+    pub stands_at: WallTime,
+    /// Whether it was received, or has been saved.
+    pub is_done: bool,
+    pub is_unread: bool,
+    /// Whether no program has been handed it.
+    pub is_new: bool,
+    pub timer: Option<Countdown>,
+    pub endorser: Option<PublicKey>,
+    /// It is last, since its encoding may grow.
+    pub record: Record,
+}
+
+/// A disappearing message's timer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Countdown {
+    pub timer: Timer,
+    pub is_running: bool,
+    /// If it is not running, the earliest that it can end: nobody will say when it starts.
+    pub ends_at: WallTime,
+}
+
+/// Changes one after the other, each behind its length.
+#[derive(Default)]
+pub(super) struct Changes(pub Vec<u8>);
+
+impl Changes {
+    pub fn push(&mut self, change: &Change) {
+        codec::encode_onto(&Bytes::from(codec::encode(change)), &mut self.0);
+    }
+}
+
+pub(super) fn decode(mut bytes: &[u8]) -> Vec<Change> {
+    let mut changes = Vec::new();
+    while let Ok((one, rest)) = codec::decode_prefix::<&[u8]>(bytes) {
+        changes.extend(codec::decode::<Change>(one));
+        bytes = rest;
+    }
+    changes
+}
+
+impl Devices<'_> {
+    /// One that makes no sense is passed over, so that it holds up no other.
+    pub(super) fn apply_all(
+        self,
+        changes: impl IntoIterator<Item = Change>,
+        tally: &mut Tally,
+    ) -> Result<()> {
+        changes
+            .into_iter()
+            .try_for_each(|change| self.0.unless_rejected(|| self.apply(change, tally)).map(drop))
+    }
+
+    fn apply(self, change: Change, tally: &mut Tally) -> Result<()> {
+        let tx = self.0;
+        match change {
+            Change::Message(carried) => self.take_message(*carried, tally),
+            Change::Part { conversation, of, is_new, index, body } => {
+                let is_whole = self.take_part(&conversation, of, is_new, index, &body)?;
+                tally.files += u64::from(is_whole);
+                Ok(())
+            }
+            Change::Read(conversation, ids) => {
+                ids.into_iter().try_for_each(|id| self.take_mark(&conversation, id))
+            }
+            Change::Timer(conversation, timer) => tx.timers().merge(&conversation, timer),
+            Change::Missed => self.owe_recent(),
+            Change::OnlyFor(_) => Ok(()),
+            Change::Conversation(key, about) => self.take_conversation(&key, about),
+            Change::Moves(person, moves) => tx.locks().hear_moves(person, &moves).map(drop),
+            Change::Facts(facts) => tx.groups().take_news(&tx.merge_facts(facts)?),
+            Change::Keys(seeds, lock) => tx.locks().take_backed_up(seeds, *lock),
+            Change::Forgotten(names) => {
+                Ok(names.iter().try_for_each(|name| tx.db.carrying().add_forgotten(name))?)
+            }
+            Change::Meant(name, _) if tx.db.sent().get(&name)?.is_some() => Ok(()),
+            Change::Meant(name, meaning) => {
+                Ok(tx.db.sent().put(&name, &Meaning { row: crate::Row(0), ..meaning })?)
+            }
+        }
+    }
+}

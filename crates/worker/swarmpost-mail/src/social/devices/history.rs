@@ -1,0 +1,230 @@
+//! A message on its way out of one store, and into another.
+
+use swarmpost_base::{MessageId, PublicKey, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_store::{Body, Listed, Loss, Phase, Record};
+
+use super::change::{Carried, Change, Changes, Countdown};
+use super::{Devices, Tally};
+use crate::social::Membership;
+use crate::social::contacts::{About, Group};
+use crate::take::short_hash;
+use crate::{MessageRef, Result, Row, stored};
+
+impl Devices<'_> {
+    /// Writes a message, and its parts if they are here and `with_parts`. Returns whether they were written.
+    pub(super) fn carry(self, listed: Listed, with_parts: bool, to: &mut Changes) -> Result<bool> {
+        let (tx, Listed { row, conversation, phase, new, unread, record, .. }) = (self.0, listed);
+        let (is_sent, of, parts) = (record.to.is_some(), reference(&record), stored::parts(&record));
+        let has_parts = with_parts
+            && stored::manifest(&record).is_some()
+            && (is_sent || phase == Phase::Done)
+            && !tx.lacks_parts(row, &record)?;
+        let countdown = |(timer, ends_at): (swarmpost_envelope::Timer, Option<WallTime>)| Countdown {
+            timer,
+            is_running: ends_at.is_some(),
+            ends_at: ends_at.unwrap_or(WallTime(tx.wall().0 + u64::from(timer.seconds) * 1000)),
+        };
+        let is_new = new || !is_sent && phase == Phase::UnderWay;
+        to.push(&Change::Message(Box::new(Carried {
+            conversation,
+            stands_at: tx.db.carrying().stands_at(row)?,
+            is_done: !is_sent || self.is_saved(row, phase)?,
+            is_unread: unread,
+            is_new,
+            timer: tx.timers().countdown(row, record.id)?.map(countdown),
+            endorser: if is_sent { None } else { tx.staff().endorser_of(&record)? },
+            record,
+        })));
+        for index in (0..parts).filter(|_| has_parts) {
+            to.push(&Change::Part { conversation, of, is_new, index, body: tx.db.files().part(row, index)? });
+        }
+        Ok(has_parts)
+    }
+
+    pub(super) fn is_saved(self, row: Row, phase: Phase) -> Result<bool> {
+        Ok(phase == Phase::Done || self.0.db.deliveries().was_saved(row)?)
+    }
+
+    /// Writes what a conversation's messages need before them.
+    pub(super) fn carry_conversation(self, key: PublicKey, to: &mut Changes) -> Result<()> {
+        self.0.about(&key)?.into_iter().for_each(|about| to.push(&Change::Conversation(key, about)));
+        self.0.timers().in_force(&key)?.into_iter().for_each(|timer| to.push(&Change::Timer(key, timer)));
+        Ok(())
+    }
+
+    /// Names and blocks come as facts, and so do the groups that can still be found.
+    pub(super) fn take_conversation(self, key: &PublicKey, theirs: About) -> Result<()> {
+        let (tx, written_to) = (self.0, theirs.written_to);
+        let about = match (tx.about(key)?, theirs.group) {
+            (Some(own), _) => About { written_to: own.written_to || written_to, ..own },
+            (None, None) => About { written_to, ..About::default() },
+            (None, Some(_)) if *key == tx.identity().address().0 => return Ok(()),
+            (None, Some(group)) => About {
+                name: Some(tx.name_like(&theirs.name.unwrap_or_default(), key, &group.admin)?),
+                group: Some(Group { membership: Membership::Left, ..group }),
+                written_to,
+                blocked: false,
+            },
+        };
+        tx.put_about(key, &about)
+    }
+
+    pub(super) fn take_message(self, carried: Carried, tally: &mut Tally) -> Result<()> {
+        let (tx, Carried { conversation, record, timer, .. }) = (self.0, &carried);
+        let (is_sent, is_own) = (record.to.is_some(), record.from == tx.identity().address().0);
+        let is_sound = match &record.body {
+            Body::Chat { .. } => stored::content(record).is_some_and(|content| content.check().is_ok()),
+            Body::FileDeleted { bytes, .. } => u32::try_from(*bytes).is_ok(),
+            Body::Group(_) | Body::Sealed { .. } => false,
+        };
+        if !is_sound || is_sent && !is_own {
+            return Ok(());
+        }
+        // A post is one message, whichever device wrote it. A note to oneself has two halves.
+        let here = match is_sent {
+            _ if *conversation != tx.identity().address().0 => tx.row_of(conversation, reference(record))?,
+            true => tx.find(conversation, record.id, true)?,
+            false => tx.received_row(conversation, reference(record))?,
+        };
+        if let Some(row) = here {
+            return self.update(row, &carried);
+        } else if tx.has_deleted(conversation, record)? {
+            return Ok(());
+        }
+        if let Some(timer) = timer.filter(|timer| timer.ends_at <= tx.wall()) {
+            // One that was unread may still be, and its swarm then serves it.
+            return if timer.is_running { self.add(&carried).and_then(|row| tx.delete(row)) } else { Ok(()) };
+        }
+        self.add(&carried)?;
+        tally.messages += 1;
+        tally.unsent += u64::from(!carried.is_done);
+        Ok(())
+    }
+
+    fn update(self, row: Row, carried: &Carried) -> Result<()> {
+        let (tx, own) = (self.0, self.0.listed(row)?);
+        if own.unread && !carried.is_unread {
+            tx.db.messages().mark_one_read(row)?;
+            tx.timers().start_if_read(row)?;
+        } else if own.phase == Phase::Abandoned && carried.is_done {
+            tx.db.messages().set_phase(row, Phase::Done)?;
+        }
+        Ok(())
+    }
+
+    fn add(self, carried: &Carried) -> Result<Row> {
+        let (tx, Carried { conversation, record, .. }) = (self.0, carried);
+        let (messages, has_parts) = (tx.db.messages(), stored::parts(record) > 0);
+        let (row, time) =
+            (messages.next_row()?, tx.db.display().now(tx.wall())? - (tx.wall() - carried.stands_at));
+        let is_sent = record.to.is_some();
+        if tx.about(conversation)?.is_none_or(|about| is_sent && !about.written_to) {
+            self.take_conversation(conversation, About { written_to: is_sent, ..About::default() })?;
+        }
+        messages.add(row, time, conversation, record)?;
+        if is_sent {
+            // Its own device may have sent it since, or been told not to. So it goes again only if the worker asks.
+            messages.set_phase(row, if carried.is_done { Phase::Done } else { Phase::Abandoned })?;
+            if matches!(record.body, Body::Chat { label: Some(_), .. })
+                && tx.tied_id(conversation, record.id)?.is_none()
+            {
+                tx.tie(conversation, record.id)?;
+                tx.remember_sent(row, conversation, record, true)?;
+            }
+        } else {
+            tx.remember(conversation, record, Some(row))?;
+            tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
+            tx.staff().note_endorser(row, record, carried.endorser)?;
+            tx.staff().note_letter(record, carried.endorser)?;
+            if !carried.is_unread || self.was_read_elsewhere(conversation, record.id)? {
+                messages.mark_one_read(row)?;
+            }
+            if has_parts {
+                // They may follow, or come from the swarm when its head is met there.
+                messages.lose(row, Loss::Elsewhere).and_then(|()| messages.note(row, true))?;
+            } else {
+                self.deliver(row, carried.is_new)?;
+            }
+        }
+        if let Some(Countdown { timer, is_running, ends_at }) = carried.timer {
+            tx.timers().resume(row, record.id, timer, (is_running || is_sent).then_some(ends_at))?;
+        }
+        Ok(row)
+    }
+
+    /// Returns whether that has made a file whole.
+    pub(super) fn take_part(
+        self,
+        conversation: &PublicKey,
+        of: MessageRef,
+        is_new: bool,
+        index: u16,
+        body: &[u8],
+    ) -> Result<bool> {
+        let (tx, files, mut is_whole) = (self.0, self.0.db.files(), false);
+        for row in
+            [tx.find(conversation, of.id, true)?, tx.received_row(conversation, of)?].into_iter().flatten()
+        {
+            let record = tx.listed(row)?.record;
+            let Some(manifest) = stored::manifest(&record).filter(|it| index < it.parts()) else { continue };
+            if !tx.lacks_parts(row, &record)? || manifest.open_part(index, body).is_err() {
+                continue;
+            }
+            files.add_part(row, index, body)?;
+            files.remove_partial(row, index)?;
+            if tx.lacks_parts(row, &record)? {
+                continue;
+            }
+            is_whole = true;
+            if record.to.is_none() {
+                tx.changes.borrow_mut().downloads |= files.remove_download(row)?;
+                let bytes = u64::from(manifest.unpacked_bytes()).max(manifest.sealed_bytes() as u64);
+                files.want(row, bytes, crate::social::is_request(tx, conversation)?)?;
+                // The cursor delivers one that is ahead of it.
+                if !tx.db.ahead().is_early(row)? {
+                    self.deliver(row, is_new)?;
+                }
+            }
+        }
+        Ok(is_whole)
+    }
+
+    fn deliver(self, row: Row, is_new: bool) -> Result<()> {
+        let messages = self.0.db.messages();
+        if messages.deliver(row)? && !is_new {
+            messages.mark_shown(row)?;
+        }
+        Ok(())
+    }
+
+    /// Hears that another device has read a message, which this one may have yet to fetch.
+    pub(super) fn take_mark(self, conversation: &PublicKey, id: MessageId) -> Result<()> {
+        let (tx, rows) = (self.0, self.0.db.messages().received_among(Some(conversation), id..=id)?);
+        match rows[..] {
+            [] => Ok(tx.db.seen().add(&name("read", conversation, id), None)?),
+            [row] => tx.db.messages().mark_one_read(row).map(|()| tx.timers().start_if_read(row))?,
+            // A member has used another's ID, and the mark does not say which was read.
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn was_read_elsewhere(self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
+        Ok(self.0.db.seen().contains(&name("read", conversation, id))?)
+    }
+
+    /// Whether a head that has been seen came by another device or a backup, and is now met in its mailbox for the first time.
+    pub(crate) fn meets_carried(self, mailbox: &PublicKey, id: MessageId) -> Result<bool> {
+        let (seen, name) = (self.0.db.seen(), name("uncounted", mailbox, id));
+        Ok(seen.contains(&name)? && seen.remove(&name).map(|()| true)?)
+    }
+}
+
+fn reference(record: &Record) -> MessageRef {
+    MessageRef { author: Address(record.from), id: record.id }
+}
+
+/// What `seen` knows such a note by.
+fn name(what: &str, place: &PublicKey, id: MessageId) -> [u8; 16] {
+    short_hash(&place.0, &[what.as_bytes(), &id.0].concat())
+}

@@ -1,0 +1,121 @@
+//! Which of the worker's devices are in use. Copies are written and read only while there is another.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use data_encoding::HEXLOWER;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_group::account::{Fact, Presence};
+use swarmpost_group::tracker::is_time_to_repeat;
+use swarmpost_store::Setting;
+
+use super::Devices;
+use crate::Result;
+use crate::social::Access;
+
+/// This device's ID, and when it was linked or restored. The first device has 0 for that.
+const OWN: Setting<([u8; 8], WallTime)> = Setting::new("this device");
+/// The key in force at the last read of the list, and the others that were in use under it. Absent if there were none.
+const PEERS: Setting<(PublicKey, BTreeSet<[u8; 8]>)> = Setting::new("devices in use");
+/// A device says each week that it is in use. One that has been silent for this long is taken to be gone.
+const SILENCE_MAX: Duration = Duration::from_hours(35 * 24);
+
+/// Another device that is signed in. The field names are its JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherDevice {
+    /// Random, in hexadecimal.
+    pub id: String,
+    /// When it was linked or restored. The worker's first device has none.
+    pub added_at: Option<WallTime>,
+    /// A time within a week of its last sync.
+    pub seen_at: WallTime,
+}
+
+impl Devices<'_> {
+    /// The others that are in use, as far as this one has heard. A copy of a home does not show.
+    pub fn others(self) -> Result<Vec<OtherDevice>> {
+        let mut all = Vec::from_iter(self.presences()?.1.into_iter().filter(|it| self.is_in_use(it)));
+        all.sort_by_key(|it| it.added_at);
+        let describe = |it: Presence| OtherDevice {
+            id: HEXLOWER.encode(&it.id),
+            added_at: Some(it.added_at).filter(|at| at.0 > 0),
+            seen_at: it.seen_at,
+        };
+        Ok(all.into_iter().map(describe).collect())
+    }
+
+    /// Whether there is any to keep in step with.
+    pub fn has_peers(self) -> Result<bool> {
+        let Some((key, _)) = self.0.setting(PEERS)? else { return Ok(false) };
+        Ok(key == self.key()? && self.0.access()? == Access::SignedIn)
+    }
+
+    /// Hears that this device has just been linked under an `id`, or restored.
+    pub(in crate::social) fn note_added(self, id: Option<[u8; 8]>) -> Result<()> {
+        self.0.set_setting(OWN, &(id.unwrap_or_else(|| self.new_id()), self.0.wall()))
+    }
+
+    /// Acts on what the list says of devices. One that has always been alone writes nothing there.
+    pub(in crate::social) fn review(self) -> Result<()> {
+        let (tx, (listed, others)) = (self.0, self.presences()?);
+        if others.is_empty() && tx.setting(OWN)?.is_none() || tx.access()? != Access::SignedIn {
+            return Ok(());
+        }
+        if tx.setting(OWN)?.is_none() {
+            tx.set_setting(OWN, &(self.new_id(), WallTime(0)))?;
+        }
+        let ((id, added_at), key) = (tx.setting(OWN)?.unwrap_or_default(), self.key()?);
+        if listed.is_none_or(|it| !others.is_empty() && is_time_to_repeat(it.seen_at, tx.wall())) {
+            tx.share([Fact::Presence(Presence { key, id, seen_at: tx.wall(), added_at })])?;
+        }
+        let peers = BTreeSet::from_iter(others.iter().filter(|it| self.is_in_use(it)).map(|it| it.id));
+        let before = tx.setting(PEERS)?.filter(|(of, _)| *of == key).map(|(_, ids)| ids).unwrap_or_default();
+        if peers == before {
+            return Ok(());
+        } else if peers.is_empty() {
+            return Ok(tx.db.remove_setting(PEERS)?);
+        }
+        let has_newcomer = !peers.is_subset(&before);
+        tx.set_setting(PEERS, &(key, peers))?;
+        tx.changes.borrow_mut().groups = true;
+        if has_newcomer { self.owe_recent() } else { Ok(()) }
+    }
+
+    /// From when every other device may be told what this one has sent. Only linking hands over what is older: the
+    /// phrase alone must not fetch history from a device.
+    pub(super) fn in_step_since(self) -> Result<WallTime> {
+        Ok(self.others()?.into_iter().filter_map(|it| it.added_at).max().unwrap_or_default())
+    }
+
+    pub(super) fn own_id(self) -> Result<Option<[u8; 8]>> {
+        Ok(self.0.setting(OWN)?.map(|(id, _)| id))
+    }
+
+    /// The key in force.
+    pub(super) fn key(self) -> Result<PublicKey> {
+        Ok(self.0.keys()?.latest().address().0)
+    }
+
+    fn new_id(self) -> [u8; 8] {
+        self.0.random(|random| random.random())
+    }
+
+    /// This device's and the others', under the key in force.
+    fn presences(self) -> Result<(Option<Presence>, Vec<Presence>)> {
+        let presence = |fact| if let Fact::Presence(it) = fact { Some(it) } else { None };
+        let mut all = Vec::from_iter(self.0.device_facts()?.into_iter().filter_map(presence));
+        if all.is_empty() {
+            return Ok((None, all));
+        }
+        let (key, id) = (self.key()?, self.own_id()?);
+        all.retain(|it| it.key == key);
+        let own = all.extract_if(.., |it| Some(it.id) == id).next();
+        Ok((own, all))
+    }
+
+    fn is_in_use(self, presence: &Presence) -> bool {
+        self.0.wall() - presence.seen_at < SILENCE_MAX
+    }
+}

@@ -1,0 +1,57 @@
+//! Walking a store for a backup or another device, a stretch at a time.
+
+use swarmpost_base::{MessageId, PublicKey, WallTime};
+
+use crate::{Meaning, Result, Row, Transaction};
+
+/// See [`Transaction::carrying`].
+pub struct Carrying<'a>(&'a Transaction<'a>);
+
+impl Transaction<'_> {
+    /// What is carried to another store.
+    pub fn carrying(&self) -> Carrying<'_> {
+        Carrying(self)
+    }
+}
+
+impl Carrying<'_> {
+    /// The first `limit` messages after a row.
+    pub fn rows_after(&self, row: Row, limit: u32) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM messages WHERE row > ? ORDER BY row LIMIT ?", (row, limit))
+    }
+
+    /// The last `limit` that were stored, latest first.
+    pub fn last_rows(&self, limit: u32) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM messages ORDER BY row DESC LIMIT ?", [limit])
+    }
+
+    /// The IDs of a conversation's unread messages.
+    pub fn unread_ids(&self, conversation: &PublicKey) -> Result<Vec<MessageId>> {
+        let sql = "SELECT id FROM messages INDEXED BY messages_unread WHERE conversation = ? AND unread";
+        Ok(self.0.column(sql, [conversation.0])?.into_iter().map(MessageId).collect())
+    }
+
+    /// A message's time in the order of display, by the device's clock.
+    pub fn stands_at(&self, row: Row) -> Result<WallTime> {
+        let (display, wall) = (self.0.display(), self.0.tally("clock wall")?);
+        let ahead = display.time(row)?.unwrap_or_default().0.saturating_sub(display.clock()?.0);
+        Ok(WallTime(wall.saturating_add_signed(ahead)))
+    }
+
+    /// The first `limit` [`Meaning`]s whose names come after `name`.
+    pub fn meanings_after(&self, name: &[u8], limit: u32) -> Result<Vec<([u8; 16], Meaning)>> {
+        let sql = "SELECT name, sealed FROM sent WHERE name > ? ORDER BY name LIMIT ?";
+        self.0.rows(sql, (name, limit), |found| Ok((found.get(0)?, self.0.unseal(found.get(1)?)?)))
+    }
+
+    /// The same for the names that have been seen, and have no message. All of a worker's stores blind them alike.
+    pub fn forgotten_after(&self, name: &[u8], limit: u32) -> Result<Vec<[u8; 20]>> {
+        let sql = "SELECT name FROM seen WHERE name > ? AND row IS NULL AND length(name) = 20 ORDER BY name LIMIT ?";
+        self.0.column(sql, (name, limit))
+    }
+
+    /// Takes such a name from another store.
+    pub fn add_forgotten(&self, name: &[u8; 20]) -> Result<()> {
+        self.0.run("INSERT OR IGNORE INTO seen VALUES (?, NULL)", [name])
+    }
+}
