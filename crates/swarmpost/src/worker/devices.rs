@@ -41,7 +41,7 @@ pub async fn sign_out(session: &Session, given: SignOut) -> anyhow::Result<()> {
         if standing.access == Access::SignedOut {
             return Err(Exit::Refused.because(StaffError::SignedOut));
         }
-        let text = "Your other devices are signed out. `swarmpost restore` signs one in again.";
+        let text = "Your other devices are signed out. `swarmpost restore` signs one in again, and `swarmpost device` links a new one.";
         output.result("signed_out", &json!({ "by_phrase": given.phrase }), text)?;
         if standing.holds_phrase {
             output.note("A device that holds your phrase can do the same. `swarmpost phrase --forget` takes it off this one.");
@@ -156,7 +156,7 @@ pub fn describe(standing: &Standing) -> String {
     lines.into_iter().filter_map(|(title, text)| Some(format!("\n{title} {}", text?))).collect()
 }
 
-async fn settled(client: &Handle, output: Output) -> Result<Standing, Error> {
+pub(super) async fn settled(client: &Handle, output: Output) -> Result<Standing, Error> {
     let look = || client.check_health().and_then(|()| client.call(ask::GetStanding {}));
     let first = client.until(|| Ok(Some(look()?).filter(|it| !it.lock_open || it.awaits_upgrade))).await?;
     if !first.lock_open {

@@ -1,4 +1,4 @@
-//! `device`: linking another device, and listing them.
+//! Several devices: linking one, listing them, and read marks.
 
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use serde_json::json;
 use swarmpost_base::system_random;
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{Access, StaffError};
-use swarmpost_client::{Client, Error, Founding, Home, Identity, Options, Receive};
+use swarmpost_client::{Client, Founding, Home, Identity, Options, Receive};
 
 use super::account::{self, Join};
 use super::link::{self, Patience};
@@ -103,6 +103,12 @@ async fn link(session: &Session, code: String, yes: bool, patience: Patience) ->
     patience.run(&client, None, work).await?;
     let text = "Linked. That device has your latest mail, and `swarmpost backup` can bring it the rest. `swarmpost sign-out` undoes this.";
     session.output.result("linked", &json!({}), text)
+}
+
+pub fn mark_read(session: &Session, who: String) -> anyhow::Result<()> {
+    let client = session.offline()?;
+    client.call(ask::MarkAllRead { conversation: client.call(ask::LookUp { name: who })? })?;
+    session.output.result("marked_read", &json!({}), "Marked as read.")
 }
 
 fn list(session: &Session) -> anyhow::Result<()> {

@@ -71,6 +71,11 @@ pub enum Command {
     Status,
     /// List conversations, or show one
     History(people::History),
+    /// Count a conversation as read, on the page and on your other devices
+    MarkRead {
+        /// A person or a group
+        who: String,
+    },
     /// Name, list and block people
     #[command(subcommand)]
     Contact(people::ContactCommand),
@@ -182,6 +187,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Open => page::open(session).await,
         Command::Status => status::status(session),
         Command::History(history) => people::history(session, history),
+        Command::MarkRead { who } => linking::mark_read(session, who),
         Command::Contact(command) => people::contact(session, command),
         Command::Group(command) => groups::group(session, command).await,
         Command::Outbox => send::outbox(session),

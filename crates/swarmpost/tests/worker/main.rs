@@ -3,6 +3,7 @@
 mod batches;
 mod catching_up;
 mod deleting;
+mod devices;
 mod disk;
 mod field;
 mod groups;

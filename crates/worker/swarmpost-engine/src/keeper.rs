@@ -102,7 +102,7 @@ impl Keeper {
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.jobs.values().filter_map(Job::due_at)
+        self.jobs.values().filter_map(Job::due_at).chain(self.beat.timer())
     }
 
     /// Notices wait while `is_mail_leaving`.

@@ -9,11 +9,13 @@ use swarmpost_base::{Moment, Now, system_random};
 use swarmpost_carriers::Carriers;
 use swarmpost_core::preparing::{self, Try};
 use swarmpost_core::requests::{GetContent, NoteUnpacking};
-use swarmpost_core::{Call, Caller, Context, Core, Request, UsageMeter};
+use swarmpost_core::{Call, Caller, Context, Core, Founding, Request, UsageMeter};
 use swarmpost_engine::{Engine, Output, Receive};
-use swarmpost_mail::{Error, Row};
+use swarmpost_envelope::Identity;
+use swarmpost_mail::{Error, Row, Store};
 use wasm_bindgen::prelude::*;
 
+use crate::files::check;
 use crate::values::{take, to_js};
 use crate::{Files, wall};
 
@@ -42,7 +44,22 @@ impl Device {
     /// Opens the store, and begins to connect. `wake` asks for a [`Device::step`].
     #[wasm_bindgen(constructor)]
     pub fn new(files: &Files, ticket: &[u8], rtc_port: JsValue, wake: Function) -> Result<Device, JsError> {
-        let store = files.store(ticket)?;
+        Self::around(files.store(ticket)?, rtc_port, wake)
+    }
+
+    /// One that only waits to be linked, and keeps nothing. The same `seed` gives the same code.
+    pub fn waiting(
+        invite: String,
+        seed: &[u8],
+        rtc_port: JsValue,
+        wake: Function,
+    ) -> Result<Device, JsError> {
+        let invite = check(&Founding::Join { invite })?.invite;
+        let store = Store::in_memory(Identity::from_seed(seed.try_into()?), &invite, &mut system_random())?;
+        Self::around(store, rtc_port, wake)
+    }
+
+    fn around(store: Store, rtc_port: JsValue, wake: Function) -> Result<Device, JsError> {
         store.trials.take_over_all();
         let mut core = Core::new(Engine::new(store, system_random())?, &mut system_random());
         let now = Now::new(awake(), wall());

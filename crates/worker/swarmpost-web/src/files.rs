@@ -81,10 +81,7 @@ impl Files {
 
     /// Joins or restores, and gives a ticket. The same phrase keeps the mail that is here, and replaces the passphrase.
     pub async fn found(&self, founding: JsValue, passphrase: Option<String>) -> Result<Vec<u8>, JsError> {
-        let founder = take::<Founding>(&founding)?.check(&mut system_random())?;
-        if !founder.invite.admits_browsers() {
-            return Err(failure("that invite does not work in a browser; ask for a newer one"));
-        }
+        let founder = check(&take(&founding)?)?;
         let name = store_name(&founder.identity);
         let is_here = self.pool.contains(&name).map_err(failure)?;
         if self.key()?.is_some() && !is_here {
@@ -110,7 +107,7 @@ impl Files {
     pub fn phrase(ticket: &[u8]) -> Result<String, JsError> {
         Ok(identity_of(ticket)?
             .phrase()
-            .ok_or_else(|| failure("this device has forgotten the phrase"))?
+            .ok_or_else(|| failure("this device does not hold the phrase; only your paper has it"))?
             .to_string())
     }
 
@@ -166,6 +163,14 @@ impl Files {
         }
         Ok(founder.make_store(connect(name)?, wall(), &mut system_random()).map(drop)?)
     }
+}
+
+pub(crate) fn check(founding: &Founding) -> Result<Founder, JsError> {
+    let founder = founding.check(&mut system_random())?;
+    if !founder.invite.admits_browsers() {
+        return Err(failure("that invite does not work in a browser; ask for a newer one"));
+    }
+    Ok(founder)
 }
 
 #[cfg(target_family = "wasm")]

@@ -3,6 +3,7 @@
 mod cases;
 mod claims;
 mod costs;
+mod devices;
 mod earlier;
 mod stories;
 mod undoing;

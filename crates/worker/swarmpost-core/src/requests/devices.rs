@@ -73,6 +73,11 @@ commands!(
         tx.devices().link(&code)
     }
 
+    /// Counts all of a conversation as read, urgent mail too, here and on the other devices.
+    fn MarkAllRead(tx: &Tx, conversation: swarmpost_base::PublicKey) -> Result<()> {
+        tx.history(&conversation, None, 1)?.pop().map_or(Ok(()), |last| tx.mark_read(&conversation, last.row))
+    }
+
     /// Adds the next part of a backup, from 1 MiB of `data`. The first call has no `place`, and needs the `phrase`
     /// unless this device holds it.
     fn TakeBackup(

@@ -104,3 +104,30 @@ pub fn hear_request(tx: &Tx, from: &Account, id: &str) -> Result<()> {
     let lock = lock.employed(&keys.mailbox(), rescue.signing_key(), code.organisation);
     tx.staff().hear(keys.address(), super::staff::Notice::Enrol((code, lock).into()))
 }
+
+/// The mailbox by which the worker's devices keep in step.
+pub fn copies_mailbox(tx: &Tx) -> Result<MailboxId> {
+    tx.devices().mailbox()
+}
+
+/// A whole backup.
+pub fn backup_of(tx: &Tx) -> Result<Vec<u8>> {
+    let (mut file, mut place) = tx.devices().back_up(None)?;
+    while !place.is_done() {
+        let (more, next) = tx.devices().back_up(Some(place))?;
+        file.extend(more);
+        place = next;
+    }
+    Ok(file)
+}
+
+/// Adds all of one to a device that holds the phrase.
+pub fn take_backup(tx: &Tx, file: &[u8]) -> Result<super::Restoring> {
+    let phrase = tx.identity().account().ok_or(super::DeviceError::BackupNeedsPhrase)?;
+    let (mut place, _) = super::Restoring::begin(phrase, file)?;
+    while !place.is_done {
+        let rest = &file[place.offset as usize..];
+        place = tx.devices().restore(place, &rest[..rest.len().min(super::BACKUP_WINDOW_BYTES)])?;
+    }
+    Ok(place)
+}

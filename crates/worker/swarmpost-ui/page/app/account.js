@@ -9,7 +9,8 @@ import { showPhrase } from "./phrase.js";
 const [chosen, again] = [find("input", "new-passphrase"), find("input", "new-passphrase-again")];
 
 /** @param {import("../api.js").State} state */
-export function showAccount({ needs_invite }) {
+export function showAccount({ needs_invite, standing }) {
+  find("button", "show-phrase").hidden = !standing.holds_phrase;
   find("div", "invite-notice").hidden = !needs_invite;
 }
 

@@ -1,13 +1,14 @@
-// What comes before the mail: joining, restoring and unlocking.
+// What comes before the mail: joining, restoring, being linked and unlocking.
 
-import { find, submitsOnce } from "../dom.js";
+import { attempt, find, submitsOnce } from "../dom.js";
 import { askToKeep, keepApp } from "./keeping.js";
+import { awaitGrant } from "./linking.js";
 import * as owner from "./owner.js";
 import { demandPhrase } from "./phrase.js";
 
 /** @typedef {{has_passphrase: boolean, is_phrase_written: boolean}} Account */
 
-const SCREENS = ["opening", "joining", "restoring", "unlocking"];
+const SCREENS = ["opening", "joining", "restoring", "linking", "unlocking"];
 const WIPE_TRIES = 100;
 const WIPE_GAP_MILLISECONDS = 100;
 const UNFIT =
@@ -142,6 +143,13 @@ for (const id of ["to-restore", "forgot", "opening-restore"]) {
     show("restoring");
   };
 }
+find("button", "to-link").onclick = attempt(async () => {
+  const invite = invites[0].value;
+  if (!invite.trim()) throw new Error("Paste the invite first. Your other device copies it under Me, Devices.");
+  const grant = await awaitGrant(invite, () => show("linking"));
+  if (grant) await open(await found({ name: "Link", with: { invite, grant } }));
+});
+find("button", "from-link").onclick = leave;
 find("button", "from-restore").onclick = start;
 find("button", "opening-retry").onclick = () => location.reload();
 

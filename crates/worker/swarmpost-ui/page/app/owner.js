@@ -53,10 +53,15 @@ function start() {
  * @param {Uint8Array} key
  */
 function openIn(thread, key) {
+  return thread.call("open", key, newLinks());
+}
+
+/** The port by which a new core has the page make its links. The last core's are ended. */
+export function newLinks() {
   const { port1, port2 } = new MessageChannel();
   hangUp();
   hangUp = serveRtc(port1);
-  return thread.call("open", key, port2);
+  return port2;
 }
 
 async function stop() {

@@ -49,6 +49,13 @@ async function measureRoom() {
   Files.set_free_bytes(free);
 }
 
+/** @param {Device} next It takes the place of one that has waited to be linked. */
+function drive(next) {
+  device?.close();
+  device = next;
+  wake();
+}
+
 function wake() {
   if (isDue) return;
   isDue = true;
@@ -133,9 +140,21 @@ answer(
     hurry: () => device && (device.hurry(), wake()),
 
     open(ticket, rtcPort) {
-      device = new Device(files, ticket, rtcPort, wake);
-      wake();
+      drive(new Device(files, ticket, rtcPort, wake));
       lookAround();
+    },
+
+    beginLink(invite, seed, rtcPort) {
+      drive(Device.waiting(invite, seed, rtcPort, wake));
+      return ask("GetLinkCode", {});
+    },
+
+    async grant() {
+      for (const waiting = device; device === waiting; ) {
+        const grant = ask("GetGrant", {}) ?? ask("CheckHealth", {});
+        if (grant) return grant;
+        await new Promise((resolve) => watchers.push(() => resolve(null)));
+      }
     },
 
     close() {

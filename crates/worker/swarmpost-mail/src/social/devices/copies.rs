@@ -192,7 +192,7 @@ impl Devices<'_> {
     /// Takes the answer to either task, unless it is one that any task takes alike.
     pub(in crate::social) fn take_reply(self, task: &Task, reply: &Reply) -> Result<Option<Answered>> {
         match (&task.request.op, reply) {
-            _ if task.request.mailbox != self.copy_keys()?.mailbox() => {}
+            _ if task.request.mailbox != self.mailbox()? => {}
             (Op::Send(items), Reply::Sent { rest: None, .. }) => self.note_written(items, task.doubts())?,
             (Op::Send(_), Reply::Sent { saved: 1.., .. }) => return Ok(Some(Answered::Again)),
             (Op::Fetch(_), Reply::Page(page)) => self.take_page(page, task.doubts())?,
@@ -282,6 +282,10 @@ impl Devices<'_> {
             Err(Error::Damaged(_) | Error::NoMessage) => Ok(None),
             listed => listed.map(Some),
         }
+    }
+
+    pub(in crate::social) fn mailbox(self) -> Result<swarmpost_base::MailboxId> {
+        Ok(self.copy_keys()?.mailbox())
     }
 
     fn copy_keys(self) -> Result<CopyKeys> {

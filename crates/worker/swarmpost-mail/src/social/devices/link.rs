@@ -11,7 +11,7 @@ use swarmpost_wire::lock::Rank;
 
 use super::{DeviceError, Devices};
 use crate::Result;
-use crate::social::{Access, InputError, StaffError, TaskName, Urgency};
+use crate::social::{InputError, StaffError, TaskName, Urgency};
 
 const PREFIX: &str = "LINK";
 /// The codes that have yet to be answered, each with the key that was in force when it was given.

@@ -1,6 +1,6 @@
 //! A worker's several devices: linking one, keeping sent mail and read marks in step, and backups.
 //!
-//! All three carry the same [`Change`]s. `docs/protocol/devices.md` explains them.
+//! All three carry the same changes. `docs/protocol/devices.md` explains them.
 
 mod backup;
 mod change;
@@ -15,7 +15,6 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub use backup::{BACKUP_WINDOW_BYTES, BackupPlace, Restoring, Tally, is_backup};
-use change::Change;
 pub use link::Grant;
 pub use presence::OtherDevice;
 

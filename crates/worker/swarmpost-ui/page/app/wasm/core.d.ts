@@ -15,6 +15,7 @@ export class Files {
 
 export class Device {
   constructor(files: Files, ticket: Uint8Array, rtcPort: MessagePort, wake: () => void);
+  static waiting(invite: string, seed: Uint8Array, rtcPort: MessagePort, wake: () => void): Device;
   call(call: object): any;
   revision(): number;
   hurry(): void;

@@ -1,0 +1,101 @@
+//! Several devices: linking, keeping in step, and backups.
+
+use std::fs;
+
+use crate::harness::{Worker, World, eventually, texts};
+
+fn linked(world: &World, old: &Worker, name: &str) -> Worker {
+    let new = Worker { address: old.address.clone(), ..world.newcomer(name) };
+    let waiting = new.start(&["--json", "device", "join", "--invite", old.ok(&["device", "invite"]).trim()]);
+    let code = waiting.next_line()["code"].as_str().unwrap().to_lowercase();
+    old.fails(&["device", "link", &code[..code.len() - 1]], 2, "mistyped");
+    old.ok(&Vec::from_iter(["device", "link"].into_iter().chain(code.split('-'))));
+    assert_eq!(waiting.next_line()["address"], *old.address);
+    new
+}
+
+fn history(worker: &Worker, who: &str) -> Vec<String> {
+    texts(&worker.json(&["history", who]))
+}
+
+fn pair(world: &World) -> [Worker; 2] {
+    let [laptop, bob] = ["laptop", "bob"].map(|name| world.worker(name));
+    laptop.ok(&["contact", "add", "Bob", &bob.address]);
+    laptop.send("Bob", "one");
+    bob.send(&laptop.address, "two");
+    assert_eq!(laptop.fetch(), ["two"]);
+    [laptop, bob]
+}
+
+#[test]
+fn a_linked_device_keeps_in_step_until_it_is_signed_out_and_the_next_gets_the_new_key() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    laptop.ok(&["group", "create", "team", "Bob", "--wait"]);
+    laptop.send("team", "post");
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    assert_eq!([history(&phone, "Bob"), history(&phone, "team")].concat(), ["one", "two", "post"]);
+    phone.fails(&["phrase"], 2, "only your paper");
+
+    phone.send("Bob", "three");
+    phone.ok(&["mark-read", "Bob"]);
+    phone.ok(&["timer", "Bob", "7d"]);
+    bob.send(&laptop.address, "four");
+    [&phone, &laptop].iter().for_each(|device| drop(device.ok(&["sync"])));
+    for device in [&laptop, &phone] {
+        assert_eq!(history(device, "Bob"), ["one", "two", "three", "four"]);
+        let listed = device.json(&["history"]).into_iter().find(|one| one["name"] == "Bob").unwrap();
+        assert_eq!((&listed["unread"], &listed["disappears_after"]), (&1.into(), &604_800.into()));
+        assert_eq!(device.json(&["device", "list"]).len(), 1);
+    }
+    assert_eq!(bob.fetch().iter().filter(|text| *text == "three").count(), 1);
+
+    laptop.ok(&["sign-out"]);
+    assert!(laptop.json(&["device", "list"]).is_empty());
+    let tablet = linked(&world, &laptop, "tablet");
+    laptop.send("Bob", "five");
+    bob.send(&laptop.address, "six");
+    [&laptop, &tablet].iter().for_each(|device| drop(device.ok(&["sync"])));
+    assert_eq!(history(&tablet, "Bob"), ["one", "two", "three", "four", "five", "six"]);
+    phone.fails(&["sync"], 3, "signed");
+    assert_eq!(history(&phone, "Bob").len(), 4);
+}
+
+#[test]
+fn a_backup_brings_back_history_and_files_and_nothing_that_was_deleted_or_has_disappeared() {
+    let world = World::running();
+    let ([laptop, bob], backup) = (pair(&world), world.path("my backup"));
+    let (file, bytes) = world.file("map.bin", 3_000_000);
+    bob.ok(&["send", &laptop.address, "map", "--file", &file, "--wait"]);
+    bob.send(&laptop.address, "regretted");
+    let row = laptop.json(&["fetch"]).into_iter().find(|one| one["text"] == "regretted").unwrap()["row"]
+        .to_string();
+    laptop.ok(&["delete", &row]);
+    laptop.ok(&["timer", "Bob", "5s"]);
+    laptop.send("Bob", "fleeting");
+    laptop.ok(&["backup", &backup]);
+    laptop.fails(&["backup", &file], 2, "is no backup");
+    laptop.ok(&["sign-out"]);
+    eventually(|| history(&laptop, "Bob").len() == 3);
+
+    let (new, phrase) = (world.newcomer("new"), laptop.ok(&["phrase"]));
+    let restore =
+        |file: &str, phrase: &str| new.run_with_input(&["--json", "restore", "--backup", file], phrase);
+    assert_eq!([restore(&backup, &bob.ok(&["phrase"])).code, restore(&file, &phrase).code], [2, 2]);
+    new.fails(&["address"], 2, "");
+    let (whole, cut) = (fs::read(&backup).unwrap(), world.path("cut"));
+    fs::write(&cut, &whole[..whole.len() / 2]).unwrap();
+    let ran = restore(&cut, &phrase);
+    assert!(ran.code == 2 && ran.stderr.contains("cut short"), "{ran:?}");
+    for added in [1, 0] {
+        assert_eq!(restore(&backup, &phrase).lines()[0]["files"], added);
+    }
+    let lines = new.json(&["history", "Bob"]);
+    assert_eq!(texts(&lines), ["one", "two", "map"]);
+    let saved = new.json(&["save", &lines[2]["row"].to_string()]);
+    assert_eq!(crate::harness::contents(&saved[0]), bytes);
+
+    bob.send(&laptop.address, "later");
+    assert_eq!(new.fetch(), ["later"]);
+}

@@ -1,0 +1,163 @@
+//! A worker's several devices, and their backups.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::MailboxId;
+use swarmpost_client::Event;
+use swarmpost_client::social::testing::{backup_of, copies_mailbox, take_backup};
+
+use super::*;
+
+fn link(org: &mut Org, old: Worker) -> Option<Worker> {
+    let waiting = device(&mut org.world);
+    let code = org.world.look(waiting, |tx| tx.devices().code());
+    org.world.command(old, |tx| tx.devices().link(&code)).ok()?;
+    org.try_sync(old);
+    org.try_sync(waiting);
+    let grant = org.world.look(waiting, |tx| tx.devices().grant())?;
+    assert!(grant.identity.account().is_none());
+    let new = org.world.add_worker_as(grant.identity.clone());
+    org.world.set_receive(new, Receive::Manual);
+    org.world.set_device_clock(new, clock(&org.world));
+    org.world.command(new, |tx| tx.devices().note_linked(&grant)).unwrap();
+    org.settle(&[new]);
+    Some(new)
+}
+
+fn texts(org: &Org, device: Worker, conversation: PublicKey) -> Vec<String> {
+    let all = org.world.look(device, |tx| tx.history(&conversation, None, 1000));
+    all.into_iter().map(|entry| entry.message.text).collect()
+}
+
+/// The mailbox of each request that `work` has a device make.
+fn asked(org: &mut Org, device: Worker, work: impl FnOnce(&mut Org)) -> Vec<MailboxId> {
+    let before = org.world.events(device).len();
+    work(org);
+    let named = |event: &Event| if let Event::Path { mailbox, .. } = event { Some(*mailbox) } else { None };
+    org.world.events(device)[before..].iter().filter_map(named).collect()
+}
+
+#[test]
+fn a_linked_device_is_enrolled_and_a_signed_out_one_links_nothing() {
+    let (mut org, [laptop, zoe]) = Org::of(60, 2);
+    let (thief, team) = (org.seize(laptop), org.key(laptop, TEAM));
+    org.world.set_online(thief, false);
+    assert!(org.sign_out(laptop, false));
+    assert!(link(&mut org, thief).is_none());
+    let phone = link(&mut org, laptop).unwrap();
+    org.write(zoe, team, "after");
+    let tablet = link(&mut org, phone).unwrap();
+    assert_eq!(org.line(tablet, team, "after").unwrap().from_name.as_deref(), Some("Bosco"));
+    assert!(org.sign_out(tablet, false) && !org.can_fetch(laptop));
+    assert!(org.sign_out(laptop, true) && !org.can_fetch(tablet));
+}
+
+#[test]
+fn a_restored_device_is_told_what_is_sent_from_then_on_and_one_that_is_alone_asks_for_no_copies() {
+    let (mut org, [laptop, zoe]) = Org::of(61, 1);
+    let (her, copies) = (org.world.address(zoe).0, org.world.look(laptop, copies_mailbox));
+    assert!(!asked(&mut org, laptop, |org| _ = org.write(laptop, her, "before")).contains(&copies));
+    let phone = org.restore(laptop);
+    assert!(!asked(&mut org, phone, |org| _ = org.write(phone, her, "alone")).contains(&copies));
+    org.write(laptop, her, "since");
+    [laptop, phone, phone, laptop].into_iter().for_each(|one| org.try_sync(one));
+    assert_eq!(texts(&org, phone, her), ["alone", "since"]);
+    assert_eq!(texts(&org, laptop, her), ["before", "alone", "since"]);
+
+    org.world.set_device_clock(laptop, clock(&org.world) + Duration::from_hours(36 * 24));
+    org.try_sync(laptop);
+    assert!(!asked(&mut org, laptop, |org| org.try_sync(laptop)).contains(&copies));
+}
+
+#[test]
+fn a_send_causes_no_request_for_its_copy_and_followers_are_in_step_within_minutes() {
+    let (mut org, [laptop, zoe]) = Org::of(62, 2);
+    let (phone, her) = (link(&mut org, laptop).unwrap(), org.world.address(zoe));
+    org.settle(&[laptop]);
+    let send = |org: &mut Org| {
+        org.world.command(laptop, |tx| tx.post(&her.0, Message::text("hello"), None)).unwrap();
+        org.world.set_online(laptop, true);
+        org.world.run(Duration::from_mins(5));
+    };
+    assert_eq!(BTreeSet::from_iter(asked(&mut org, laptop, send)), [her.mailbox()].into());
+    for device in [laptop, phone] {
+        org.world.set_receive(device, Receive::Push);
+        org.world.set_online(device, true);
+    }
+    org.world.run(Duration::from_secs(20));
+    send(&mut org);
+    org.world.run(Duration::from_secs(10));
+    assert_eq!(texts(&org, phone, her.0), ["hello"; 2]);
+}
+
+#[test]
+fn copies_that_the_network_loses_are_written_again() {
+    for was_read_back in [false, true] {
+        let (mut org, [laptop, zoe]) = Org::of(63, 1);
+        let (phone, her) = (link(&mut org, laptop).unwrap(), org.world.address(zoe).0);
+        let swarms = org.world.back_up_swarms();
+        let long = String::from_iter((0..6000).map(|number| format!("{} ", number * 7919 % 10007)));
+        org.write(laptop, her, &long);
+        (0..1 + usize::from(was_read_back)).for_each(|_| org.try_sync(laptop));
+        org.world.restore_swarms(&swarms);
+        [laptop, laptop, phone].into_iter().for_each(|one| org.try_sync(one));
+        let whole = |tx: &Tx| tx.line(tx.history(&her, None, 9)?.remove(0));
+        assert!(org.world.look(phone, whole).text == long);
+    }
+}
+
+#[test]
+fn a_backup_keeps_a_thief_out_after_the_network_has_lost_the_sign_out() {
+    let (mut org, [laptop, zoe]) = Org::of(64, 1);
+    let (thief, swarms, owner) = (org.seize(laptop), org.world.back_up_swarms(), org.world.address(laptop).0);
+    org.world.set_online(thief, false);
+    org.world.command(thief, |tx| tx.post(&tx.look_up("Bosco")?, Message::text("forged"), None)).unwrap();
+    assert!(org.sign_out(laptop, false));
+    org.world.run(Duration::from_mins(2));
+    org.try_sync(thief);
+    org.write(laptop, org.world.address(zoe).0, "real");
+    org.try_sync(zoe);
+    let files = [laptop, zoe].map(|device| (device, org.world.look(device, backup_of)));
+    org.world.restore_swarms(&swarms);
+    assert!(org.can_fetch(thief));
+
+    let [restored, reader] = files.map(|(device, file)| {
+        let new = org.world.restore_from_phrase(device);
+        org.world.set_online(new, false);
+        org.world.set_device_clock(new, clock(&org.world));
+        org.world.command(new, |tx| take_backup(tx, &file)).unwrap();
+        new
+    });
+    let is_doubted = |text| org.line(reader, owner, text).unwrap().doubt.is_some();
+    assert_eq!(["real", "forged"].map(is_doubted), [false, true]);
+    org.try_sync(restored);
+    assert!(org.can_fetch(restored) && !org.can_fetch(thief));
+}
+
+#[test]
+fn a_second_device_costs_a_sync_and_a_follower_little() {
+    let (mut org, [alone, laptop]) = Org::of(65, 3);
+    let phone = link(&mut org, laptop).unwrap();
+    org.settle(&[alone, laptop]);
+    org.world.set_receive(phone, Receive::Push);
+    let [one, two] = [alone, laptop].map(|device| {
+        let bytes = |org: &mut Org| org.world.traffic(device).up_bytes + org.world.traffic(device).down_bytes;
+        org.world.set_profile(device, swarmpost_sim::Profile::GEO);
+        org.try_sync(device);
+        org.world.run(Duration::from_mins(31));
+        let (start, began) = (bytes(&mut org), org.world.time());
+        org.world.set_online(device, true);
+        org.world.with_engine(device, |engine, now| engine.fetch(now.moment));
+        org.world.wait_for("a fetch", PATIENCE, |world| world.engine(device).is_fetched().unwrap());
+        let fetch = org.world.time() - began;
+        org.world.wait_for("a sync", PATIENCE, |world| world.engine(device).is_flushed().unwrap());
+        let (sync, synced) = (org.world.time() - began, bytes(&mut org));
+        org.world.set_receive(device, Receive::Push);
+        org.world.set_online(phone, device == laptop);
+        org.world.run(Duration::from_hours(1));
+        let hour = bytes(&mut org) - synced;
+        println!("a fetch takes {fetch:?}, a sync {sync:?} and {} bytes, and an hour {hour}", synced - start);
+        (fetch, synced - start, hour)
+    });
+    assert!(two.0 < one.0 + Duration::from_millis(600) && two.1 < one.1 + 20_000 && two.2 < one.2 + 150_000);
+}
