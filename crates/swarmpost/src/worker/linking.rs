@@ -22,6 +22,7 @@ pub const EXAMPLES: &str = "Example:
 #[derive(Subcommand)]
 pub enum DeviceCommand {
     /// On a new device: show a code, and wait for `device link` on one that you have
+    #[group(skip)]
     Join {
         #[command(flatten)]
         join: Join,

@@ -68,4 +68,6 @@ checks! {
     no_offer_gives_a_mailbox_to_a_key_that_its_owner_did_not_sign_for: Locks, 500;
     a_book_opens_only_what_its_registrar_sealed_and_forgets_no_ruling: Books, 500;
     no_request_to_enrol_stops_a_registrar_or_gets_in_unchecked: StaffNotices, 500;
+    a_bad_backup_or_code_gets_an_error: Backups, 500;
+    nothing_from_another_device_breaks_a_store: Changes, 2000;
 }

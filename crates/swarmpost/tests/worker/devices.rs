@@ -6,7 +6,7 @@ use crate::harness::{Worker, World, eventually, texts};
 
 fn linked(world: &World, old: &Worker, name: &str) -> Worker {
     let new = Worker { address: old.address.clone(), ..world.newcomer(name) };
-    let waiting = new.start(&["--json", "device", "join", "--invite", old.ok(&["device", "invite"]).trim()]);
+    let waiting = new.start(&["device", "join", "--invite", old.ok(&["device", "invite"]).trim()]);
     let code = waiting.next_line()["code"].as_str().unwrap().to_lowercase();
     old.fails(&["device", "link", &code[..code.len() - 1]], 2, "mistyped");
     old.ok(&Vec::from_iter(["device", "link"].into_iter().chain(code.split('-'))));

@@ -3,6 +3,7 @@
 //! Where a checksum, a cipher or a signature guards a parser, the target applies it to the input, as a hostile sender would.
 
 mod device;
+mod linking;
 mod links;
 mod maps;
 mod network;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 
 pub use device::{Envelopes, GroupNotices, Identities};
+pub use linking::{Backups, Changes};
 pub use links::{DataChannels, LinkFrames};
 pub use maps::{Invites, MapUpdates, NetworkFiles};
 pub use network::{DirectoryCalls, MemberMessages, PeerFrames, Requests};

@@ -8,6 +8,18 @@ use swarmpost_client::social::testing::{backup_of, copies_mailbox, take_backup};
 
 use super::*;
 
+fn founded(org: &mut Org, identity: Identity, start: impl FnOnce(&Tx) -> Result<(), Error>) -> Worker {
+    let new = org.world.add_worker_as(identity);
+    org.world.set_receive(new, Receive::Manual);
+    org.world.set_online(new, false);
+    org.world.set_device_clock(new, clock(&org.world));
+    org.world.command(new, start).map(|()| new).unwrap()
+}
+
+fn restored(org: &mut Org, old: Worker) -> Worker {
+    founded(org, org.world.engine(old).store().identity().clone(), |tx| tx.groups().note_restored())
+}
+
 fn link(org: &mut Org, old: Worker) -> Option<Worker> {
     let waiting = device(&mut org.world);
     let code = org.world.look(waiting, |tx| tx.devices().code());
@@ -16,10 +28,7 @@ fn link(org: &mut Org, old: Worker) -> Option<Worker> {
     org.try_sync(waiting);
     let grant = org.world.look(waiting, |tx| tx.devices().grant())?;
     assert!(grant.identity.account().is_none());
-    let new = org.world.add_worker_as(grant.identity.clone());
-    org.world.set_receive(new, Receive::Manual);
-    org.world.set_device_clock(new, clock(&org.world));
-    org.world.command(new, |tx| tx.devices().note_linked(&grant)).unwrap();
+    let new = founded(org, grant.identity.clone(), |tx| tx.devices().note_linked(&grant));
     org.settle(&[new]);
     Some(new)
 }
@@ -57,7 +66,7 @@ fn a_restored_device_is_told_what_is_sent_from_then_on_and_one_that_is_alone_ask
     let (mut org, [laptop, zoe]) = Org::of(61, 1);
     let (her, copies) = (org.world.address(zoe).0, org.world.look(laptop, copies_mailbox));
     assert!(!asked(&mut org, laptop, |org| _ = org.write(laptop, her, "before")).contains(&copies));
-    let phone = org.restore(laptop);
+    let phone = restored(&mut org, laptop);
     assert!(!asked(&mut org, phone, |org| _ = org.write(phone, her, "alone")).contains(&copies));
     org.write(laptop, her, "since");
     [laptop, phone, phone, laptop].into_iter().for_each(|one| org.try_sync(one));
@@ -116,15 +125,13 @@ fn a_backup_keeps_a_thief_out_after_the_network_has_lost_the_sign_out() {
     org.world.run(Duration::from_mins(2));
     org.try_sync(thief);
     org.write(laptop, org.world.address(zoe).0, "real");
-    org.try_sync(zoe);
+    org.settle(&[zoe]);
     let files = [laptop, zoe].map(|device| (device, org.world.look(device, backup_of)));
     org.world.restore_swarms(&swarms);
     assert!(org.can_fetch(thief));
 
     let [restored, reader] = files.map(|(device, file)| {
-        let new = org.world.restore_from_phrase(device);
-        org.world.set_online(new, false);
-        org.world.set_device_clock(new, clock(&org.world));
+        let new = restored(&mut org, device);
         org.world.command(new, |tx| take_backup(tx, &file)).unwrap();
         new
     });

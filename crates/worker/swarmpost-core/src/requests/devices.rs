@@ -91,7 +91,8 @@ commands!(
             window.ok_or_else(|| Error::BadCall("its data is not 1 MiB or less, in Base64".into()))?;
         let typed = phrase.map(|text| Account::from_phrase(&text)).transpose();
         let typed = typed.map_err(|error| InputError::Unreadable(error.to_string()))?;
-        let place = match (place, typed.as_ref().or(tx.identity().account())) {
+        let is_first = place.is_none();
+        let place: Restoring = match (place, typed.as_ref().or(tx.identity().account())) {
             (Some(place), _) => from_text(&place)?,
             (None, None) => return Err(DeviceError::BackupNeedsPhrase.into()),
             (None, Some(phrase)) if phrase.device_keys().address() != tx.identity().address() => {
@@ -99,7 +100,8 @@ commands!(
             }
             (None, Some(phrase)) => Restoring::begin(phrase, &window)?.0,
         };
-        let next = tx.devices().restore(place, &window)?;
+        let start = if is_first { place.offset as usize } else { 0 };
+        let next = tx.devices().restore(place, &window[start..])?;
         let place = (!next.is_done).then(|| to_text(&next));
         Ok(RestoreStep { place, offset: next.offset, tally: next.tally, damaged: next.is_damaged })
     }

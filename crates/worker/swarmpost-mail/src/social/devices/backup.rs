@@ -3,8 +3,6 @@
 //! It is written and read in steps, each one transaction, so that neither memory nor the store is held for long.
 //! Its host only moves bytes.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -182,6 +180,21 @@ impl Devices<'_> {
         Ok(place)
     }
 
+    /// For fuzzing: the start of a backup, unsealed.
+    #[doc(hidden)]
+    pub fn opened_backup(self) -> Result<Vec<u8>> {
+        let mut changes = Changes::default();
+        self.carry_account(&mut changes)?;
+        self.carry_some(&Stage::Messages(Row(0)), &mut Tally::default(), &mut changes).map(|_| changes.0)
+    }
+
+    /// The reverse.
+    #[doc(hidden)]
+    pub fn take_opened(self, bytes: &[u8]) -> Result<Tally> {
+        let mut tally = Tally::default();
+        self.apply_all(change::decode(bytes), &mut tally).map(|()| tally)
+    }
+
     fn begin_backup(self, file: &mut Vec<u8>, changes: &mut Changes) -> Result<BackupPlace> {
         let (tx, lock) = (self.0, self.0.locks().own_lock()?);
         let rescue = tx.identity().account().map(|phrase| phrase.rescue_keys().address());
@@ -193,7 +206,13 @@ impl Devices<'_> {
         let sealed = key.and_then(|key| key.seal(MAGIC, &header).ok()).ok_or(DeviceError::NoBackupKey)?;
         file.extend([MAGIC, &[VERSION], &codec::encode(&sealed)].concat());
 
-        if let Some(lock) = lock {
+        self.carry_account(changes)?;
+        Ok(BackupPlace { frames, stage: Stage::Messages(Row(0)), tally: Tally::default() })
+    }
+
+    fn carry_account(self, changes: &mut Changes) -> Result<()> {
+        let tx = self.0;
+        if let Some(lock) = tx.locks().own_lock()? {
             changes.push(&Change::Keys(tx.locks().seeds()?, lock.into()));
         }
         // Groups go after their names.
@@ -201,11 +220,9 @@ impl Devices<'_> {
         facts.retain(|fact| !matches!(fact, Fact::Presence(_) | Fact::Device(_)));
         facts.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Facts(some.into())));
         for person in tx.locks().latest_keys()?.into_keys() {
-            changes.push(&Change::Moves(person, tx.locks().moves(&person)?));
+            self.carry_moves(person, changes)?;
         }
-        let conversations = BTreeSet::from_iter(tx.every_about()?.into_iter().map(|(key, _)| key));
-        conversations.into_iter().try_for_each(|key| self.carry_conversation(key, changes))?;
-        Ok(BackupPlace { frames, stage: Stage::Messages(Row(0)), tally: Tally::default() })
+        tx.every_about()?.into_iter().try_for_each(|(key, _)| self.carry_conversation(key, changes))
     }
 
     fn carry_some(self, stage: &Stage, tally: &mut Tally, changes: &mut Changes) -> Result<Stage> {

@@ -11,6 +11,7 @@ use swarmpost_wire::lock::Lock;
 
 use super::{Devices, Tally};
 use crate::social::contacts::About;
+use crate::social::staff::Dated;
 use crate::{MessageRef, Result};
 
 /// New variants go at the end. A device passes over those that it cannot read.
@@ -33,7 +34,7 @@ pub(super) enum Change {
     OnlyFor([u8; 8]),
     Conversation(PublicKey, About),
     /// So that a letter from a device which its sender has signed out stays in doubt.
-    Moves(Address, Moves),
+    Moves(Address, Moves, Dated),
     Facts(Vec<Fact>),
     /// The seeds of the keys that the worker has moved to, and their lock.
     Keys(Vec<[u8; 32]>, Box<Lock>),
@@ -116,7 +117,9 @@ impl Devices<'_> {
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),
-            Change::Moves(person, moves) => tx.locks().hear_moves(person, &moves).map(drop),
+            Change::Moves(person, moves, dated) => {
+                tx.locks().hear_moves(person, &moves).and_then(|_| tx.staff().take_dated(&person, &dated))
+            }
             Change::Facts(facts) => tx.groups().take_news(&tx.merge_facts(facts)?),
             Change::Keys(seeds, lock) => tx.locks().take_backed_up(seeds, *lock),
             Change::Forgotten(names) => {

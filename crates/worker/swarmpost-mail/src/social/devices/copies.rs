@@ -161,10 +161,7 @@ impl Devices<'_> {
                         self.carry_conversation(listed.conversation, &mut changes)?;
                     }
                     if only_for.is_some() && told.insert((false, from.0)) {
-                        let moves = tx.locks().moves(&from)?;
-                        if moves.latest().is_some() {
-                            changes.push(&Change::Moves(from, moves));
-                        }
+                        self.carry_moves(from, &mut changes)?;
                     }
                     let is_long_text = stored::manifest(&listed.record)
                         .is_some_and(|it| it.text_bytes > 0 && it.sealed_bytes() <= LONG_TEXT_BYTES_MAX);

@@ -53,6 +53,15 @@ impl Devices<'_> {
         Ok(())
     }
 
+    /// Writes what is known of a sender's sign-outs.
+    pub(super) fn carry_moves(self, person: Address, to: &mut Changes) -> Result<()> {
+        let moves = self.0.locks().moves(&person)?;
+        if moves.latest().is_some() {
+            to.push(&Change::Moves(person, moves, self.0.staff().dated(&person)?));
+        }
+        Ok(())
+    }
+
     /// Names and blocks come as facts, and so do the groups that can still be found.
     pub(super) fn take_conversation(self, key: &PublicKey, theirs: About) -> Result<()> {
         let (tx, written_to) = (self.0, theirs.written_to);

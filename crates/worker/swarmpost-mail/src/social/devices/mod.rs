@@ -19,7 +19,7 @@ pub use link::Grant;
 pub use presence::OtherDevice;
 
 use super::InputError;
-use crate::{Error, Result, Tx};
+use crate::{Error, Tx};
 
 /// Why a link or a backup was turned down.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -55,15 +55,5 @@ impl Tx<'_> {
     /// The way to them.
     pub fn devices(&self) -> Devices<'_> {
         Devices(self)
-    }
-}
-
-impl Devices<'_> {
-    /// For fuzzing: takes `bytes` as a backup's frame once it is opened. Returns whether they were one.
-    #[doc(hidden)]
-    pub fn take_opened(self, bytes: &[u8]) -> Result<bool> {
-        let changes = change::decode(bytes);
-        let is_any = !changes.is_empty();
-        self.apply_all(changes, &mut Tally::default()).map(|()| is_any)
     }
 }

@@ -19,6 +19,10 @@ use crate::social::Access;
 const OWN: Setting<([u8; 8], WallTime)> = Setting::new("this device");
 /// The key in force at the last read of the list, and the others that were in use under it. Absent if there were none.
 const PEERS: Setting<(PublicKey, BTreeSet<[u8; 8]>)> = Setting::new("devices in use");
+/// What was sent before this is not told again, since the latest device would get it too.
+const SINCE: Setting<WallTime> = Setting::new("in step since");
+/// A device may claim any age. With the phrase alone it must get no older sent mail than a swarm gives it of received.
+const CLAIMED_AGE_MAX: Duration = Duration::from_hours(14 * 24);
 /// A device says each week that it is in use. One that has been silent for this long is taken to be gone.
 const SILENCE_MAX: Duration = Duration::from_hours(35 * 24);
 
@@ -77,16 +81,19 @@ impl Devices<'_> {
         } else if peers.is_empty() {
             return Ok(tx.db.remove_setting(PEERS)?);
         }
-        let has_newcomer = !peers.is_subset(&before);
+        let newcomers = others.iter().filter(|it| peers.contains(&it.id) && !before.contains(&it.id));
+        let added_at = newcomers.map(|it| it.added_at).max();
         tx.set_setting(PEERS, &(key, peers))?;
         tx.changes.borrow_mut().groups = true;
-        if has_newcomer { self.owe_recent() } else { Ok(()) }
+        let Some(added_at) = added_at else { return Ok(()) };
+        let age = (tx.wall() - added_at).min(CLAIMED_AGE_MAX);
+        let since = WallTime(tx.wall().0.saturating_sub(age.as_millis() as u64));
+        tx.set_setting(SINCE, &since.max(self.in_step_since()?)).and_then(|()| self.owe_recent())
     }
 
-    /// From when every other device may be told what this one has sent. Only linking hands over what is older: the
-    /// phrase alone must not fetch history from a device.
+    /// From when every other device may be told what this one has sent. Only linking hands over what is older.
     pub(super) fn in_step_since(self) -> Result<WallTime> {
-        Ok(self.others()?.into_iter().filter_map(|it| it.added_at).max().unwrap_or_default())
+        Ok(self.0.setting(SINCE)?.unwrap_or_default())
     }
 
     pub(super) fn own_id(self) -> Result<Option<[u8; 8]>> {

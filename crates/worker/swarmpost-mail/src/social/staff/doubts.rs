@@ -18,7 +18,7 @@ const UNDATED: Table<Address> = Table::new(Kind::Undated);
 
 /// A lock's dates, and how far it had come.
 #[derive(Default, Serialize, Deserialize)]
-struct Dated {
+pub(in crate::social) struct Dated {
     rank: Rank,
     ruling: Ruling,
     dates: Dates,
@@ -137,7 +137,14 @@ impl Staff<'_> {
         Ok(ruling <= Some(dated.ruling) && moved.is_none_or(|(rank, _)| rank <= dated.rank))
     }
 
-    fn dated(self, person: &Address) -> Result<Dated> {
+    /// Takes the dates that another of the worker's stores had, unless this one has its own.
+    pub(in crate::social) fn take_dated(self, person: &Address, dated: &Dated) -> Result<()> {
+        DATES
+            .get(self.0, person.as_bytes())?
+            .map_or_else(|| DATES.put(self.0, person.as_bytes(), dated), |_| Ok(()))
+    }
+
+    pub(in crate::social) fn dated(self, person: &Address) -> Result<Dated> {
         Ok(DATES.get(self.0, person.as_bytes())?.unwrap_or_default())
     }
 

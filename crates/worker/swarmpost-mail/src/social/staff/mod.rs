@@ -21,6 +21,7 @@ use swarmpost_staff::{Code, Entry};
 use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Organisation};
 
+pub(super) use doubts::Dated;
 pub use doubts::Doubt;
 pub use enrolment::{Enrolment, Rebuff};
 pub use error::StaffError;
