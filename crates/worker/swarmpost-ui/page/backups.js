@@ -41,7 +41,10 @@ submitsOnce(find("form", "backup-form"), async () => {
     parts.push(new Blob([Uint8Array.from(atob(step.data), (letter) => letter.charCodeAt(0))]));
     outcome.textContent = `Writing: ${describe(step.tally)} so far…`;
   } while (step.place);
-  save(new Blob(parts, { type: "application/octet-stream" }), `swarmpost-${new Date().toISOString().slice(0, 10)}.backup`);
+  save(
+    new Blob(parts, { type: "application/octet-stream" }),
+    `swarmpost-${new Date().toISOString().slice(0, 10)}.backup`,
+  );
   outcome.textContent = `The backup has ${describe(step.tally)}.`;
 });
 
@@ -58,7 +61,8 @@ submitsOnce(form, async () => {
   } while (step.place);
   form.reset();
   outcome.textContent = `The backup has added ${describe(step.tally)}.`;
-  if (step.tally.unsent) outcome.append(` ${count(step.tally.unsent, "message")} had yet to be saved: see “Cancelled”.`);
+  if (step.tally.unsent)
+    outcome.append(` ${count(step.tally.unsent, "message")} had yet to be saved: see “Cancelled”.`);
   if (step.damaged) throw new Error("That backup is damaged or cut short. All that could be read has been added.");
 });
 

@@ -28,10 +28,15 @@ export function showDevices({ standing: { access, lock_open, awaits_upgrade, hol
 
 async function showOthers() {
   /** @type {[{id: string, added_at: number | null, seen_at: number}[], boolean, import("./api.js").State["standing"]]} */
-  const [others, isLinking, { access }] = await Promise.all([call("ListDevices"), call("IsLinking"), call("GetStanding")]);
+  const [others, isLinking, { access }] = await Promise.all([
+    call("ListDevices"),
+    call("IsLinking"),
+    call("GetStanding"),
+  ]);
   const day = (/** @type {number} */ time) => new Date(time).toLocaleDateString();
   const lines = others.map(
-    ({ added_at, seen_at }) => `${added_at ? `Added on ${day(added_at)}` : "Your first device"}, in use as of ${day(seen_at)}`,
+    ({ added_at, seen_at }) =>
+      `${added_at ? `Added on ${day(added_at)}` : "Your first device"}, in use as of ${day(seen_at)}`,
   );
   showAll(find("ul", "device-list"), lines.length ? lines : ["None is in use."], (line) => make("li", {}, line));
   const outcome = isLinkAsked ? SHUT_OUT[access] || "That device is linked." : "";

@@ -95,7 +95,7 @@ async function saveText(row) {
  * @param {Blob} contents
  * @param {string} name
  */
-function save(contents, name) {
+export function save(contents, name) {
   const href = URL.createObjectURL(contents);
   make("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), SAVE_MILLISECONDS);

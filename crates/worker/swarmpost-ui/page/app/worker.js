@@ -150,7 +150,7 @@ answer(
     },
 
     async grant() {
-      for (const waiting = device; device === waiting; ) {
+      for (const waiting = device; device === waiting;) {
         const grant = ask("GetGrant", {}) ?? ask("CheckHealth", {});
         if (grant) return grant;
         await new Promise((resolve) => watchers.push(() => resolve(null)));
