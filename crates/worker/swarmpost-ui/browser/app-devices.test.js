@@ -28,6 +28,7 @@ test("a phone is linked by its code, never holds the phrase, and keeps in step",
 
   // Copies go when the app is opened, and else minutes later.
   await page.reload();
+  await page.getByText("Connected").waitFor({ state: "attached" });
   const texts = () => laptop.run("history", "Amina").map((line) => line.text);
   for (const until = Date.now() + 60_000; texts().length < 3 && Date.now() < until;) laptop.run("sync");
   assert.deepEqual(texts(), ["From the laptop", "An answer", "From the phone"]);

@@ -115,7 +115,10 @@ fn a_mark_that_comes_before_its_message_counts() {
 #[test]
 fn a_code_is_as_published_and_any_wrong_letter_is_noticed() {
     let text = at(&store(7), 0, |tx| tx.devices().code());
-    assert_eq!(text, "LINK-5JFGY-Y7CTR-JAVPX-VKB5R-GLWF7-GKUO5-VOX27-HXESC-D3VGS-FCG2I-WGAIA-NSVVQ-SSVLW-BJMUW-2NB4");
+    assert_eq!(
+        text,
+        "LINK-5JFGY-Y7CTR-JAVPX-VKB5R-GLWF7-GKUO5-VOX27-HXESC-D3VGS-FCG2I-WGAIA-NSVVQ-SSVLW-BJMUW-2NB4"
+    );
     assert!(
         Code::parse(&format!(" {}\r\n", text.to_lowercase().replace('-', " ").replace('i', "1"))).is_some()
     );
@@ -147,7 +150,14 @@ fn pieces_are_as_published_and_join_though_another_batch_comes_between() {
     let [long, short] = [&[7; 2500][..], &[]].map(|changes| keys.cut([2; 16], changes));
     let (mailbox, hash) = (keys.mailbox(), blake3::hash(&short[0].body));
     let published = [mailbox.as_bytes(), &short[0].id.0[..], hash.as_bytes()];
-    assert_eq!(published.map(|bytes| HEXLOWER.encode(&bytes[..16])), ["b5b1d264dd567d1fcd61bf17baee4f48", "52f8f55bae27b01427c900c02f0b3c33", "f2fd35a83ec391fc217e82766fc9b528"]);
+    assert_eq!(
+        published.map(|bytes| HEXLOWER.encode(&bytes[..16])),
+        [
+            "b5b1d264dd567d1fcd61bf17baee4f48",
+            "52f8f55bae27b01427c900c02f0b3c33",
+            "f2fd35a83ec391fc217e82766fc9b528"
+        ]
+    );
     assert!(long.len() == 4 && long.iter().chain(&short).all(|item| item.body.len() == 1024));
     let (mut unfinished, items) = (Unfinished::default(), [&long[..1], &short, &long[1..]].concat());
     let joined = Vec::from_iter(items.iter().filter_map(|item| keys.join(&mut unfinished, item)));

@@ -12,7 +12,7 @@ use swarmpost_group::account::{AccountState, Claim, Fact, NameHash, Use};
 use swarmpost_group::tracker::{Archive, Decisions};
 use swarmpost_store::Setting;
 
-use super::{Groups, Kept};
+use super::{GroupEventKind, Groups, Kept};
 use crate::Result;
 use crate::social::contacts::About;
 use crate::social::is_request;
@@ -20,6 +20,8 @@ use crate::social::names::{is_numbered_from, shapes};
 
 const NAMELESS: Setting<BTreeSet<PublicKey>> = Setting::new("groups that only the spare list had");
 const FOLLOWS_BLOCKS: Setting<()> = Setting::new("follows blocks");
+/// How far back a group's log is searched for its last rename.
+const RECENT_EVENTS: u32 = 16;
 
 /// Each owner's claims that have not ended, the latest first.
 type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;
@@ -61,6 +63,8 @@ impl Groups<'_> {
         names
             .values_mut()
             .for_each(|claims| claims.sort_by_key(|(claim, _)| std::cmp::Reverse(claim.version)));
+        // Which of somebody's names holds can change with no news of them, as when this device ends a dispute.
+        owners.extend(names.iter().filter(|(_, claims)| claims.len() > 1).map(|(owner, _)| owner));
 
         // Every name is taken away before any is given, since two owners may have swapped.
         let people = self.unname_people(&owners, &names)?;
@@ -185,13 +189,29 @@ impl Groups<'_> {
     pub(super) fn names_to_list(self) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
         for (key, about) in self.0.group_conversations()? {
-            if !self.0.is_request(&key, &about)? {
+            if !self.0.is_request(&key, &about)? && !self.awaits_chosen_name(&key, &about)? {
                 facts.extend(
                     about.name.map(|name| self.0.unasked_claim(&name, &key, Use::Given(name.clone()))),
                 );
             }
         }
         Ok(facts)
+    }
+
+    /// Whether a group has a number only because the list has yet to say that the worker renamed it, on another device.
+    /// That one needs the number for the group that steps aside.
+    fn awaits_chosen_name(self, key: &PublicKey, about: &About) -> Result<bool> {
+        let (tx, name) = (self.0, about.name.as_deref().unwrap_or_default());
+        if !tx.has_other_devices()? || tx.holds_name(key, name)? {
+            return Ok(false);
+        }
+        let Some(wanted) = self.get(key)?.map(|kept| kept.named_after).filter(|it| it != name) else {
+            return Ok(false);
+        };
+        let rename =
+            tx.group_events(key, RECENT_EVENTS)?.into_iter().rfind(|it| it.event == GroupEventKind::Renamed);
+        Ok(rename.and_then(|it| it.by) == Some(tx.address_text(&tx.identity().address())?)
+            && tx.claims(&wanted)?.0.iter().all(|claim| claim.owner != *key))
     }
 
     /// Hears that the worker has used a group's name, which from now on goes to no other unasked.
