@@ -60,6 +60,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [One state for a worker's devices](account-state.md)
 - [Enrolling an organisation](enrolment.md)
 - [Signing devices out, and revoking a mailbox](signing-out.md)
+- [Linking devices, keeping them in step, and backups](several-devices.md)
 - [Locks in a half-upgraded swarm, and mail that comes before the book](locks-and-upgrades.md)
 - [Disappearing messages, and wiping](disappearing.md)
 - [Blocks that a worker's devices share](shared-blocks.md)

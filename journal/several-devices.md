@@ -1,0 +1,61 @@
+# Linking devices, keeping them in step, and backups
+
+**Problem.** A second device took the phrase, which then lay on one more thing to seize. It lacked all sent mail, and showed as unread what had been read. A lost device took all history over 14 days old with it.
+
+Only the chosen options were built. The others were turned down by reasoning.
+
+## One format
+
+| Option for a backup | |
+|---|---|
+| Encrypt a copy of `mail.db` | Quick and complete. But it cannot be added to a device that is in use, it brings back an old outbox and old wishes for groups, and a browser cannot stream its database |
+| **A stream of changes, each safe to take twice** | Chosen. The same changes carry copies and a new device's history, so timers and deletions are respected in one place |
+
+A backup is sealed to the rescue key. Sealed to the device's key, a signed-out thief who found a later backup would get the new key from it.
+An unread disappearing message has no end yet, and nobody will tell the backup when it starts. So it counts from the backup's making.
+
+## Linking
+
+| Who shows the code | |
+|---|---|
+| The old device, with the invite in it | One scan for a phone. But whoever photographs it gets the keys, unless a second exchange confirms |
+| **The new device** | Chosen. Seeing it gives away nothing. The answer is ordinary mail to an identity for one use, so nodes did not change |
+
+The price is 74 letters, and that the new device needs the invite first. A short code would need a PAKE and two more trips.
+
+## Copies
+
+| Option | |
+|---|---|
+| In the worker's own mailbox | Free push. But a swarm that holds both mailboxes sees two writes of like size together, which names the sender. Copies would also stand in the catch-up |
+| In the list | It is kept for 400 days and mirrored, and a record has little room |
+| Another mailbox, at a random delay after each send | The modelled design. Each write still proves a send, so repeats pair the mailboxes. `send` exits before any useful delay |
+| **Another mailbox, at beats that no send decides, with some empty writes** | Chosen |
+
+An empty write at every beat would hide everything, but a follower would leave 13 MB in two weeks for a returning phone to fetch. One in about ten leaves 1.3 MB.
+
+`Fact::Device` could not say who is to be kept in step: it stays for good, so everybody who had ever replaced a phone would pay. A presence lapses, and names its key, so a sign-out ends it.
+
+## Costs
+
+From `a_second_device_costs_…` in the simulator: an enrolled worker on `geo`, with no mail waiting, one seed.
+
+| Devices | A fetch | A sync | Its bytes | An idle hour of following |
+|---|---|---|---|---|
+| One | 1.56 s | 1.56 s | 17.6 kB | 44 kB |
+| Two | 1.69 s | 2.39 s | 32.5 kB | 104 kB |
+
+The second row includes reading the list, and opening the send link. With one device no request names the copies, and with two a send makes none: the tests count both.
+
+TIMES
+
+## Wrong guesses
+
+- A newcomer was told all that was sent since the time at which it said it was added. A test with a wrong clock showed that the phrase alone could so fetch 35 days of sent mail. It is now 14, as for received mail.
+- A backup first had senders' sign-outs without the swarm's dates for them, which are what a letter is judged by.
+- The first step of a restore read the header again as frames. The tests of the logic had their own loop; the one on a real network found it.
+- More writes to the list changed its timing, and two old faults in names showed. A device that ended a dispute kept the loser's numbered name. One that saw the worker's own rename before the list took the number that the renaming device needed.
+
+## Left
+
+A sent file does not reach the other devices but by a backup. One device cannot be signed out alone. A copy of a home is not kept in step.
