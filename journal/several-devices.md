@@ -47,8 +47,6 @@ From `a_second_device_costs_…` in the simulator: an enrolled worker on `geo`, 
 
 The second row includes reading the list, and opening the send link. With one device no request names the copies, and with two a send makes none: the tests count both.
 
-TIMES
-
 ## Wrong guesses
 
 - A newcomer was told all that was sent since the time at which it said it was added. A test with a wrong clock showed that the phrase alone could so fetch 35 days of sent mail. It is now 14, as for received mail.
