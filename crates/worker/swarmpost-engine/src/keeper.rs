@@ -208,7 +208,8 @@ impl Keeper {
                 Answered::Done if name == TaskName::ReadCopies => match reply {
                     Reply::Page(page) if !page.end => Ok(Heard::More),
                     _ => {
-                        self.beat.tasks.retain(|task| *task != name);
+                        // What has come may call for an answer.
+                        self.beat.tasks = vec![TaskName::WriteCopies];
                         Ok(Heard::Last)
                     }
                 },

@@ -109,6 +109,9 @@ fn copies_that_the_network_loses_are_written_again() {
         org.write(laptop, her, &long);
         (0..1 + usize::from(was_read_back)).for_each(|_| org.try_sync(laptop));
         org.world.restore_swarms(&swarms);
+        // No sync waits for copies while their swarm does not answer.
+        let shard = org.world.network().map.shard_of(&org.world.look(laptop, copies_mailbox));
+        org.world.wait_for("a leader", PATIENCE, |world| world.leader(shard).is_some());
         [laptop, laptop, phone].into_iter().for_each(|one| org.try_sync(one));
         let whole = |tx: &Tx| tx.line(tx.history(&her, None, 9)?.remove(0));
         assert!(org.world.look(phone, whole).text == long);
@@ -151,20 +154,33 @@ fn a_second_device_costs_a_sync_and_a_follower_little() {
         let bytes = |org: &mut Org| org.world.traffic(device).up_bytes + org.world.traffic(device).down_bytes;
         org.world.set_profile(device, swarmpost_sim::Profile::GEO);
         org.try_sync(device);
-        org.world.run(Duration::from_mins(31));
-        let (start, began) = (bytes(&mut org), org.world.time());
-        org.world.set_online(device, true);
-        org.world.with_engine(device, |engine, now| engine.fetch(now.moment));
-        org.world.wait_for("a fetch", PATIENCE, |world| world.engine(device).is_fetched().unwrap());
-        let fetch = org.world.time() - began;
-        org.world.wait_for("a sync", PATIENCE, |world| world.engine(device).is_flushed().unwrap());
-        let (sync, synced) = (org.world.time() - began, bytes(&mut org));
+        let mut wall = clock(&org.world);
+        // A lost packet costs any one of them a round trip.
+        let wakes = [(); 15].map(|()| {
+            org.world.set_online(device, false);
+            org.world.run(Duration::from_secs(5));
+            // So long that cover is due.
+            wall = wall + Duration::from_mins(31);
+            org.world.set_device_clock(device, wall);
+            let (start, began) = (bytes(&mut org), org.world.time());
+            let milliseconds = |org: &Org| (org.world.time() - began).as_millis() as u64;
+            org.world.set_online(device, true);
+            org.world.with_engine(device, |engine, now| engine.fetch(now.moment));
+            org.world.wait_for("a fetch", PATIENCE, |world| world.engine(device).is_fetched().unwrap());
+            let fetch = milliseconds(&org);
+            org.world.wait_for("a sync", PATIENCE, |world| world.engine(device).is_flushed().unwrap());
+            [fetch, milliseconds(&org), bytes(&mut org) - start]
+        });
+        let [fetch, sync, sync_bytes] =
+            [0, 1, 2].map(|figure| *wakes.map(|wake| wake[figure]).select_nth_unstable(7).1);
+        let before = bytes(&mut org);
         org.world.set_receive(device, Receive::Push);
         org.world.set_online(phone, device == laptop);
         org.world.run(Duration::from_hours(1));
-        let hour = bytes(&mut org) - synced;
-        println!("a fetch takes {fetch:?}, a sync {sync:?} and {} bytes, and an hour {hour}", synced - start);
-        (fetch, synced - start, hour)
+        let hour = bytes(&mut org) - before;
+        org.world.set_online(device, false);
+        println!("a fetch takes {fetch} ms, a sync {sync} ms and {sync_bytes} bytes, and an hour {hour}");
+        (fetch, sync_bytes, hour)
     });
-    assert!(two.0 < one.0 + Duration::from_millis(600) && two.1 < one.1 + 20_000 && two.2 < one.2 + 150_000);
+    assert!(two.0 < one.0 + 300 && two.1 < one.1 + 20_000 && two.2 < one.2 + 150_000);
 }
