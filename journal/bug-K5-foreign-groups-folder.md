@@ -19,3 +19,12 @@ What is left: a foreign log with no mail, or in a network of one shard, passes i
 
 **Tests.** `a_longer_log_of_another_network_is_set_aside_though_its_terms_agree` and `where_the_others_have_nothing_to_compare_…`, in `swarmpost-replica`.
 `a_migrated_log_and_tombstone_name_their_holder` now starts all five members, since one alone no longer names its log.
+
+## A foreign log with no mail
+
+Its script failed 1 run of 13, with one shard stranded beside four sound disks. Another term at the same index counted only below both logs' commit indexes, and stored ones lag.
+So a foreign log with no mail and a later term passed, and was the best log. In the replica's own test it won the election, and replaced the saved message.
+
+Now a log in which the member finds no mail is judged by its terms, committed or not. One that ends in an entry which the other also has counts as matching, so that two foreign logs cannot outvote three sound empty ones.
+A sound log with no mail, which ends in a deposed leader's entry, may be set aside and refilled. With a foreign network of one mailbox, 2 runs of 12 failed before, and none of 20 after.
+`a_log_without_mail_is_judged_by_its_terms` fails without the change.

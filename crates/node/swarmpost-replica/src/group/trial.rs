@@ -122,11 +122,13 @@ impl ShardCopy {
 
     /// Within one network, an index and a term name one entry, and committed entries have one term.
     fn compare(&self, sample: &Sample) -> Verdict {
-        let is_recognised = self.trial.as_ref().is_some_and(|trial| trial.is_recognised == Some(true));
+        let is_recognised = self.trial.as_ref().and_then(|trial| trial.is_recognised);
         // This log would replace that one, with nothing to show for it.
-        if sample.last < self.log().snapshot().index && !is_recognised {
+        if sample.last < self.log().snapshot().index && is_recognised != Some(true) {
             return Verdict::Differs;
         }
+        // It has only its terms to show. A stored commit index lags, so uncommitted ones count too.
+        let has_no_mail = is_recognised == Some(false);
         let mut verdict = Verdict::Nothing;
         for (position, theirs) in &sample.entries {
             let own = self.log().entry(position.index).ok().filter(|entry| entry.term == position.term);
@@ -134,7 +136,9 @@ impl ShardCopy {
                 None if position.index <= sample.commit.index && self.contradicts(*position) => {
                     return Verdict::Differs;
                 }
+                None if has_no_mail && self.log().entry(position.index).is_ok() => return Verdict::Differs,
                 Some(entry) if hash(&entry) != *theirs => return Verdict::Differs,
+                Some(entry) if has_no_mail && entry.index == self.last_index() => verdict = Verdict::Same,
                 Some(entry) if entry.kind == KIND_DATA && entry.data.len() >= TELLING_BYTES_MIN => {
                     verdict = Verdict::Same
                 }

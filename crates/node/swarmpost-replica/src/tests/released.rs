@@ -19,14 +19,18 @@ const THEIRS: &str = "a letter that was saved in another network";
 
 /// A log whose entries are all committed, in term 2.
 fn write_log(data: &MemoryDisk, extra: Vec<u8>, entries: &[&'static str]) {
-    let state = HardState { term: 2, vote: 1, commit: 1, extra: extra.into() };
+    write_log_in_term(data, extra, entries, 2, 1 + entries.len() as u64);
+}
+
+fn write_log_in_term(data: &MemoryDisk, extra: Vec<u8>, entries: &[&'static str], term: u64, commit: u64) {
+    let state = HardState { term, vote: 1, commit: 1, extra: extra.into() };
     let snapshot = Snapshot { index: 1, term: 1, data: Default::default() };
     let mut log =
         Log::create(data.shared(), "groups/0", Config::default(), 7, snapshot, state.clone()).unwrap();
     let entry =
-        |(index, data): (u64, &&'static str)| Entry { index, term: 2, kind: KIND_DATA, data: (*data).into() };
+        |(index, data): (u64, &&'static str)| Entry { index, term, kind: KIND_DATA, data: (*data).into() };
     let entries: Vec<_> = (2..).zip(entries).map(entry).collect();
-    log.append(&entries, HardState { commit: 1 + entries.len() as u64, ..state }).unwrap();
+    log.append(&entries, HardState { commit, ..state }).unwrap();
     log.begin_sync().unwrap()().unwrap();
 }
 
@@ -137,6 +141,28 @@ fn where_the_others_have_nothing_to_compare_the_owner_tells_a_foreign_log_from_t
         cluster.start(2..=5);
         cluster.assert_heals();
         assert_eq!(cluster.ledger[&(GROUP, 3)].data == letter, letter == OURS);
+    }
+}
+
+#[test]
+fn a_log_without_mail_is_judged_by_its_terms() {
+    for (foreign, ours) in [(1, OURS), (2, OURS), (2, "rules")] {
+        let mut cluster = Cluster::empty(1, 5, 5);
+        cluster.kill(1..=5);
+        cluster.plan(GROUP, 1..=5, Some(1));
+        for id in 1..=5 {
+            let (term, entry) = if id <= foreign { (3, "rules") } else { (2, ours) };
+            write_log_in_term(&cluster.machines[&id].data, unnamed(), &[entry], term, 1);
+        }
+        cluster.start(1..=5);
+        cluster.run(ms(20));
+        for id in 1..=5 {
+            let belongs = |entry: &[u8]| (entry != b"rules").then_some(true);
+            cluster.act(id, |replicas, _| replicas.vet_unnamed(GROUP, belongs));
+        }
+        cluster.assert_heals();
+        assert_eq!(cluster.ledger[&(GROUP, 2)].data, ours);
+        assert_eq!(cluster.total("copies_set_aside"), u64::from(foreign));
     }
 }
 
