@@ -17,7 +17,7 @@ No speed change lands while a known loss is open, and [the check from outside](s
 | area | next, best first |
 |---|---|
 | Catch-up: [urgent mail](urgent-first.md), [the first seconds](first-seconds.md) | Live mail's p99 on `edge` is 7.5 s, over the promised 5. The cell's p99 for everything rose from 83 to 95 s, and `geo`'s newest 50 from 4.2 to 5.2; slices that are asked again after a guard's pause are the suspect. A guard now holds up to 3 MB for a link, which no storm has tried. Colleagues known only by the book get no early place. A follower over TCP missed its 5 s when every follower dialled its send link early, for no known reason. Not begun: the one-trip send, photos in layers, quiet groups, the tail of lost hops, fewer bytes of text |
-| [Overload](overload.md) | A starved guard misses all three targets, since its queue is in its socket: measure packets' age, and add a notice that needs no refused onion. Members fall to 0.77 of their peak for sends and 0.68 for polls. Late reads of backlogs are still cancelled. Not begun: pushes, hot readers, UDP batching |
+| [Overload](overload.md) | A starved guard still misses all three targets: add a notice that needs no refused onion. Members fall to 0.77 of their peak for sends and 0.68 for polls. Late reads of backlogs are still cancelled. Not begun: pushes, hot readers, UDP batching |
 | Churn and members | A version that admits a node still rebuilds the peers and writes both copies. The directory and workers still redo the whole map, and versions are no fewer. Not begun: idle upkeep, the group of 60,000 (encode each page once, then copies for reading) |
 | `fleet-real` | [Its own entry](whole-fleet.md) has what is left |
 | [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables. `reading.rs` is over 700 lines |

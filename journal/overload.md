@@ -41,6 +41,22 @@ The target is 99%, 0.9 and 3 s. **Middles meet it. Members announce their overlo
   Design 3 sees the lanes. Next would be the age of packets in the socket, and a notice that makes a link rest without a refused onion.
 - A saturated guard looked like throttled UDP to the load, which left it for TCP. The lab's loads now have no TCP.
 
+## A starved guard, again
+On a quieter machine, with a tenth of a core, design 3 collapsed: tens of thousands of requests had no answer after 20 s. A log of the guard's queues showed why.
+Each round of its tasks read 256 packets, but gave the relay only 256 events, and a packet makes two or three. So reading starved the work that would have ended the load, and the rounds stayed too short to count as lag.
+
+| `surge guards --seconds 6` | prompt, % | share of the peak | served, median, s | normal after, s | unanswered |
+|---|---|---|---|---|---|
+| design 3, three runs | 21 to 46 | 0.29 to 0.36 | 7.4 to 8.9 | over 5.6 | 7,700 to 47,000 |
+| 4. a socket that is never emptied counts as lag | 33 | 0.23 | 13.8 | over 5.6 | 0 |
+| 4, and 1,024 events a turn | 70 | 0.10 | 6.8 | over 5.6 | 0 |
+| 5. 4, and only 32 packets a round while events wait | 66 | 0.37 | 5.8 | over 5.6 | 0 |
+| **6. and that lag counts tenfold**, three runs in turn with the first row | 75 to 81 | 0.36 to 0.39 | 2.4 to 3.7 | 3.2 to over 5.6 | 0 |
+
+All three targets are still missed. The peak is measured on 128 links with eight requests each, which share packets. The surge has over 500 links with one at a time, and there the guard read about half as many onions a second.
+The first refusals leave after half a second, when the socket already holds seconds of work. A notice to all links at once would stop that sooner.
+`storm` did not change. Saturated sends of 11 KiB ran at 10,300 to 16,100 a second before and 7,800 to 18,600 after, in ten runs each beside builds. The medians, 13,200 and 11,500, need a quiet machine.
+
 ## Links that come up and are never welcomed
 The handshake's last packet and its copy leave together, so a full socket drops both. QUIC repeats it after three round trips, and a queued handshake has measured 1.3 s.
 In a test with 5 s of loss after such a handshake, the welcome came 8.5 s after the loss ended. [Repeating the packet](overload-greeting.patch) every 1.5 s made that under 2.5 s.
@@ -48,7 +64,7 @@ In a test with 5 s of loss after such a handshake, the welcome came 8.5 s after 
 
 ## Left
 - A member still keeps reads for up to 20 s, with receipts, so it recovers slowly. [Refusing them was worse](storms.md) for a hot group.
-- The 8,100 refusals for want of a quorum were not reproduced: starved members gave none for polls. By the code, a read gets one if its read index takes 2 s, or its member has not heard the leader.
+- The 8,100 refusals for want of a quorum came again only in [the whole fleet](whole-fleet.md): starved members gave none for polls. By the code, a read gets one if its read index takes 2 s, or its member has not heard the leader.
 
 ## A storm against 0.4.0, on a quiet machine
 

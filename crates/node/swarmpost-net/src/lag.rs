@@ -10,6 +10,13 @@ use crate::lock;
 /// Less is not worth a word to the relay.
 const LAG_MIN: Duration = Duration::from_millis(100);
 const PROBE_GAP: Duration = Duration::from_millis(20);
+/// A thread that lags may only have been paused, but a socket that is never emptied is overloaded.
+const SOCKET_WEIGHT: u32 = 10;
+
+/// The lag that a socket counts for, if it has not been emptied for so long.
+pub fn of_socket(arrears: Duration) -> Option<Duration> {
+    Some(LAG_MIN + arrears.checked_sub(LAG_MIN)? * SOCKET_WEIGHT)
+}
 
 #[derive(Default)]
 pub struct Lag(Mutex<Option<Probe>>);

@@ -13,13 +13,16 @@ use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
 use swarmpost_link::frame::{self, Deframer};
-use swarmpost_link::transport::{CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire, quic::Port};
+use swarmpost_link::transport::{
+    CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire,
+    quic::{Arrears, Port},
+};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::lag::Lag;
+use crate::lag::{self, Lag};
 use crate::stalls::Stalls;
 use crate::udp::{self, GuardSocket};
 use crate::{lanes, lock, violation};
@@ -62,6 +65,7 @@ pub struct WorkerLinks {
     stalls: Arc<Stalls>,
     /// That of the thread on which this copy's links run.
     lag: Arc<Lag>,
+    arrears: Arrears,
 }
 
 #[derive(Default)]
@@ -119,8 +123,9 @@ impl WorkerLinks {
             partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
             lag: Arc::default(),
+            arrears: port.arrears(),
         };
-        tokio::spawn(pass_on(queued, node_events));
+        tokio::spawn(pass_on(queued, node_events, port.arrears()));
         tokio::spawn(links.clone().serve_quic(port));
         links
     }
@@ -221,7 +226,7 @@ impl WorkerLinks {
             news.retain(|event| !(is_stale && matches!(event, LinkEvent::Onion(..))));
             if has_onions
                 && is_welcome
-                && let Some(lag) = self.lag.look()
+                && let Some(lag) = self.lag.look().max(lag::of_socket(self.arrears.age()))
             {
                 news.insert(0, LinkEvent::Lagging(lag));
             }
@@ -284,12 +289,13 @@ fn source(salt: u128, address: IpAddr) -> u64 {
 
 /// All links together take one place among those who wait for the node. If each had its own, a crowd would keep the
 /// middles' replies from being read.
-async fn pass_on(mut queued: mpsc::Receiver<Event>, node: mpsc::Sender<Event>) {
+async fn pass_on(mut queued: mpsc::Receiver<Event>, node: mpsc::Sender<Event>, arrears: Arrears) {
     let mut turn = Vec::new();
     while queued.recv_many(&mut turn, EVENTS_A_TURN.min(node.max_capacity())).await > 0
         && let Ok(places) = node.reserve_many(turn.len()).await
     {
         places.zip(turn.drain(..)).for_each(|(place, event)| place.send(event));
+        arrears.set_relay_behind(!queued.is_empty());
     }
 }
 

@@ -38,7 +38,7 @@ use super::Wire;
 use crate::gauge::Gauge;
 use connection::QuicMux;
 use flight::Flight;
-pub use guard::{Lane, Port};
+pub use guard::{Arrears, Lane, Port};
 use port::Source;
 
 /// Makes one handshake with `guard`, and says what it showed of the link. With `twice`, both ends send its packets twice unless it is over quickly.

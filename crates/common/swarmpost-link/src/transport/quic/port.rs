@@ -21,7 +21,7 @@ use crate::lock;
 const BATCH: usize = 16;
 const DATAGRAM_BYTES_MAX: usize = 64 * 1024;
 /// The most calls in one pass, so that a flood cannot hold up the thread.
-const BATCHES_MAX: usize = 16;
+pub(super) const BATCHES_MAX: usize = 16;
 
 thread_local! {
     /// Shared by all of a thread's sockets, since packets are copied out of it at once.
@@ -49,12 +49,13 @@ impl Source {
         connection: &mut Connection,
     ) -> io::Result<()> {
         match self {
-            Self::Own(endpoint, _) => receive(cx, socket, |meta, packet| {
+            Self::Own(endpoint, _) => receive(cx, socket, BATCHES_MAX, |meta, packet| {
                 if let Some(DatagramEvent::ConnectionEvent(_, event)) = route(endpoint, socket, meta, packet)
                 {
                     connection.handle_event(event);
                 }
-            })?,
+            })
+            .map(drop)?,
             Self::Port(switch, handle) => {
                 let events = lock(switch).collect(*handle, cx).ok_or(io::ErrorKind::ConnectionAborted)?;
                 events.into_iter().for_each(|event| connection.handle_event(event));
@@ -79,7 +80,7 @@ impl Source {
         mut look: impl FnMut(&mut Connection, Arrival),
     ) -> io::Result<()> {
         let Self::Own(endpoint, _) = self else { return self.feed(cx, socket, connection) };
-        receive(cx, socket, |meta, mut datagram| {
+        receive(cx, socket, BATCHES_MAX, |meta, mut datagram| {
             let mut datagram_bytes = datagram.len();
             let parser = FixedLengthConnectionIdParser::new(0);
             while let Ok((first, _)) =
@@ -95,6 +96,7 @@ impl Source {
                 }
             }
         })
+        .map(drop)
     }
 
     fn tell(&mut self, event: EndpointEvent) -> Option<ConnectionEvent> {
@@ -113,20 +115,21 @@ impl Drop for Source {
     }
 }
 
-/// Reads what has come, and arranges to be woken for more.
+/// Reads what has come, and arranges to be woken for more. Returns whether that was all.
 pub(super) fn receive(
     cx: &mut Context<'_>,
     socket: &dyn AsyncUdpSocket,
+    batches: usize,
     mut take: impl FnMut(&RecvMeta, BytesMut),
-) -> io::Result<()> {
+) -> io::Result<bool> {
     SCRATCH.with_borrow_mut(|scratch| {
         let mut chunks = scratch.chunks_mut(DATAGRAM_BYTES_MAX);
         let mut buffers: [_; BATCH] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH];
-        for _ in 0..BATCHES_MAX {
+        for _ in 0..batches {
             let count = match socket.poll_recv(cx, &mut buffers, &mut metas) {
-                Poll::Pending => return Ok(()),
+                Poll::Pending => return Ok(true),
                 // Anyone can forge the ICMP message behind this.
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => continue,
                 Poll::Ready(count) => count?,
@@ -136,7 +139,7 @@ pub(super) fn receive(
             }
         }
         cx.waker().wake_by_ref();
-        Ok(())
+        Ok(false)
     })
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A link stays in one lane for life, and lanes share nothing but the socket.
 
+mod arrears;
 mod lane;
 mod steering;
 mod switch;
@@ -18,6 +19,7 @@ use swarmpost_base::{Random, SigningKey};
 
 use super::{port, settings};
 use crate::transport::Chains;
+pub use arrears::Arrears;
 use lane::Inlet;
 pub use lane::Lane;
 use steering::{Addressee, Newcomers, Steering};
@@ -41,6 +43,7 @@ pub struct Port {
     /// The lanes that have been opened.
     inlets: Vec<Inlet>,
     chains: Chains,
+    arrears: Arrears,
 }
 
 impl Port {
@@ -67,6 +70,7 @@ impl Port {
             newcomers: Newcomers::default(),
             inlets: Vec::new(),
             chains: Chains::default(),
+            arrears: Arrears::default(),
         })
     }
 
@@ -75,13 +79,21 @@ impl Port {
         self.chains.clone()
     }
 
+    /// How far it is behind with its socket.
+    pub fn arrears(&self) -> Arrears {
+        self.arrears.clone()
+    }
+
     /// Deals packets until the socket fails. Each lane goes to `run` with its number when it is first needed. Lane 0 is
     /// meant for this thread, so it gets no more links than fill it.
     pub async fn deal(mut self, mut run: impl FnMut(usize, Lane) -> io::Result<()>) -> io::Result<()> {
         self.open_lane(&mut run)?;
         let socket = self.socket.clone();
         poll_fn(|cx| {
-            port::receive(cx, &*socket, |meta, packet| self.deal_one(meta, packet, &mut run))?;
+            let is_emptied = port::receive(cx, &*socket, self.arrears.batches(), |meta, packet| {
+                self.deal_one(meta, packet, &mut run)
+            })?;
+            self.arrears.note_pass(is_emptied);
             Poll::Pending
         })
         .await
