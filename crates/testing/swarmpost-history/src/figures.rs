@@ -95,6 +95,8 @@ struct Activity<'a> {
     delivered: HashMap<(Name, Name), f64>,
     /// The same for those with a `show` line.
     shown: HashMap<(Name, Name), f64>,
+    /// And with a `legible` line.
+    legible: HashMap<(Name, Name), f64>,
 }
 
 impl Activity<'_> {
@@ -110,6 +112,7 @@ struct Waiting {
     bytes: u64,
     acked: f64,
     shown: f64,
+    legible: f64,
     delivered: f64,
 }
 
@@ -152,6 +155,10 @@ fn activities(history: &History) -> HashMap<Name, Activity<'_>> {
         }
         for page in &mailbox.pages {
             all.entry(page.client).and_modify(|activity| activity.reads.extend([name]));
+        }
+        for sketch in &mailbox.sketches {
+            all.entry(sketch.client)
+                .and_modify(|activity| activity.legible.extend([((name, sketch.id), sketch.end)]));
         }
         for showing in &mailbox.showings {
             all.entry(showing.client)
@@ -281,6 +288,11 @@ impl Measurer<'_> {
                     samples.wait(name, swarm, (shown - start).max(0.0));
                 }
             }
+            let legible =
+                waiting.iter().map(|message| message.legible).chain(queued.iter().map(|&(_, end)| end));
+            if let Some(end) = legible.max_by(f64::total_cmp) {
+                samples.wait("legible", swarm, (end - start).max(0.0));
+            }
             for (seconds, multiple, bytes_max) in [
                 ("catch_up", "catch_up_times_floor", u64::MAX),
                 ("text_catch_up", "text_catch_up_times_floor", TEXT_BYTES_MAX),
@@ -320,6 +332,7 @@ impl Measurer<'_> {
                     bytes: message.bytes,
                     acked,
                     shown: activity.shown_at((name, id)),
+                    legible: activity.legible.get(&(name, id)).map_or(delivered, |at| at.min(delivered)),
                     delivered,
                 }));
             }

@@ -77,6 +77,7 @@ pub struct Mailbox {
     /// When each failed fetch started, and why it failed.
     pub failures: Vec<(f64, Name)>,
     pub showings: Vec<Showing>,
+    pub sketches: Vec<Showing>,
     pub deliveries: Vec<Delivery>,
     pub unreachable: Vec<(f64, f64)>,
     pub moving: Vec<(f64, f64)>,
@@ -151,6 +152,10 @@ impl History {
             Record::Show(record::Show { client, mailbox, id, end }) => {
                 let [client, id] = [client, id].map(|text| self.names.number(&text));
                 self.mailbox(&mailbox).showings.push(Showing { client, id, end });
+            }
+            Record::Legible(record::Show { client, mailbox, id, end }) => {
+                let [client, id] = [client, id].map(|text| self.names.number(&text));
+                self.mailbox(&mailbox).sketches.push(Showing { client, id, end });
             }
             Record::Deliver(record::Deliver { client, mailbox, id, digest, end }) => {
                 let [client, id] = [client, id].map(|text| self.names.number(&text));

@@ -12,6 +12,8 @@ pub enum Record {
     Send(Send),
     Fetch(Fetch),
     Show(Show),
+    /// The same for a picture at 640 pixels.
+    Legible(Show),
     Deliver(Deliver),
     Online(Online),
     Path(Path),

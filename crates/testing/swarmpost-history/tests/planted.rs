@@ -299,6 +299,23 @@ fn a_message_that_is_shown_twice_or_was_never_stored_is_caught() {
 }
 
 #[test]
+fn mail_is_legible_once_each_message_is_whole_or_has_its_sketch() {
+    let legible = |ids: &[&str]| {
+        let mut lines = history(&[])[..3].to_vec();
+        lines.push(
+            json!({"op": "online", "client": "b", "start": 70.0, "end": 110.0, "up_bytes": 0, "down_bytes": 0}),
+        );
+        lines.extend([send("p", 1.0, "acked"), send("q", 2.0, "acked"), show("p", 71.0), show("q", 71.0)]);
+        for (id, end) in ids.iter().zip([73.0, 74.0]) {
+            lines.push(json!({"op": "legible", "client": "b", "mailbox": "m", "id": id, "end": end}));
+        }
+        lines.extend(read("b", 0, &["p", "q"], 79.0));
+        report(lines).figures.classes["b"].waits["legible"].max
+    };
+    assert_eq!([legible(&[]), legible(&["p"]), legible(&["p", "q"])], [10.0, 10.0, 4.0]);
+}
+
+#[test]
 fn the_newest_and_live_mail_are_timed_until_they_are_shown() {
     let backlog = Vec::from_iter((0..60).map(|number| format!("o{number}")));
     let mut lines = history(&[])[..3].to_vec();

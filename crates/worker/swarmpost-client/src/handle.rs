@@ -210,6 +210,11 @@ impl Handle {
         unpacked
     }
 
+    /// A picture as a JPEG of 640 pixels, from its [`crate::Event::Legible`] on.
+    pub fn sketch(&self, row: Row) -> Result<Vec<u8>> {
+        swarmpost_envelope::unpack_sketch(&self.call(requests::GetSketch { row })?).ok_or(Error::Unpack)
+    }
+
     /// Passes each of these messages to `take`, unless it has been deleted. Only a few are in memory at once.
     pub fn each_line<E: From<Error>>(
         &self,

@@ -1,16 +1,20 @@
-//! Fetches attachments: those that a person has asked for, then small ones, then the rest, each oldest first.
+//! Fetches attachments: by their [`Turn`]s, and within each oldest first.
 //!
 //! Several requests are open at once, and the guard serves them in turn, so the link stays full while one of them is
 //! lost, answered slowly or replaced. Asking ahead costs nothing on the link, since only what is sent can be wasted.
 
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, MessageId, Moment};
+use swarmpost_base::{Extras, MailboxId, MessageId, Moment};
 use swarmpost_mail::{MissingParts, Result, Row, Tx, WantedFile};
+use swarmpost_wire::custody::PART_ENDS;
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, PartRange, Refusal, Reply, Request};
 
+use self::turns::{Next, Starts, Turn};
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
@@ -26,8 +30,6 @@ const STREAM_RATE: u64 = 400_000;
 const FAILING_JOBS_MAX: usize = 12;
 /// Each job costs a request and some padding. One that is cut short loses nothing, so slow links need no smaller ones.
 const JOB_BYTES: usize = 16 * PART_BYTES_MAX;
-/// A file of up to this size is most likely read as a message is, and goes next after the backlog.
-const SMALL_FILE_BYTES: u64 = 16 * 1024;
 /// On a link that brings more bytes a second, half a part is sooner fetched again than stored.
 const SCRAPS_RATE_MAX: u64 = 500_000;
 
@@ -38,6 +40,7 @@ pub(crate) struct Downloads {
     has_more: bool,
     jobs: BTreeMap<u64, Job>,
     jobs_made: u64,
+    starts: Starts,
 }
 
 struct Job {
@@ -54,13 +57,15 @@ struct Wanted {
     id: MessageId,
     index: u16,
     bytes: usize,
+    /// Whether those are only its start.
+    is_start: bool,
     /// How much of it was here when it was last asked for.
     skip_bytes: u16,
 }
 
 impl Downloads {
     pub(crate) fn new() -> Self {
-        Self { stale: true, has_more: false, jobs: BTreeMap::new(), jobs_made: 0 }
+        Self { stale: true, has_more: false, jobs: BTreeMap::new(), jobs_made: 0, starts: Starts::default() }
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -77,7 +82,7 @@ impl Downloads {
         }
         let (is_stale, lead) = (std::mem::take(&mut self.stale), Self::lead_bytes(network));
         let is_wanted = is_stale || (self.has_more && self.has_room(lead, Priority::Group, None));
-        let mut files = if is_wanted { tx.downloading().wanted()? } else { Vec::new() };
+        let files = if is_wanted { tx.downloading().wanted()? } else { Vec::new() };
         if is_stale {
             self.drop_outdated(network, &files);
         }
@@ -89,7 +94,8 @@ impl Downloads {
         }
         let failing =
             BTreeSet::from_iter(self.jobs.values().filter(|job| job.is_failing()).map(|job| job.mailbox));
-        files.sort_by_key(|file| (failing.contains(&file.mailbox), priority(file)));
+        let mut files = self.starts.plan(tx, &files, network.rates().down)?;
+        files.sort_by_key(|file| (failing.contains(&file.mailbox), file.turn));
         while let Some(mut job) = self.next_job(tx, lead, &files)? {
             self.jobs_made += 1;
             job.ask(tx, network, now, self.jobs_made)?;
@@ -109,7 +115,7 @@ impl Downloads {
         self.jobs.retain(|_, job| {
             let stays = |part: &Wanted| {
                 let file = files.binary_search_by_key(&part.row, |file| file.row).map(|place| &files[place]);
-                file.is_ok_and(|file| !file.is_requested || job.priority == priority(file))
+                file.is_ok_and(|file| !file.is_requested || job.priority == Turn::Requested.priority())
             };
             let stays = job.parts.iter().all(stays);
             if !stays {
@@ -134,33 +140,40 @@ impl Downloads {
         count < STREAMS_MAX && bytes < lead_bytes && failing.count() < FAILING_JOBS_MAX
     }
 
+    /// Whether starts are coming, whose rests a job of this priority could take too.
+    fn awaits_starts(&self, mailbox: MailboxId, priority: Priority) -> bool {
+        let mut jobs =
+            self.ahead_of(priority, None).filter(|job| job.mailbox == mailbox && job.priority < priority);
+        jobs.any(|job| job.parts.iter().any(|part| part.is_start))
+    }
+
     /// The first parts of `files` that no job has, from a mailbox that has room for a job.
-    fn next_job(&mut self, tx: &Tx, lead_bytes: usize, files: &[WantedFile]) -> Result<Option<Job>> {
+    fn next_job(&mut self, tx: &Tx, lead_bytes: usize, files: &[Next]) -> Result<Option<Job>> {
         let mut taken = BTreeMap::<Row, (u64, Vec<u16>)>::new();
         for part in self.jobs.values().flat_map(|job| &job.parts) {
             let (bytes, indexes) = taken.entry(part.row).or_default();
             *bytes += part.bytes as u64;
             indexes.push(part.index);
         }
-        let unasked = |file: &WantedFile| {
-            file.bytes_left.saturating_sub(taken.get(&file.row).map_or(0, |(bytes, _)| *bytes))
-        };
+        let unasked =
+            |file: &Next| file.bytes.saturating_sub(taken.get(&file.row).map_or(0, |(bytes, _)| *bytes));
         let files =
             Vec::from_iter(files.iter().filter(|file| unasked(file) > 0 || !taken.contains_key(&file.row)));
         self.has_more = !files.is_empty();
         let mut tried = BTreeSet::new();
         for (mailbox, priority) in
-            files.iter().map(|file| (file.mailbox, priority(file))).filter(|kind| tried.insert(*kind))
+            files.iter().map(|file| (file.mailbox, file.turn.priority())).filter(|kind| tried.insert(*kind))
         {
             let alike =
-                || files.iter().filter(|file| (file.mailbox, self::priority(file)) == (mailbox, priority));
+                || files.iter().filter(|file| (file.mailbox, file.turn.priority()) == (mailbox, priority));
             // Each request costs bytes both ways, so while more files are being named, each job is larger than all before it.
             let asked: usize = self.ahead_of(priority, None).map(Job::bytes).sum();
             let is_worthwhile =
                 alike().map(|file| unasked(file)).sum::<u64>() >= JOB_BYTES.min(2 * asked) as u64;
             let may_wait = !is_worthwhile && priority != Priority::Group;
             if !self.has_room(lead_bytes, priority, Some(mailbox))
-                || (may_wait && tx.downloading().expects_more(&mailbox)?)
+                || (may_wait
+                    && (self.awaits_starts(mailbox, priority) || tx.downloading().expects_more(&mailbox)?))
             {
                 continue;
             }
@@ -171,9 +184,11 @@ impl Downloads {
                     continue;
                 };
                 let is_taken = |index| taken.get(&row).is_some_and(|(_, indexes)| indexes.contains(&index));
+                let is_start = file.is_start && missing.first().is_some_and(|(index, _)| *index == 0);
+                let missing = if is_start { vec![(0, file.bytes as usize)] } else { missing };
                 for (index, bytes) in missing.into_iter().filter(|&(index, _)| !is_taken(index)) {
                     job_bytes += bytes;
-                    parts.push_back(Wanted { row, id, index, bytes, skip_bytes: 0 });
+                    parts.push_back(Wanted { row, id, index, bytes, is_start, skip_bytes: 0 });
                     if job_bytes >= JOB_BYTES || parts.len() == BATCH_ITEMS_MAX {
                         break 'full;
                     }
@@ -216,7 +231,15 @@ impl Downloads {
         let failure = job.exchange.hear(network, now, report, |reply| match reply {
             Reply::Part { id, index, body } if (id, index) == (next.id, next.index) => {
                 let body = body.map(|rest| next.resume(tx, &rest)).transpose()?;
-                tx.downloading().store_part(next.row, index, body.as_deref(), next.skip_bytes > 0)?;
+                match body.as_deref() {
+                    // A member of an earlier release sends the whole part instead.
+                    Some(start) if next.is_start && start.len() <= next.bytes => {
+                        tx.downloading().store_partial(next.row, index, start)?
+                    }
+                    body => tx.downloading().store_part(next.row, index, body, next.skip_bytes > 0)?,
+                }
+                self.starts.note_answered(next.row);
+                self.has_more |= next.is_start;
                 job.parts.pop_front();
                 Ok(if job.parts.is_empty() { Heard::Last } else { Heard::More })
             }
@@ -237,14 +260,6 @@ impl Downloads {
     }
 }
 
-fn priority(file: &WantedFile) -> Priority {
-    match file {
-        WantedFile { is_requested: true, .. } => Priority::Group,
-        WantedFile { bytes_left: ..=SMALL_FILE_BYTES, .. } => Priority::Backlog,
-        _ => Priority::Part,
-    }
-}
-
 impl Job {
     fn is_failing(&self) -> bool {
         self.exchange.retry.failures() > 0
@@ -255,17 +270,24 @@ impl Job {
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
-        let mut ranges: Vec<PartRange> = Vec::new();
+        let (mut ranges, mut ends) = (Vec::<PartRange>::new(), Vec::new());
         for part in &mut self.parts {
             part.skip_bytes =
                 tx.downloading().partial(part.row, part.index)?.len().min(PART_BYTES_MAX) as u16;
-            let Wanted { id, index, skip_bytes, .. } = *part;
+            let Wanted { id, index, bytes, is_start, skip_bytes, .. } = *part;
             match ranges.last_mut() {
                 Some(range) if (range.id, range.first + range.count, 0) == (id, index, skip_bytes) => {
                     range.count += 1
                 }
-                _ => ranges.push(PartRange { id, first: index, count: 1, skip_bytes }),
+                _ => {
+                    ranges.push(PartRange { id, first: index, count: 1, skip_bytes });
+                    ends.push(is_start.then_some(bytes as u16));
+                }
             }
+        }
+        self.exchange.extras = Extras::default();
+        if ends.iter().any(Option::is_some) {
+            self.exchange.extras.set(PART_ENDS, &ends);
         }
         // A group's key changes, and after a repair it may be missing for a while.
         let key = tx.incoming().mailbox(&self.mailbox)?.map(|followed| followed.key);

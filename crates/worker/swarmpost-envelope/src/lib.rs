@@ -15,6 +15,7 @@ mod letter;
 mod message;
 mod packed;
 mod parts;
+mod sketch;
 
 pub use account::{Account, PhraseError};
 pub use address::{Address, AddressError, WrittenAddress};
@@ -29,7 +30,8 @@ pub use key_file::KeyFileError;
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
+pub use sketch::Sketch;
 pub use swarmpost_pack::{
     Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, is_container,
-    location, location_warning, without_metadata,
+    location, location_warning, unpack_sketch, without_metadata,
 };

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey};
-use swarmpost_pack::Codec;
+use swarmpost_pack::{Codec, Sketched, with_sketch};
 
 use crate::content::PACKING_BYTES_MAX;
-use crate::{Content, HEAD_CONTENT_BYTES_MAX, Identity, Manifest, Message, Packing, SealError};
+use crate::{
+    Content, HEAD_CONTENT_BYTES_MAX, Identity, Manifest, Message, Packing, SealError, Sketch, sketch,
+};
 
 /// A message that is ready to be queued. Making one can take seconds for a large picture, so do it outside any lock.
 ///
@@ -38,7 +40,14 @@ impl Packed {
     pub fn with_compression(message: &Message, compress: bool) -> Result<Self, SealError> {
         message.check()?;
         let has_parts = message.text.len() + message.data.len() > HEAD_CONTENT_BYTES_MAX;
-        Ok(Self { message: message.clone(), compress, rest: has_parts.then(|| Rest::of(message, compress)) })
+        let rest =
+            has_parts.then(|| Rest::of(message, compress)).map(|rest| rest.sketched(message).unwrap_or(rest));
+        Ok(Self { message: message.clone(), compress, rest })
+    }
+
+    /// The same message as releases before 0.5.0 packed it, of which a swarm may hold some parts.
+    pub fn without_sketch(&self) -> Self {
+        Self { rest: self.rest.as_ref().map(|_| Rest::of(&self.message, self.compress)), ..self.clone() }
     }
 
     /// The message as it was written.
@@ -60,11 +69,13 @@ impl Packed {
     pub fn has_had_digest(&self, is_it: impl Fn(Option<[u8; 32]>) -> bool) -> bool {
         let Some(Rest { digest, text_bytes, packing, .. }) = self.rest else { return is_it(None) };
         let is_of = |parts: &[u8]| is_it(Some(blake3::hash(parts).into()));
-        let is_by_zstd =
-            || Codec::Zstd.pack(&self.message.for_parts(text_bytes > 0)).is_some_and(|parts| is_of(&parts));
+        let is_by_forerunner = |packing: Packing| {
+            let codec = if packing.codec == Codec::Lepton as u8 { Codec::Lepton } else { Codec::Zstd };
+            codec.pack(&self.message.for_parts(text_bytes > 0)).is_some_and(|parts| is_of(&parts))
+        };
         is_it(Some(digest))
             || packing.is_some_and(|packing| {
-                is_it(Some(packing.digest)) || (packing.has_forerunner() && is_by_zstd())
+                is_it(Some(packing.digest)) || (packing.has_forerunner() && is_by_forerunner(packing))
             })
     }
 
@@ -94,9 +105,9 @@ impl Packed {
 }
 
 impl Packing {
-    /// Whether 0.2.0, which had no PPMd, packed the same bytes with zstd.
+    /// Whether an earlier release may have packed the same bytes otherwise: with zstd for PPMd, or with no sketch.
     pub fn has_forerunner(&self) -> bool {
-        self.codec == Codec::Ppmd as u8
+        self.codec != Codec::Zstd as u8
     }
 }
 
@@ -122,5 +133,20 @@ impl Rest {
             None => (plain, None),
         };
         Self { digest: blake3::hash(&plaintext).into(), plaintext, text_bytes, packing, preview }
+    }
+
+    /// The same with a sketch, if it is a JPEG, and its head has room to say so.
+    fn sketched(&self, message: &Message) -> Option<Self> {
+        self.packing.filter(|packing| packing.codec == Codec::Lepton as u8)?;
+        let preview = self.preview.as_deref()?;
+        let Sketched { packed, place } = with_sketch(&message.data, &self.plaintext, sketch::start_bytes)?;
+        let preview = [preview, &Sketch::trailer(&packed, place)].concat();
+        let fits = message.text.len() + PACKING_BYTES_MAX + preview.len() <= HEAD_CONTENT_BYTES_MAX;
+        (fits && swarmpost_pack::is_preview(&preview)).then(|| Self {
+            digest: blake3::hash(&packed).into(),
+            plaintext: packed.into(),
+            preview: Some(preview.into()),
+            ..*self
+        })
     }
 }

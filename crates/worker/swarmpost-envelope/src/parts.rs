@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::crypto::{Cipher, TAG_BYTES};
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
-use swarmpost_pack::{Codec, RATIO_MAX};
+use swarmpost_pack::{Codec, RATIO_MAX, with_sketch};
 
-use crate::{Message, OpenError};
+use crate::{Message, OpenError, sketch};
 
 /// The plaintext in every part but the last.
 pub const PART_PLAIN_BYTES: usize = PART_BYTES_MAX - TAG_BYTES;
@@ -59,6 +59,9 @@ impl Manifest {
         let mut plaintext = message.for_parts(self.text_bytes > 0);
         if let Some(packing) = self.packing {
             plaintext = Codec::numbered(packing.codec)?.pack(&plaintext)?.into();
+            if packing.codec == Codec::Lepton as u8 && blake3::hash(&plaintext) != self.digest {
+                plaintext = with_sketch(&message.data, &plaintext, sketch::start_bytes)?.packed.into();
+            }
         }
         // The key must never seal other bytes.
         (blake3::hash(&plaintext) == self.digest).then(|| self.seal(&plaintext))
@@ -99,6 +102,14 @@ impl Manifest {
         let mut plaintext = self.cipher().open(nonce(index), &[], body).ok_or(OpenError::Unreadable)?;
         plaintext.truncate(self.plain_part_bytes(index));
         Ok(plaintext.into())
+    }
+
+    /// The plaintext of the first part's `start`. Its tag is yet to come, so the caller must check the result.
+    pub(crate) fn open_unchecked(&self, start: &[u8]) -> Bytes {
+        // GCM encrypts by XOR with a stream, so sealing twice gives the plaintext. The second tag must not be kept.
+        let mut plaintext = self.cipher().seal(nonce(0), &[], start.to_vec());
+        plaintext.truncate(start.len());
+        plaintext.into()
     }
 
     /// Checks `plaintext`, which is every opened part in order, and unpacks it into the `message` from the head.

@@ -119,8 +119,18 @@ impl Downloading<'_> {
         Ok(self.0.db.files().partial(row, index)?)
     }
 
-    /// Keeps it.
+    /// If a file starts with a sketch: how much of its first part to ask for, or 0 if that is here.
+    pub fn start_to_ask(&self, row: Row) -> Result<Option<usize>> {
+        let Some((_, sketch)) = self.0.announced_sketch(row)? else { return Ok(None) };
+        let is_here = self.0.start_of_parts(row)?.len() >= sketch.bytes_to_ask();
+        Ok(Some(if is_here { 0 } else { sketch.bytes_to_ask() }))
+    }
+
+    /// Keeps what has arrived of a part.
     pub fn store_partial(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
+        if self.is_wanted(row)? {
+            self.0.note_sketch_in(row, index, body)?;
+        }
         Ok(self.0.db.files().put_partial(row, index, body)?)
     }
 
@@ -128,8 +138,10 @@ impl Downloading<'_> {
     /// unless it was `resumed` from a partial one, which may be what is wrong: then it is fetched again.
     pub fn store_part(&self, row: Row, index: u16, body: Option<&[u8]>, resumed: bool) -> Result<()> {
         let files = self.0.db.files();
+        let manifest = self.may_go_on(row)?;
+        manifest.and(body).map_or(Ok(()), |body| self.0.note_sketch_in(row, index, body))?;
         files.remove_partial(row, index)?;
-        let Some(manifest) = self.may_go_on(row)? else { return Ok(()) };
+        let Some(manifest) = manifest else { return Ok(()) };
         let loss = if body.is_some() { Loss::Wrong } else { Loss::Gone };
         let Some(body) = body.filter(|body| manifest.open_part(index, body).is_ok()) else {
             self.0.changes.borrow_mut().downloads = true;

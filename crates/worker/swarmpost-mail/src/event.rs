@@ -19,6 +19,15 @@ pub enum Event {
         /// Its ID.
         id: MessageId,
     },
+    /// A picture that is still on its way can be seen at 640 pixels, with [`crate::Tx::sketch`].
+    Legible {
+        /// The message.
+        row: Row,
+        /// Where it waited.
+        mailbox: MailboxId,
+        /// Its ID.
+        id: MessageId,
+    },
     /// A message is on the device, whole, and so is the head of each one before it in its mailbox.
     Delivered {
         /// The message.

@@ -27,6 +27,7 @@ mod packing;
 mod repair;
 mod sent;
 mod settings;
+mod sketches;
 pub mod social;
 mod store;
 mod stored;

@@ -7,6 +7,9 @@ use swarmpost_store::{Body, Keys, Mailbox, Meaning, Record};
 use crate::take::short_hash;
 use crate::{Result, Row, Tx, stored};
 
+/// In place of the hash of parts that leave none: they had a sketch.
+const HAD_SKETCH: [u8; 16] = [0; 16];
+
 impl Tx<'_> {
     pub(crate) fn meaning(&self, conversation: &PublicKey, id: MessageId) -> Result<Option<Meaning>> {
         Ok(self.db.sent().get(&short_hash(&conversation.0, &id.0))?)
@@ -24,6 +27,7 @@ impl Tx<'_> {
         let (content, parts) =
             (hash_of(record), stored::manifest(record).map(|manifest| short(&manifest.digest)));
         let [content, parts] = [content, parts].map(|hash| hash.filter(|_| may_repeat));
+        let parts = parts.or(stored::sketch(record).map(|_| HAD_SKETCH));
         let meaning = Meaning { row, content, parts, device: record.device, sequence: record.sequence };
         Ok(self.db.sent().put(&short_hash(&conversation.0, &record.id.0), &meaning)?)
     }
@@ -82,6 +86,12 @@ pub(crate) fn says(meaning: &Meaning, message: &Message) -> bool {
 /// Whether a message would have the parts that it had, of which the swarm may hold some.
 pub(crate) fn has_same_parts(meaning: &Meaning, packed: &Packed) -> bool {
     packed.parts_digest().as_ref().map(short) == meaning.parts
+}
+
+/// A message with its sketch only if it had that when it was sent.
+pub(crate) fn sketched_as_before(meaning: Option<&Meaning>, packed: Packed) -> Packed {
+    let stays = meaning.is_some_and(|it| it.parts == Some(HAD_SKETCH) || has_same_parts(it, &packed));
+    if stays { packed } else { packed.without_sketch() }
 }
 
 pub(crate) fn hash_of(record: &Record) -> Option<[u8; 16]> {

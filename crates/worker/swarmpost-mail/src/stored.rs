@@ -1,7 +1,7 @@
 //! Between the envelope's types and the store's. Either can change without the other.
 
 use swarmpost_envelope::{
-    Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Packing, Stamp,
+    Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Packing, Sketch, Stamp,
 };
 use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
 
@@ -47,6 +47,11 @@ pub(crate) fn manifest(record: &Record) -> Option<Manifest> {
     };
     let packing = packing.map(|(codec, bytes, digest)| Packing { codec, bytes, digest });
     Some(Manifest { bytes, text_bytes, digest, key, packing })
+}
+
+pub(crate) fn sketch(record: &Record) -> Option<Sketch> {
+    let Body::Chat { preview: Some(preview), .. } = &record.body else { return None };
+    Sketch::announced(manifest(record)?, preview)
 }
 
 /// How many parts a message should have.

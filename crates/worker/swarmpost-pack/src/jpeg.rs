@@ -46,3 +46,20 @@ pub(crate) fn has_one_scan(file: &[u8]) -> bool {
     }
     false
 }
+
+/// Whether a file is a baseline JPEG with no metadata, and no side over `pixels_max`.
+pub(crate) fn is_plain(file: &[u8], pixels_max: usize) -> bool {
+    let Some(mut rest) = file.strip_prefix(&START) else { return false };
+    let is_small = |sides: [usize; 2]| sides.iter().all(|side| (1..=pixels_max).contains(side));
+    let mut has_size = false;
+    while let Some((marker, contents)) = take_segment(&mut rest) {
+        match marker {
+            0xc0 if frame_size(marker, contents).is_some_and(is_small) => has_size = true,
+            SCAN => return has_size,
+            // JFIF's header, and the two kinds of table.
+            0xe0 | 0xdb | 0xc4 => {}
+            _ => break,
+        }
+    }
+    false
+}

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::{Cursor, Read};
 use std::sync::{Mutex, OnceLock};
+use std::ops::Range;
 
 use flate2::bufread::ZlibDecoder;
 use lepton_jpeg::{EnabledFeatures, SingleThreadPool, decode_lepton, encode_lepton};
@@ -54,6 +55,23 @@ fn decode(mut packed: &[u8], bytes: usize) -> Option<Vec<u8>> {
     let mut file = Cursor::new(vec![0; bytes].into_boxed_slice());
     guarded(|| decode_lepton(&mut packed, &mut file, &features(), &SingleThreadPool {}))?.ok()?;
     (file.position() == bytes as u64).then(|| file.into_inner().into())
+}
+
+/// Puts `other` bytes in a packed file, and says where: within its header's length but past the end of its zlib stream,
+/// where decoders do not look.
+pub(crate) fn enclose(packed: &[u8], other: &[u8]) -> Option<(Vec<u8>, Range<usize>)> {
+    let (fixed, mut rest) = packed.split_at_checked(FIXED_HEADER_BYTES - 4)?;
+    let header_bytes = take_length(&mut rest)?;
+    let (header, picture) = rest.split_last_chunk::<4>()?.0.split_at_checked(header_bytes)?;
+    let [header_length, file_length] =
+        [header_bytes, packed.len()].map(|bytes| ((bytes + other.len()) as u32).to_le_bytes());
+    let start = FIXED_HEADER_BYTES + header_bytes;
+    Some(([fixed, &header_length, header, other, picture, &file_length].concat(), start..start + other.len()))
+}
+
+/// The length that a packed file claims to unpack to.
+pub(crate) fn unpacked_bytes(packed: &[u8]) -> Option<usize> {
+    take_length(&mut packed.get(20..)?)
 }
 
 /// Fails unless every length in the header is backed by bytes, and the work is within the limits.

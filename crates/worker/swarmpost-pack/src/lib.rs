@@ -19,6 +19,7 @@ mod pixels;
 mod ppmd;
 mod preview;
 mod recipe;
+mod sketch;
 mod slow;
 pub mod testing;
 
@@ -31,6 +32,7 @@ pub use location::{Location, holds_location, location, location_warning, without
 pub use photo::{PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, Photo, photo};
 pub use pixels::PhotoError;
 pub use preview::{PREVIEW_BYTES_MAX, is_preview, preview};
+pub use sketch::{SKETCH_PIXELS, Sketched, unpack_sketch, with_sketch};
 #[cfg(target_family = "wasm")]
 pub use slow::link_slow_codecs;
 use swarmpost_base::panics as guard;

@@ -33,17 +33,5 @@ pub(crate) fn make(file: &[u8]) -> Option<Vec<u8>> {
 
 /// Whether a stranger's preview is a JPEG that is small in bytes and in pixels, and so cheap for a browser to show.
 pub fn is_preview(preview: &[u8]) -> bool {
-    let Some(mut rest) = preview.strip_prefix(&jpeg::START) else { return false };
-    let is_small = |sides: [usize; 2]| sides.iter().all(|side| (1..=PREVIEW_PIXELS_MAX).contains(side));
-    let mut has_size = false;
-    while let Some((marker, contents)) = jpeg::take_segment(&mut rest) {
-        match marker {
-            0xc0 if jpeg::frame_size(marker, contents).is_some_and(is_small) => has_size = true,
-            jpeg::SCAN => return has_size && preview.len() <= PREVIEW_BYTES_MAX,
-            // JFIF's header, and the two kinds of table.
-            0xe0 | 0xdb | 0xc4 => {}
-            _ => break,
-        }
-    }
-    false
+    preview.len() <= PREVIEW_BYTES_MAX && jpeg::is_plain(preview, PREVIEW_PIXELS_MAX)
 }

@@ -1,5 +1,6 @@
 //! The codecs that are large and slow. A browser's core leaves them out, since it could not catch their panics.
 
+use crate::sketch::{self, Room, Sketched};
 use crate::{lepton, ppmd, preview};
 
 type Encode = fn(&[u8]) -> Option<Vec<u8>>;
@@ -10,6 +11,7 @@ pub(crate) struct SlowCodecs {
     pub ppmd: (Encode, Decode),
     pub hopeful_ppmd: Decode,
     pub preview: Encode,
+    pub sketch: fn(&[u8], &[u8], Room) -> Option<Sketched>,
 }
 
 const ALL: SlowCodecs = SlowCodecs {
@@ -17,6 +19,7 @@ const ALL: SlowCodecs = SlowCodecs {
     ppmd: (ppmd::pack, ppmd::unpack),
     hopeful_ppmd: ppmd::unpack_hopefully,
     preview: preview::make,
+    sketch: sketch::add,
 };
 
 #[cfg(not(target_family = "wasm"))]

@@ -56,7 +56,7 @@ test("in Firefox a worker joins, writes, reads, locks, and starts again with no 
   const [got] = amina.run("fetch");
   assert.deepEqual(readFileSync(got.path), readFileSync(picture));
   amina.run("send", got.from, "And ours", "--file", picture, "--wait");
-  await page.waitForSelector(".message.received .save img");
+  await page.waitForSelector(".message.received .picture img.photo");
   await click("[data-opens=me]");
   await click("#choose-passphrase");
   for (const id of ["#new-passphrase", "#new-passphrase-again"]) await fill(id, "open sesame");

@@ -259,7 +259,7 @@ test("a photo is packed here as on a laptop", async (context) => {
   await write("Mine");
   amina.run("send", "Me", "Hers", "--file", photo, "--wait");
   await message("Mine").getByText("Saved").waitFor();
-  await message("Hers").locator(".save img").waitFor();
+  await message("Hers").locator(".picture img.photo").waitFor();
   const digests = await page.evaluate(async () => {
     const { call, history } = await import(new URL("api.js", location.href).href);
     const lines = await history(location.hash.slice(1), undefined, 9, 0);

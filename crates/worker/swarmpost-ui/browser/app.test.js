@@ -66,7 +66,7 @@ test("a worker joins by the link, and every screen fits a phone", async (context
   amina.run("send", address, "They came on Monday's truck.", "--wait");
   const photo = await drawPhoto();
   amina.run("send", address, "The new pump", "--file", photo, "--wait");
-  await message("The new pump").locator(".save img").waitFor();
+  await message("The new pump").locator(".picture img.photo").waitFor();
   assert.ok(((await page.locator("#text").boundingBox())?.width ?? 0) > 270);
   await look("thread");
 

@@ -7,6 +7,7 @@ import { cpSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
+import { SLOW_LINK, lookAtPhotos, sendPhotos } from "./photos.js";
 import { hoardingProxy } from "./proxy.js";
 import { browser, file, newWorker, sender, world } from "./setting.js";
 import { PROGRAM, behind, hands, run } from "./world.js";
@@ -203,4 +204,11 @@ test("after three weeks away, what waited goes, mail has its date, and what expi
   await page.getByText("2 messages expired before you fetched them").waitFor();
   assert.deepEqual(texts(amina.run("fetch")), ["Leaving today"]);
   await screenshot("weeks");
+});
+
+test("photos are legible while they come, and the one that is opened comes first", async (context) => {
+  const { me, amina, page, connect } = await away(context);
+  const path = await sendPhotos(amina, me.address);
+  await connect(SLOW_LINK);
+  await lookAtPhotos(page, path);
 });

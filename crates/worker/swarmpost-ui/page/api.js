@@ -31,6 +31,7 @@ import { shell } from "./shell.js";
  * @property {boolean} [ahead] Whether it has come ahead of a backlog.
  * @property {boolean} [textless] Whether its text is still in the swarm.
  * @property {boolean} [cut] Whether this is only the start of its text.
+ * @property {boolean} [legible] Whether its picture is on its way, and the sketch is here.
  * @property {boolean} [onward] Whether it is the row that was asked for, or after it.
  *
  * @typedef {object} Unread A conversation's, oldest first.
@@ -139,6 +140,7 @@ import { shell } from "./shell.js";
  * @property {(name: string, fields: object) => Promise<any>} call
  * @property {(key: string, message: Written) => Promise<void>} post Once it has answered, the message is stored.
  * @property {(row: number) => Promise<ArrayBuffer>} fileOf
+ * @property {(row: number) => Promise<ArrayBuffer>} sketchOf
  * @property {(id: number) => Promise<ArrayBuffer>} unqueuedFile
  * @property {(row: number) => Promise<string[]>} erase Answers with the files that may still hold the message.
  * @property {() => Promise<void>} wipe Destroys this device's key and mail, and leaves the page.
@@ -233,6 +235,11 @@ export async function unqueuedFile(id, name) {
 /** @param {number} row */
 export async function fileOf(row) {
   return typed(await shell.fileOf(row));
+}
+
+/** @param {number} row */
+export async function sketchOf(row) {
+  return typed(await shell.sketchOf(row));
 }
 
 /** @param {number} row */

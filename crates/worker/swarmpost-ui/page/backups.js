@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { find, submitsOnce } from "./dom.js";
 import { count } from "./format.js";
-import { save } from "./message.js";
+import { save } from "./save.js";
 
 /** @typedef {{messages: number, unsent: number, files: number}} Tally */
 

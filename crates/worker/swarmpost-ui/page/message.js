@@ -1,16 +1,15 @@
 // One message, with its file and its state.
 
-import { call, fileOf, previewOf } from "./api.js";
+import { call, fileOf } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
 import { isolated, nameOr, period, size, time } from "./format.js";
-import { picture } from "./picture.js";
+import { bestOf, picture } from "./picture.js";
+import { save } from "./save.js";
 import { shell } from "./shell.js";
+import { view } from "./viewer.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
 
-const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
-/** A browser has started to save a file by then. */
-const SAVE_MILLISECONDS = 60_000;
 const STATES = {
   received: "From another of your devices",
   queued: "Queued",
@@ -53,7 +52,7 @@ export function drawMessage(entry, where) {
     urgent && make("p", { className: "alarm" }, "Urgent"),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     !!entry.doubt && make("p", { className: "warning" }, doubts[entry.doubt]),
-    file && drawFile(row, file),
+    file && drawFile(entry, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),
     text !== "" && make("p", { className: "text", dir: "auto" }, text, !!cut && "…"),
     !!cut && make("button", { onclick: attempt(() => saveText(row)) }, "Save the whole text"),
@@ -92,43 +91,17 @@ async function saveText(row) {
 }
 
 /**
- * @param {Blob} contents
- * @param {string} name
- */
-export function save(contents, name) {
-  const href = URL.createObjectURL(contents);
-  make("a", { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), SAVE_MILLISECONDS);
-}
-
-/**
- * @param {number} row
+ * @param {Entry} entry
  * @param {Attachment} file
  */
-function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, reason }) {
+function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason }) {
+  const [{ row }, best] = [entry, bestOf(entry)];
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
-  const box = make("div", { className: "file" });
-  const fetchNow = attempt(() => call("RequestFile", { row }));
-  if (preview && state !== "here") {
-    const onclick = state === "fetching" ? fetchNow : null;
-    box.append(
-      make(
-        "div",
-        { onclick },
-        picture(() => previewOf(row), { className: "preview", alt: `Preview of ${name}` }),
-      ),
-    );
-  }
+  const [open, fetchNow] = [attempt(() => view(entry)), attempt(() => call("RequestFile", { row }))];
+  const box = make("div", { className: "file" }, !!best && picture(best, open));
   if (state === "here") {
-    const photo = PHOTO.test(name) && picture(() => fileOf(row), { alt: name });
-    box.append(
-      make(
-        "button",
-        { className: "save", onclick: attempt(async () => save(await fileOf(row), name)) },
-        photo,
-        ...title,
-      ),
-    );
+    const onclick = attempt(async () => save(await fileOf(row), name));
+    box.append(make("button", { className: "save", onclick }, ...title));
   } else if (state === "fetching") {
     box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
     box.append(make("button", { className: "quiet", onclick: fetchNow }, "Get this first"));

@@ -1,6 +1,12 @@
 // Pictures are unpacked only once they come near the screen, which takes a phone a second each.
 
+import { fileOf, previewOf, sketchOf } from "./api.js";
 import { find, make } from "./dom.js";
+
+/** @import { Entry } from "./api.js" */
+/** @typedef {{kind: "photo" | "sketch" | "preview", alt: string, load: () => Promise<Blob>}} Source */
+
+const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
 
 /** @type {Map<Element, () => void>} */
 const waiting = new Map();
@@ -21,17 +27,41 @@ function forget(place) {
 }
 
 /**
- * Stands in for a picture until it is shown. It stays empty if that proves to be none.
- * @param {() => Promise<Blob>} load
- * @param {Partial<HTMLImageElement>} properties
+ * The best that the device has of a message's picture.
+ * @param {Entry} entry
+ * @returns {Source | undefined}
  */
-export function picture(load, properties) {
+export function bestOf({ row, file, legible }) {
+  if (file?.state === "here") {
+    return PHOTO.test(file.name) ? { kind: "photo", alt: file.name, load: () => fileOf(row) } : undefined;
+  }
+  if (!file?.preview) return undefined;
+  const preview = () => previewOf(row);
+  if (legible) return { kind: "sketch", alt: `${file.name}, still arriving`, load: () => sketchOf(row).catch(preview) };
+  return { kind: "preview", alt: `Preview of ${file.name}`, load: preview };
+}
+
+/**
+ * Gives nothing if it proves to be no picture.
+ * @param {Source} source
+ */
+export async function imageOf({ kind, alt, load }) {
+  const image = make("img", { className: kind, alt, src: URL.createObjectURL(await load()) });
+  await new Promise((resolve) => (image.onload = image.onerror = resolve));
+  URL.revokeObjectURL(image.src);
+  return image.naturalWidth > 0 ? image : undefined;
+}
+
+/**
+ * Stands in for a picture until it is shown, as a button. It stays empty if that proves to be none.
+ * @param {Source} source
+ * @param {(event: Event) => void} onclick
+ */
+export function picture(source, onclick) {
   const place = make("span", { className: "unshown" });
   const show = async () => {
-    const image = make("img", { ...properties, src: URL.createObjectURL(await load()) });
-    await new Promise((resolve) => (image.onload = image.onerror = resolve));
-    URL.revokeObjectURL(image.src);
-    if (image.naturalWidth > 0) place.replaceWith(image);
+    const image = await imageOf(source);
+    if (image) place.replaceWith(make("button", { className: "picture", onclick }, image));
   };
   waiting.set(place, () => {
     forget(place);

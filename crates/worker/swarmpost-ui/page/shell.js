@@ -29,6 +29,7 @@ async function reach(url, options) {
 export const shell = {
   nextState: async (change) => (await request(change === undefined ? "state" : `state?after=${change}`)).json(),
   fileOf: async (row) => (await request(`files/${row}`)).arrayBuffer(),
+  sketchOf: async (row) => (await request(`sketches/${row}`)).arrayBuffer(),
   unqueuedFile: async (id) => (await request(`unqueued/${id}/file`)).arrayBuffer(),
   erase: async (row) => (await request(`messages/${row}`, { method: "DELETE" })).json(),
 

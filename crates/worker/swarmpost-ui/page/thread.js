@@ -7,6 +7,7 @@ import { count, isolated, nameOr } from "./format.js";
 import { drawMessage, offerOneDelete } from "./message.js";
 import { LATEST, around, fetchStretch, holdStill, isAtEnd, kept } from "./stretch.js";
 import { showUnread } from "./unread.js";
+import { updateViewer } from "./viewer.js";
 
 /** @import { Conversation, Entry, Group, GroupEvent } from "./api.js" */
 /** @import { Stretch } from "./stretch.js" */
@@ -156,6 +157,7 @@ async function load() {
       "row" in item ? drawMessage(item, where) : make("li", { className: "event", dir: "auto" }, item.text),
   );
   offerOneDelete(messages);
+  updateViewer(shown);
   showUnqueued();
   find("button", "earlier").hidden = !found.hasEarlier;
   find("button", "later").hidden = find("button", "latest").hidden = !hasLater;

@@ -55,6 +55,7 @@ pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Ou
         .route("/api/unqueued/{id}/file", get(unqueued_file))
         .route("/api/messages/{row}", axum::routing::delete(delete))
         .route("/api/files/{row}", get(file))
+        .route("/api/sketches/{row}", get(sketch))
         .route("/api/wipe", post(wipe))
         .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
         .with_state(Arc::new(App {
@@ -146,6 +147,10 @@ async fn wipe(State(app): Shared) -> Result<Json<Vec<String>>, Failure> {
 
 async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
     blocking(move || Ok(app.client.content(row)?.data)).await.map(attachment)
+}
+
+async fn sketch(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
+    blocking(move || Ok(app.client.sketch(row)?.into())).await.map(attachment)
 }
 
 /// Opening a file's link always saves it, so it can never become a page here.

@@ -25,3 +25,10 @@ pub fn prepare(job: Vec<u8>) -> Result<Vec<u8>, JsError> {
 pub fn unpack(packed: &[u8]) -> Result<Option<Vec<u8>>, JsError> {
     Ok(ciborium::from_reader::<StillPacked, _>(packed)?.unpack().ok().map(|message| message.data.into()))
 }
+
+/// Takes what `GetSketch` gives, and gives a JPEG, if it unpacks.
+#[cfg(target_family = "wasm")]
+#[wasm_bindgen]
+pub fn unpack_sketch(packed: &[u8]) -> Option<Vec<u8>> {
+    swarmpost_pack::unpack_sketch(packed)
+}

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use swarmpost_base::Extras;
+use swarmpost_wire::custody::PART_ENDS;
 use swarmpost_wire::mail::{ItemId, Lane, Op, PartRange, Refusal, Reply};
 
 use super::jobs::{Read, Want};
@@ -16,7 +17,8 @@ const PARTS_AHEAD_MAX: usize = 16;
 
 pub enum Task {
     Pages(Box<Pages>),
-    Parts(VecDeque<PartRange>),
+    /// Each range with where its first part is cut off.
+    Parts(VecDeque<(PartRange, Option<u16>)>),
 }
 
 pub enum Next {
@@ -49,7 +51,10 @@ impl Task {
     pub fn new(request: CheckedRequest<'_>, extras: &Extras) -> Result<Self, Refusal> {
         match &request.op {
             Op::Fetch(fetch) => Ok(Self::Pages(Pages::new(*fetch, extras).into())),
-            Op::Parts(ranges) => Ok(Self::Parts(ranges.iter().copied().collect())),
+            Op::Parts(ranges) => {
+                let ends = extras.get(PART_ENDS).into_iter().flatten().chain(std::iter::repeat(None));
+                Ok(Self::Parts(ranges.iter().copied().zip(ends).collect()))
+            }
             _ => Err(Refusal::Malformed),
         }
     }
@@ -66,15 +71,18 @@ impl Task {
     }
 }
 
-fn next_part(ranges: &mut VecDeque<PartRange>, source: &mut Source<'_>) -> Result<Next, Failure> {
+fn next_part(
+    ranges: &mut VecDeque<(PartRange, Option<u16>)>,
+    source: &mut Source<'_>,
+) -> Result<Next, Failure> {
     let ahead = || {
-        let parts = |range: &PartRange| {
+        let parts = |(range, _): &(PartRange, Option<u16>)| {
             let PartRange { id, first, count, .. } = *range;
             (0..count).map(move |passed| ItemId { id, part: Some(first + passed) })
         };
         ranges.iter().flat_map(parts).take(PARTS_AHEAD_MAX)
     };
-    let range = *ranges.front().expect("a request names a part, and its stream ends with the last");
+    let (range, end) = *ranges.front().expect("a request names a part, and its stream ends with the last");
     let (id, index) = (range.id, range.first);
     let wanted = ItemId { id, part: Some(index) };
     let body =
@@ -88,13 +96,14 @@ fn next_part(ranges: &mut VecDeque<PartRange>, source: &mut Source<'_>) -> Resul
                 if item.item_id() != wanted {
                     return Err(Fault::Mismatch.into());
                 }
-                Some(item.body.slice(item.body.len().min(range.skip_bytes.into())..))
+                let end = item.body.len().min(end.map_or(usize::MAX, usize::from));
+                Some(item.body.slice(end.min(range.skip_bytes.into())..end))
             }
             None if source.is_certain()? => None,
             None => return Ok(Next::AwaitFreshness),
         };
-    ranges[0] = PartRange { id, first: index + 1, count: range.count - 1, skip_bytes: 0 };
-    ranges.pop_front_if(|range| range.count == 0);
+    ranges[0] = (PartRange { id, first: index + 1, count: range.count - 1, skip_bytes: 0 }, None);
+    ranges.pop_front_if(|(range, _)| range.count == 0);
     let part = Reply::Part { id, index, body };
     Ok(if ranges.is_empty() { Next::Last(part) } else { Next::More(part) })
 }

@@ -26,6 +26,7 @@ pub enum Figure {
     UrgentText,
     UrgentPost,
     Overview,
+    Legible,
     Everything,
     TimesFloor,
     LiveWait,
@@ -71,6 +72,7 @@ struct Reader {
     woke: Duration,
     caught_up: Option<Duration>,
     shown: BTreeMap<MessageId, Duration>,
+    legible: BTreeMap<MessageId, Duration>,
     undelivered: usize,
     /// When each unacknowledged send was written.
     sends: BTreeMap<MessageId, (Duration, Figure)>,
@@ -102,6 +104,7 @@ impl Watch {
                 woke,
                 caught_up: None,
                 shown,
+                legible: BTreeMap::new(),
                 undelivered,
                 sends,
                 lone_sends: 0,
@@ -152,6 +155,9 @@ impl Watch {
         self.writer.1 = world.events(writer).len();
         for reader in self.readers.values_mut() {
             for event in &world.events(reader.worker)[reader.events_seen..] {
+                if let Event::Legible { id, .. } | Event::Delivered { id, .. } = event {
+                    reader.legible.entry(*id).or_insert(now);
+                }
                 match event {
                     Event::Shown { id, .. } | Event::Delivered { id, .. } => {
                         reader.shown.entry(*id).or_insert(now);
@@ -189,11 +195,13 @@ impl Watch {
             let waits = |ids: &BTreeSet<_>| {
                 Vec::from_iter(ids.iter().map(|id| wait(reader.woke, reader.shown.get(id).copied())))
             };
+            let legible = self.waiting.iter().map(|id| wait(reader.woke, reader.legible.get(id).copied()));
             let everything = wait(reader.woke, reader.caught_up);
             let samples = [
                 (Figure::FirstShown, waits(&self.waiting).into_iter().fold(f64::INFINITY, f64::min)),
                 (Figure::Newest50, waits(&self.newest).into_iter().fold(0.0, f64::max)),
                 (Figure::Overview, waits(&self.waiting).into_iter().fold(0.0, f64::max)),
+                (Figure::Legible, legible.fold(0.0, f64::max)),
                 (Figure::Everything, everything),
                 (Figure::TimesFloor, everything / self.floor),
             ];

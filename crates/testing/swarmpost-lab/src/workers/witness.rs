@@ -166,12 +166,11 @@ impl Witness {
     pub fn observe(self: &Arc<Self>, event: &Event) {
         let (now, client, mut seen) = (self.clock.now(), self.name.clone(), lock(&self.seen));
         let record = match *event {
-            Event::Shown { mailbox, id, .. } => Record::Show(record::Show {
-                client,
-                mailbox: hex(&mailbox),
-                id: HEXLOWER.encode(&id.0),
-                end: now,
-            }),
+            Event::Shown { mailbox, id, .. } | Event::Legible { mailbox, id, .. } => {
+                let line =
+                    record::Show { client, mailbox: hex(&mailbox), id: HEXLOWER.encode(&id.0), end: now };
+                if matches!(event, Event::Shown { .. }) { Record::Show(line) } else { Record::Legible(line) }
+            }
             Event::Delivered { mailbox, id, digest, .. } => {
                 for echo in seen.echoes.before(mailbox, id) {
                     self.feed.record(&self.delivery(echo, now));

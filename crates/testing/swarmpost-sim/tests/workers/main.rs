@@ -5,6 +5,7 @@ mod healing;
 mod liars;
 mod newest;
 mod outbox;
+mod photos;
 mod reaching;
 mod rough_links;
 mod site_fire;

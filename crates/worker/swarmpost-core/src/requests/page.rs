@@ -92,6 +92,11 @@ queries!(
         Ok(tx.entry(row)?.preview.ok_or(Error::NoMessage)?.into())
     }
 
+    /// A picture's sketch, which the caller unpacks. It fails with [`Error::Incomplete`] if none has come.
+    fn GetSketch(tx: &Tx, row: swarmpost_mail::Row) -> Result<Vec<u8>> {
+        Ok(tx.sketch(row)?.ok_or(Error::Incomplete)?.into())
+    }
+
     /// Whether what the worker wrote before a call must be prepared and queued first.
     fn FollowsUnqueued(tx: &Tx, call: Call) -> Result<bool> {
         match call.name.as_str() {

@@ -26,6 +26,8 @@ pub struct Shown {
     pub textless: bool,
     /// Whether the line has only the start of its text.
     pub cut: bool,
+    /// Whether its file is on its way, and [`super::GetSketch`] has a picture of it.
+    pub legible: bool,
 }
 
 /// A conversation's unread messages, oldest first.
@@ -95,11 +97,12 @@ queries!(
         let shown = entries.into_iter().enumerate().map(|(place, entry)| {
             let textless =
                 entry.text_bytes > 0 && matches!(entry.state, State::Held { .. } | State::Downloading);
+            let legible = entry.state == State::Downloading && tx.sketch(entry.row)?.is_some();
             let (unread, ahead, mut line) =
                 (entry.unread, tx.is_ahead_of_backlog(entry.row)?, tx.line(entry)?);
             let cut = line.text.len() > text_bytes;
             line.text = line.text[..line.text.floor_char_boundary(text_bytes)].to_owned();
-            Ok(Shown { line, unread, ahead, onward: place >= earlier, textless, cut })
+            Ok(Shown { line, unread, ahead, onward: place >= earlier, textless, cut, legible })
         });
         shown.collect()
     }

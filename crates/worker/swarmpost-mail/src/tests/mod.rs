@@ -9,6 +9,7 @@ mod labels;
 mod lost;
 mod packing;
 mod sent;
+mod sketches;
 mod social;
 mod urgent;
 

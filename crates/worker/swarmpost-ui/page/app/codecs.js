@@ -66,3 +66,11 @@ export function prepare(job) {
 export function unpack(packed) {
   return inTurn((thread) => thread.call("unpack", packed()));
 }
+
+/**
+ * @param {Uint8Array} packed
+ * @returns {Promise<Uint8Array<ArrayBuffer> | undefined>}
+ */
+export function unpackSketch(packed) {
+  return inTurn((thread) => thread.call("unpack_sketch", packed));
+}

@@ -23,6 +23,7 @@ export const shell = {
   call,
   wipe,
   fileOf: (row) => owner.call("fileOf", row),
+  sketchOf: (row) => owner.call("sketchOf", row),
   unqueuedFile: async (id) => (await call("GetUnqueued", { id })).data.buffer,
   erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),
 

@@ -1,7 +1,7 @@
 // The core's thread. It may be ended at any moment, and each of its methods is safe to repeat.
 
 import { answer, isPanic } from "./calls.js";
-import { NoCodecs, prepare, unpack } from "./codecs.js";
+import { NoCodecs, prepare, unpack, unpackSketch } from "./codecs.js";
 import { freeBytes } from "./room.js";
 import load, { Device, Files } from "./wasm/core.js";
 
@@ -183,6 +183,12 @@ answer(
       if (data) return data.buffer;
       wake();
       device.note_unpacking_failed(row);
+    },
+
+    async sketchOf(row) {
+      const sketch = await unpackSketch(Uint8Array.from(ask("GetSketch", { row })));
+      if (!sketch) throw new Error("This picture's sketch is damaged.");
+      return sketch.buffer;
     },
   },
   findFiles(),
