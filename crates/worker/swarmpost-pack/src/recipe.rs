@@ -25,6 +25,8 @@ pub(crate) enum Recipe {
     Smooth(u8),
     /// Spends on edges, as print needs.
     Sharp(u8),
+    /// One step for all detail. A tiny picture has no fine texture to spare, and its tables then compress to nothing.
+    Flat(u8),
 }
 
 impl Recipe {
@@ -34,6 +36,11 @@ impl Recipe {
             Self::Smooth(quality) => {
                 let colour = SMOOTH_BRIGHTNESS.map(|step| (step * 3 + 1) / 4);
                 encoder.quality(quality).custom_luma_qtable(SMOOTH_BRIGHTNESS).custom_chroma_qtable(colour)
+            }
+            Self::Flat(quality) => {
+                let table =
+                    |mean, detail| std::array::from_fn(|place| if place == 0 { mean } else { detail });
+                encoder.quality(quality).custom_luma_qtable(table(24, 48)).custom_chroma_qtable(table(18, 32))
             }
             Self::Sharp(quality) => encoder.quality(quality).quant_tables(QuantTableIdx::Robidoux),
         };

@@ -3,7 +3,8 @@
 use swarmpost_base::codec;
 use swarmpost_pack::testing::{from_phone, gunzipped, lepton_from, lepton_pieces, picture};
 use swarmpost_pack::{
-    Codec, Dictionary, holds_location, is_container, is_preview, preview, without_metadata,
+    Codec, Dictionary, holds_location, is_container, is_preview, preview, unpack_sketch, with_sketch,
+    without_metadata,
 };
 
 use super::Target;
@@ -35,7 +36,10 @@ impl Target for PackedBytes {
         let bytes = usize::from(bytes);
         let unpacked = match Codec::numbered(number) {
             Some(codec @ (Codec::Zstd | Codec::Ppmd)) => codec.unpack(&pieces[0], bytes),
-            Some(Codec::Lepton) => Codec::Lepton.unpack(&lepton_from(&pieces), bytes),
+            Some(Codec::Lepton) => {
+                unpack_sketch(&lepton_from(&pieces));
+                Codec::Lepton.unpack(&lepton_from(&pieces), bytes)
+            }
             None => {
                 Dictionary::numbered(number - 3).and_then(|dictionary| dictionary.unpack(&pieces[0], bytes))
             }
@@ -65,7 +69,7 @@ impl Target for Pictures {
         is_preview(input);
         holds_location(input);
         let bare = without_metadata(input).inspect(|bare| assert!(bare.len() <= input.len() + 36));
-        Codec::Lepton.pack(input);
+        Codec::Lepton.pack(input).and_then(|packed| with_sketch(input, &packed, |bytes| bytes));
         preview(input).inspect(|preview| assert!(!holds_location(preview))).is_some() || bare.is_ok()
     }
 }

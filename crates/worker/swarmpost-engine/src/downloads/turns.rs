@@ -30,7 +30,7 @@ impl Turn {
     pub fn priority(self) -> Priority {
         match self {
             Self::Requested => Priority::Group,
-            Self::Small => Priority::Backlog,
+            Self::Small => Priority::SmallFile,
             Self::Middling | Self::Last => Priority::Part,
         }
     }
