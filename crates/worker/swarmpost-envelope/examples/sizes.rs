@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, env, error::Error, fs, time::Instant};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use swarmpost_base::{MessageId, Random, WallTime};
-use swarmpost_envelope::{Destination, Identity, Message, Packed, Stamp, seal_head};
+use swarmpost_envelope::{Content, Destination, Identity, Message, Packed, Sketch, Stamp, seal_head};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -33,7 +33,7 @@ fn main() -> Result<()> {
         }
         println!();
     }
-    println!("files: bytes; stored head and parts; milliseconds. Then the same as a photo");
+    println!("files: bytes; stored head, parts and sketch; milliseconds. Then the same as a photo");
     for (name, file) in [files(&corpus.join("reports"))?, files(&corpus.join("photos"))?].concat() {
         let start = Instant::now();
         let stored = stored_bytes(&Message::file(&name, file.clone()))?;
@@ -47,13 +47,19 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// Of its head, and of its parts.
-fn stored_bytes(message: &Message) -> Result<[usize; 2]> {
+/// Of its head, its parts, and any sketch among those.
+fn stored_bytes(message: &Message) -> Result<[usize; 3]> {
     let (sender, id) = (Identity::from_seed([1; 32]), MessageId([2; 16]));
     let stamp = Stamp { sequence: 20, written_at: WallTime(1_800_000_000_000), ..Stamp::default() };
     let (content, parts) = Packed::new(message)?.seal_parts(&sender, &sender.address().0, id);
     let head = seal_head(&sender, &Destination::Person(sender.address()), id, stamp, &content)?;
-    Ok([head.body.len(), parts.iter().map(|part| part.len()).sum()])
+    let sketch = match content {
+        Content::Chat { manifest: Some(manifest), preview: Some(preview), .. } => {
+            Sketch::announced(manifest, &preview).and_then(|sketch| sketch.open(&parts[0]))
+        }
+        _ => None,
+    };
+    Ok([head.body.len(), parts.iter().map(|part| part.len()).sum(), sketch.map_or(0, |sketch| sketch.len())])
 }
 
 fn entropy(sizes: &[usize]) -> f64 {

@@ -98,7 +98,8 @@ function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason })
   const [{ row }, best] = [entry, bestOf(entry)];
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const [open, fetchNow] = [attempt(() => view(entry)), attempt(() => call("RequestFile", { row }))];
-  const box = make("div", { className: "file" }, !!best && picture(best, open));
+  const earlier = document.querySelector(`#m${row} .picture img`);
+  const box = make("div", { className: "file" }, !!best && picture(best, open, earlier));
   if (state === "here") {
     const onclick = attempt(async () => save(await fileOf(row), name));
     box.append(make("button", { className: "save", onclick }, ...title));

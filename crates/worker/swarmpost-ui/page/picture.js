@@ -56,12 +56,16 @@ export async function imageOf({ kind, alt, load }) {
  * Stands in for a picture until it is shown, as a button. It stays empty if that proves to be none.
  * @param {Source} source
  * @param {(event: Event) => void} onclick
+ * @param {Element | null} earlier What its message showed before it was drawn anew. That stays until there is better.
  */
-export function picture(source, onclick) {
-  const place = make("span", { className: "unshown" });
+export function picture(source, onclick, earlier) {
+  /** @param {Element} image */
+  const button = (image) => make("button", { className: "picture", onclick }, image);
+  const place = earlier ? button(earlier) : make("span", { className: "unshown" });
+  if (earlier?.className === source.kind) return place;
   const show = async () => {
     const image = await imageOf(source);
-    if (image) place.replaceWith(make("button", { className: "picture", onclick }, image));
+    if (image) place.replaceWith(button(image));
   };
   waiting.set(place, () => {
     forget(place);
