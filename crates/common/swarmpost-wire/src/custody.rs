@@ -16,8 +16,6 @@ pub const READS_IN: Extra<EpochName> = Extra::new(2);
 pub const SHOWN_IN: Extra<Vec<EpochName>> = Extra::new(3);
 /// In a probe: zeros that give it the size of a send. No node reads them.
 pub const FILLER: Extra<Bytes> = Extra::new(15);
-/// TEMP
-pub const PART_ENDS: Extra<Vec<Option<u16>>> = Extra::new(24);
 
 /// In a reply: for all that it calls saved.
 pub const STUB: Extra<Stub> = Extra::new(0);

@@ -15,6 +15,8 @@ use crate::record::{Known, Put, RecordId, RecordPage};
 pub const MARKED: Extra<Marked> = Extra::new(16);
 /// In a fetch for [`Span::Before`]: leaves out the items up to this number too. Pages then come as [`Reply::Unmarked`].
 pub const SKIP_THROUGH: Extra<u64> = Extra::new(17);
+/// With [`Op::Parts`]: for each range, where its first part is cut off, if it is.
+pub const PART_ENDS: Extra<Vec<Option<u16>>> = Extra::new(24);
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

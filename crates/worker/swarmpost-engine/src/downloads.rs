@@ -10,9 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{Extras, MailboxId, MessageId, Moment};
 use swarmpost_mail::{MissingParts, Result, Row, Tx, WantedFile};
-use swarmpost_wire::custody::PART_ENDS;
 use swarmpost_wire::link::Priority;
-use swarmpost_wire::mail::{Op, PartRange, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Op, PART_ENDS, PartRange, Refusal, Reply, Request};
 
 use self::turns::{Next, Starts, Turn};
 use crate::exchange::{Exchange, Heard};

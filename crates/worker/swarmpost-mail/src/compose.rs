@@ -129,6 +129,7 @@ impl Tx<'_> {
                 packed = Packed::with_compression(packed.message(), compress)?;
             }
         }
+        let packed = sent::sketched_as_before(Some(meaning), packed);
         if !sent::has_same_parts(meaning, &packed) {
             return Err(InputError::IdRetired.into());
         }
@@ -187,6 +188,8 @@ impl Tx<'_> {
                     message,
                     matches!(body, Body::FileDeleted { packed: true, .. }),
                 )?;
+                let packed =
+                    sent::sketched_as_before(self.meaning(conversation, record.id)?.as_ref(), packed);
                 let (content, parts) = packed.seal_parts(self.identity(), conversation, record.id);
                 self.db.messages().put(row, &Record { body: stored::body(content), ..record })?;
                 Some(parts)

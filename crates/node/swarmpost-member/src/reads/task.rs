@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 
 use swarmpost_base::Extras;
-use swarmpost_wire::custody::PART_ENDS;
-use swarmpost_wire::mail::{ItemId, Lane, Op, PartRange, Refusal, Reply};
+use swarmpost_wire::mail::{ItemId, Lane, Op, PART_ENDS, PartRange, Refusal, Reply};
 
 use super::jobs::{Read, Want};
 use super::pages::Pages;
