@@ -24,6 +24,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Sends: what an answer may promise](sends.md)
 - [Compression: each message alone](compression.md)
 - [Photos: fewer pixels, a better encoder, and a preview](photos.md)
+- [Sketches: every photo legible before any is finished](sketches.md)
 - [How a browser reaches its guard](browser-carriers.md)
 
 ## The device

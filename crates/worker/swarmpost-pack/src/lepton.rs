@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::io::{Cursor, Read};
-use std::sync::{Mutex, OnceLock};
 use std::ops::Range;
+use std::sync::{Mutex, OnceLock};
 
 use flate2::bufread::ZlibDecoder;
 use lepton_jpeg::{EnabledFeatures, SingleThreadPool, decode_lepton, encode_lepton};

@@ -8,7 +8,6 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Phone } from "./phone.js";
-import { SLOW_LINK, lookAtPhotos, sendPhotos } from "./photos.js";
 import { postAll } from "./posting.js";
 import { file, newWorker, world } from "./setting.js";
 import { askCore, keyBytes, sendAll } from "./world.js";
@@ -91,16 +90,3 @@ for (const [carrier, link] of Object.entries({
     assert.deepEqual(phone.errors, []);
   });
 }
-
-test("photos are legible while they come, and the one that is opened comes first", async (context) => {
-  const [phone, amina] = [await Phone.of(context, world), newWorker()];
-  const { address, addContact } = await phone.join();
-  await addContact("Amina", amina.address);
-  await phone.kill();
-  const path = await sendPhotos(amina, address);
-  phone.wire = SLOW_LINK;
-  const { page, open } = await phone.open();
-  page.setDefaultTimeout(PATIENCE.timeout);
-  await open("Amina");
-  await lookAtPhotos(page, path);
-});

@@ -4,7 +4,7 @@ import { fileOf, previewOf, sketchOf } from "./api.js";
 import { find, make } from "./dom.js";
 
 /** @import { Entry } from "./api.js" */
-/** @typedef {{kind: "photo" | "sketch" | "preview", alt: string, load: () => Promise<Blob>}} Source */
+/** @typedef {{kind: "photo" | "sketch" | "preview", alt: string, load: () => Promise<Blob>, otherwise?: Source}} Source */
 
 const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
 
@@ -36,16 +36,19 @@ export function bestOf({ row, file, legible }) {
     return PHOTO.test(file.name) ? { kind: "photo", alt: file.name, load: () => fileOf(row) } : undefined;
   }
   if (!file?.preview) return undefined;
-  const preview = () => previewOf(row);
-  if (legible) return { kind: "sketch", alt: `${file.name}, still arriving`, load: () => sketchOf(row).catch(preview) };
-  return { kind: "preview", alt: `Preview of ${file.name}`, load: preview };
+  /** @type {Source} */
+  const otherwise = { kind: "preview", alt: `Preview of ${file.name}`, load: () => previewOf(row) };
+  if (legible) return { kind: "sketch", alt: `${file.name}, still arriving`, load: () => sketchOf(row), otherwise };
+  return otherwise;
 }
 
 /**
  * Gives nothing if it proves to be no picture.
  * @param {Source} source
+ * @returns {Promise<HTMLImageElement | undefined>}
  */
-export async function imageOf({ kind, alt, load }) {
+export async function imageOf({ kind, alt, load, otherwise }) {
+  if (otherwise) return imageOf({ kind, alt, load }).catch(() => imageOf(otherwise));
   const image = make("img", { className: kind, alt, src: URL.createObjectURL(await load()) });
   await new Promise((resolve) => (image.onload = image.onerror = resolve));
   URL.revokeObjectURL(image.src);
