@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Phone } from "./phone.js";
+import { SLOW_LINK, lookAtPhotos, sendPhotos } from "./photos.js";
 import { postAll } from "./posting.js";
 import { file, newWorker, world } from "./setting.js";
 import { askCore, keyBytes, sendAll } from "./world.js";
@@ -90,3 +91,19 @@ for (const [carrier, link] of Object.entries({
     assert.deepEqual(phone.errors, []);
   });
 }
+
+test("photos are legible while they come, and the one that is opened comes first", async (context) => {
+  const [phone, amina] = [await Phone.of(context, world), newWorker()];
+  const { address, addContact, page: first } = await phone.join();
+  await addContact("Amina", amina.address);
+  // The link will not reach the app's host, so the codecs must be kept first.
+  const hasCodecs = () => caches.match("app/wasm/codecs_bg.wasm", { ignoreSearch: true }).then(Boolean);
+  while (!(await first.evaluate(hasCodecs))) await setTimeout(500);
+  await phone.kill();
+  const path = await sendPhotos(amina, address);
+  phone.wire = SLOW_LINK;
+  const { page, open } = await phone.open();
+  page.setDefaultTimeout(PATIENCE.timeout);
+  await open("Amina");
+  await lookAtPhotos(page, path);
+});
