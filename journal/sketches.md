@@ -67,6 +67,9 @@ A guard serves the oldest stream of a priority first, so a slice of the backlog 
 Everything pays 11 to 16%, not 5: the median worker on `geo` gets 8.23 MB in place of 7.35. Senders upload, and swarms store, 16% more for each photo.
 These seeds' mailboxes are smaller than those that gave the targets, where `geo` took 143 s. Those would now take about 159, against 150.
 
+One run on real processes agrees. It had 24 nodes, 8 workers a class, hop failures alone and a very busy machine, and broke no promise. The median and the worst worker were legible after 57 and 59 s on `geo`,
+and 47 and 50 on `edge`. Everything took 137 and 148 s, and 111 and 142.
+
 ## Fewer bytes in the overview
 One per cent is 12 kB: 6 bytes of a text, 43 of a small report, or 105 of a preview.
 
