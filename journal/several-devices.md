@@ -38,20 +38,32 @@ An empty write at every beat would hide everything, but a follower would leave 1
 
 ## Costs
 
-From `a_second_device_costs_…` in the simulator: an enrolled worker on `geo`, with no mail waiting, one seed.
+From `a_second_device_costs_…` in the simulator: an enrolled worker on `geo`, with no mail waiting. Each is the median of 15 wake-ups, or one hour, and typical of 12 seeds.
 
 | Devices | A fetch | A sync | Its bytes | An idle hour of following |
 |---|---|---|---|---|
-| One | 1.56 s | 1.56 s | 17.6 kB | 44 kB |
-| Two | 1.69 s | 2.39 s | 32.5 kB | 104 kB |
+| One | 1.56 s | 1.56 s | 17.7 kB | 44 kB |
+| Two | 1.69 s | 2.40 s | 32.5 kB | 104 kB |
 
 The second row includes reading the list, and opening the send link. With one device no request names the copies, and with two a send makes none: the tests count both.
+
+Backups, by the release program, as the median of three runs on a machine with a load of 20 to 35:
+
+| Store | File | `backup` | `restore` |
+|---|---|---|---|
+| Empty | 1.2 kB | 0.05 s | 0.14 s |
+| 11,600 texts | 4.1 MB | 0.16 s | 0.58 s |
+| 100,000 texts | 34 MB | 0.88 s | 7.6 s |
+| Ten files of 20 MB | 201 MB | 3.1 s | 4.0 s |
+
+Neither was tuned. The web app's first load went from 1.49 to 1.58 MB, together with other changes of the same day.
 
 ## Wrong guesses
 
 - A newcomer was told all that was sent since the time at which it said it was added. A test with a wrong clock showed that the phrase alone could so fetch 35 days of sent mail. It is now 14, as for received mail.
 - A backup first had senders' sign-outs without the swarm's dates for them, which are what a letter is judged by.
 - The first step of a restore read the header again as frames. The tests of the logic had their own loop; the one on a real network found it.
+- The cost was first held to one wake-up, which a single lost packet made a round trip longer, with one device as with two.
 - More writes to the list changed its timing, and two old faults in names showed. A device that ended a dispute kept the loser's numbered name. One that saw the worker's own rename before the list took the number that the renaming device needed.
 
 ## Left
