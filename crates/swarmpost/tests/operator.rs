@@ -198,7 +198,7 @@ fn is_let_in(invite: &str) -> bool {
             match events.recv().await.unwrap().1 {
                 GuardEvent::Notice(Notice::Welcome { .. }) => return true,
                 GuardEvent::Notice(Notice::BadPass) => return false,
-                GuardEvent::Up { .. } | GuardEvent::Notice(Notice::Started { .. }) => {}
+                GuardEvent::Up { .. } | GuardEvent::Notice(Notice::Started { .. } | Notice::AllClear(_)) => {}
                 other => panic!("{other:?}"),
             }
         }

@@ -6,6 +6,7 @@
 mod caps;
 mod dialer;
 mod gauge;
+mod guard_tls;
 mod hopping;
 mod knock;
 mod meter;
@@ -22,6 +23,7 @@ mod ways;
 mod web_tls;
 
 pub use dialer::{Dialer, GuardLink, LinkStatus};
+pub use guard_tls::GuardTls;
 pub use proxy::ProxySetting;
 pub use quinn;
 pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};

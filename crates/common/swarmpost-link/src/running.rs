@@ -45,7 +45,7 @@ impl Running {
         let was_capped = lock(&meter.device).caps.udp_bytes(Instant::now()).is_some();
         let leaving = lock(&udp).leaving.subscribe();
         let obstacle = match Box::pin(self.dial.clone().run(target)).await {
-            Ok(Connected { wire, key, by_quic }) => {
+            Ok(Connected { wire, key, by_quic, is_all_clear }) => {
                 let is_tcp = by_quic.is_none();
                 if is_stranger {
                     hello.pass = hello.pass.for_relay(key);
@@ -57,8 +57,9 @@ impl Running {
                 }
                 lock(&meter.link).note_up(is_tcp);
                 trial.since = (!is_tcp).then(Instant::now);
+                let up = GuardEvent::Up { rtt: wire.mux.rtt(), is_all_clear };
                 let obstacle = obstacle(
-                    self.carry(Session::new(wire, hello, map_start), by_quic, leaving, &mut trial).await,
+                    self.carry(Session::new(wire, hello, map_start), up, by_quic, leaving, &mut trial).await,
                 );
                 if obstacle == Obstacle::Stalled {
                     lock(&udp).shun();
@@ -74,11 +75,12 @@ impl Running {
     async fn carry(
         &mut self,
         mut session: Session<Wire>,
+        up: GuardEvent,
         by_quic: Option<Contact>,
         mut leaving: watch::Receiver<()>,
         trial: &mut Trial,
     ) -> io::Error {
-        let mut news = vec![GuardEvent::Up { rtt: session.wire.mux.rtt() }];
+        let mut news = vec![up];
         let mut outcome = Ok(());
         let (meter, (strained, mut strains)) = (trial.meter.clone(), mpsc::channel(1));
         let (mut knocking, mut racing): (Errand<bool>, Errand<(Strain, Outcome)>) = (None, None);

@@ -32,6 +32,10 @@ pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 pub(crate) const HTTP_3: &[u8] = b"h3";
 /// What a browser offers over TCP.
 const HTTPS: [&[u8]; 2] = [b"h2", b"http/1.1"];
+/// What a worker offers over QUIC.
+pub(crate) const QUIC_NAMES: [&[u8]; 2] = [HTTP_3, b"h3-29"];
+/// A guard chooses a worker's second name to give the all-clear. Earlier releases always choose the first.
+pub(crate) const ALL_CLEAR_NAMES: [&[u8]; 2] = [QUIC_NAMES[1], HTTPS[1]];
 
 pub(crate) const ANOTHER_KEY: &str = "another key answers at this address";
 
@@ -144,6 +148,11 @@ pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
 ) -> io::Result<tokio_rustls::client::TlsStream<S>> {
     TlsConnector::from(config).connect(UNUSED_NAME.into(), stream).await
+}
+
+/// Whether the name that a guard chose gives the all-clear.
+pub(crate) fn is_all_clear(name: Option<&[u8]>) -> bool {
+    name.is_some_and(|name| ALL_CLEAR_NAMES.contains(&name))
 }
 
 /// The key that the other end proved in a finished handshake.

@@ -45,6 +45,7 @@ pub struct Connected {
     pub key: PublicKey,
     /// Where it answered, unless that was by TCP.
     pub by_quic: Option<Contact>,
+    pub is_all_clear: bool,
 }
 
 enum Way {
@@ -125,12 +126,12 @@ impl Dial {
                 let socket: Arc<dyn AsyncUdpSocket> = Arc::new(socket.map_err(|_| Obstacle::NoRoute)?);
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
                 let random = lock(&self.random).fork();
-                let (wire, rates) =
+                let (wire, rates, is_all_clear) =
                     quic::connect(socket, guard, self.duty, self.twice, &self.meter.device, random)
                         .await
                         .map_err(obstacle)?;
                 lock(&self.meter.device).note_handshake(rates, wire.mux.rtt());
-                Ok(Connected { wire, key: guard.key, by_quic: Some(guard) })
+                Ok(Connected { wire, key: guard.key, by_quic: Some(guard), is_all_clear })
             }
             Way::Tcp(guard) => {
                 self.chain(Some(guard.key), move |sockets| sockets.connect(guard.address)).await
@@ -151,6 +152,7 @@ impl Dial {
         let start = Instant::now();
         let stream = self.secure(stream, key).await.map_err(obstacle)?;
         let (key, rtt) = (tls::proven_key(stream.get_ref().1).map_err(obstacle)?, start.elapsed());
+        let is_all_clear = tls::is_all_clear(stream.get_ref().1.alpn_protocol());
         let (token, duty, device) = (lock(&self.random).random(), self.duty, self.meter.device.clone());
         let redial = move || -> Pin<Box<dyn Future<Output = _> + Send>> {
             let (dial, connecting) = (self.clone(), connect(&*self.sockets));
@@ -160,7 +162,12 @@ impl Dial {
         };
         let chain =
             Chain::at_worker(Box::new(stream), rtt, Spares::new(token, duty, device, Box::new(redial)));
-        Ok(Connected { wire: Wire::new(TcpMux::new(chain, End::Worker, rtt)), key, by_quic: None })
+        Ok(Connected {
+            wire: Wire::new(TcpMux::new(chain, End::Worker, rtt)),
+            key,
+            by_quic: None,
+            is_all_clear,
+        })
     }
 
     /// Makes TLS's handshake.

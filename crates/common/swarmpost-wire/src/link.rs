@@ -206,6 +206,9 @@ pub enum Notice {
         /// How long ago.
         ago_ms: u16,
     },
+    /// Whether most of the guard's middles reach a quorum of every swarm, so that a send needs no probe. A new link is told
+    /// before its [`Notice::Welcome`], unless that has never been so.
+    AllClear(bool),
 }
 
 impl Notice {
@@ -214,6 +217,9 @@ impl Notice {
     const UNHAMPERED: u64 = u64::MAX - 1;
     /// So is [`Notice::Started`], with its time added to this.
     const STARTED: u64 = u64::MAX - (1 << 17);
+    /// And [`Notice::AllClear`].
+    const ALL_CLEAR: u64 = Self::STARTED - 1;
+    const NOT_ALL_CLEAR: u64 = Self::STARTED - 2;
 
     /// The form in which a guard sends it.
     pub fn into_sent(self) -> Self {
@@ -221,6 +227,8 @@ impl Notice {
             Self::Hampered(true) => Self::Welcome { map_version: Self::HAMPERED },
             Self::Hampered(false) => Self::Welcome { map_version: Self::UNHAMPERED },
             Self::Started { ago_ms } => Self::Welcome { map_version: Self::STARTED + u64::from(ago_ms) },
+            Self::AllClear(true) => Self::Welcome { map_version: Self::ALL_CLEAR },
+            Self::AllClear(false) => Self::Welcome { map_version: Self::NOT_ALL_CLEAR },
             other => other,
         }
     }
@@ -230,6 +238,8 @@ impl Notice {
         match self {
             Self::Welcome { map_version: Self::HAMPERED } => Self::Hampered(true),
             Self::Welcome { map_version: Self::UNHAMPERED } => Self::Hampered(false),
+            Self::Welcome { map_version: Self::ALL_CLEAR } => Self::AllClear(true),
+            Self::Welcome { map_version: Self::NOT_ALL_CLEAR } => Self::AllClear(false),
             Self::Welcome { map_version: version @ Self::STARTED.. } => {
                 Self::Started { ago_ms: (version - Self::STARTED).try_into().unwrap_or(u16::MAX) }
             }

@@ -100,6 +100,8 @@ pub enum Reach {
     /// A majority of the members, in half of the swarms or more.
     #[default]
     Most,
+    /// In every swarm, a majority that have not said that they lack a quorum. From feature level 4.
+    All,
 }
 
 /// One onion's passage over one link, numbered by the node nearer the worker.

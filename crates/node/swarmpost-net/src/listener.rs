@@ -104,7 +104,8 @@ impl Door {
                 self.offers.iter().find(|(purpose, _)| purpose.names().iter().any(|name| name == asked))
             })
             .ok_or_else(|| violation("this node offers no such protocol"))?;
-        let stream = start.into_stream(config.clone()).await?;
+        let workers = self.services.workers.as_ref().filter(|_| *purpose == Purpose::Worker);
+        let stream = start.into_stream(workers.map_or(config.clone(), |it| it.tls().config())).await?;
         let (Tcp { stream: socket, .. }, session) = stream.get_ref();
         match (purpose, &self.services) {
             (Purpose::Worker, Services { workers: Some(workers), .. }) => {

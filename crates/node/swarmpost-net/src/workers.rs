@@ -12,6 +12,7 @@ use std::time::Duration;
 use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
+use swarmpost_link::GuardTls;
 use swarmpost_link::frame::{self, Deframer};
 use swarmpost_link::transport::{
     CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire,
@@ -60,6 +61,7 @@ pub struct WorkerLinks {
     /// Each link over TCP takes a file handle.
     tcp_handles: Arc<Semaphore>,
     chains: Chains,
+    tls: GuardTls,
     lingering_strangers: Arc<Semaphore>,
     partials: Arc<Partials>,
     stalls: Arc<Stalls>,
@@ -119,6 +121,7 @@ impl WorkerLinks {
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
             chains: port.chains(),
+            tls: port.tls(),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
@@ -133,6 +136,11 @@ impl WorkerLinks {
     /// A link that has lived through a stall this long passes no more onions on, and is closed at the next.
     pub fn set_stall_limit(&self, limit: Duration) {
         self.stalls.set_limit(limit);
+    }
+
+    /// The settings of workers' handshakes.
+    pub fn tls(&self) -> &GuardTls {
+        &self.tls
     }
 
     /// Acts on a link, if it is still open.

@@ -212,6 +212,7 @@ impl Driver {
                 self.peers.set_peers(peers)
             }
             Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
+            Action::AllClear(is_given) => self.workers.as_ref()?.tls().set_all_clear(is_given),
             Action::Answer(call, answer) => self.calls.answer(call, answer),
             Action::Job(id, job) => {
                 let done = self.urgent_sender.clone();

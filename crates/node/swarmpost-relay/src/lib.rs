@@ -3,6 +3,7 @@
 //! A guard sees a worker's link but cannot open its onions. A middle opens one layer and sees the member, but not the
 //! worker. Neither holds mail, and this crate is never told a worker's address.
 
+mod all_clear;
 mod circuits;
 mod delays;
 mod flow;
@@ -32,6 +33,7 @@ use swarmpost_wire::link::{LinkId, Onion};
 use swarmpost_wire::peer::{Isolated, PeerFrame, Reach};
 use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
+use crate::all_clear::AllClear;
 use crate::{
     guard::Guard, links::Links, middle::Middle, peers::Peers, roll_call::RollCall, watches::Watches,
 };
@@ -53,6 +55,7 @@ pub struct Relay {
     swarms_out: BTreeSet<SwarmId>,
     middles_heard: Vec<NodeId>,
     watches: Watches,
+    all_clear: AllClear,
     exit_by: Option<Moment>,
 }
 
@@ -75,6 +78,7 @@ impl Relay {
             swarms_out: BTreeSet::new(),
             middles_heard: Vec::new(),
             watches: Watches::default(),
+            all_clear: AllClear::default(),
             exit_by: None,
         }
     }
@@ -142,6 +146,7 @@ impl Relay {
     fn review_reach(&mut self, cx: &mut Context<'_>) {
         if cx.network.roster.duty(cx.me) != Some(Duty::Middle) {
             self.guard.reach = reach::of_guard(cx, &self.peers);
+            self.all_clear.is_warranted = reach::is_all_clear(cx, &self.peers);
             let heard =
                 reach::next_hops(cx).into_iter().filter(|&middle| self.peers.usable(middle)).collect();
             if std::mem::replace(&mut self.middles_heard, heard) != self.middles_heard {
@@ -160,6 +165,19 @@ impl Relay {
         if has_changed || !were_out.is_subset(&self.swarms_out) && reach::is_spoken(cx) {
             cx.network.map.relays.keys().for_each(|&node| reach::tell(cx, node, reach));
         }
+    }
+
+    /// A middle keeps its reach fresh, and a guard passes it on. Returns when to call again.
+    fn review_all_clear(&mut self, cx: &mut Context<'_>) -> Moment {
+        if cx.network.roster.duty(cx.me) == Some(Duty::Middle) && reach::can_say_all(cx) {
+            return self.roll_call.call_quiet_swarms(cx, &mut self.peers);
+        }
+        if let Some(is_given) = self.all_clear.review(cx.now.moment) {
+            tracing::info!(is_given, "telling workers whether every swarm is in reach");
+            cx.out.push(Action::AllClear(is_given));
+            self.links.set_all_clear(cx, is_given);
+        }
+        self.all_clear.next_review()
     }
 
     fn drop_link(&mut self, cx: &mut Context<'_>, link: LinkId) {
@@ -212,6 +230,7 @@ impl Role for Relay {
         if std::mem::take(&mut self.peers.has_changed) {
             self.review_reach(cx);
         }
+        let next_review = self.review_all_clear(cx);
         while let Some(link) = self.guard.link_to_shed() {
             self.links.send_away(cx, link);
             self.drop_link(cx, link);
@@ -220,7 +239,7 @@ impl Role for Relay {
             self.exit_by = None;
             cx.out.push(Action::Exit(Exit::Stopped));
         }
-        let wake = self.guard.run_timers(cx, &mut self.peers).min(self.links.send_maps(cx));
+        let wake = self.guard.run_timers(cx, &mut self.peers).min(self.links.send_maps(cx)).min(next_review);
         wake.min(self.watches.tell(cx)).min(self.peers.next_check()).min(self.exit_by.unwrap_or(NEVER))
     }
 
@@ -236,7 +255,8 @@ impl Role for Relay {
         let crowded = self.links.crowded_total + self.guard.crowded_total + self.middle.crowded_total;
         let metrics =
             self.links.metrics().into_iter().chain(self.guard.metrics()).chain(self.middle.metrics());
-        let metrics = metrics.chain([(TURNED_AWAY, crowded)]);
+        let metrics =
+            metrics.chain([(TURNED_AWAY, crowded), ("guard_all_clear", self.all_clear.is_given().into())]);
         RoleReport {
             ready: self.exit_by.is_none(),
             metrics: metrics.map(|(name, value)| (name.to_owned(), value)).collect(),

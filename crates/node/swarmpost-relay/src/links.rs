@@ -52,6 +52,8 @@ pub struct Links {
     pub started_at: Option<Moment>,
     stopping: bool,
     is_hampered: bool,
+    /// `None` until it has first been given.
+    all_clear: Option<bool>,
     turned_away_total: u64,
     /// Those of them that found every place taken.
     pub crowded_total: u64,
@@ -68,9 +70,21 @@ struct Link {
     allowance: Allowance,
     /// What it was last told.
     is_hampered: bool,
+    all_clear: Option<bool>,
 }
 
 impl Link {
+    /// A silent send link's NAT may have forgotten it.
+    fn is_listening(&self, now: Moment) -> bool {
+        self.used_at.is_none_or(|at| now < at + KEEP_ALIVE_GAP)
+    }
+
+    fn tell_all_clear(&mut self, cx: &mut Context<'_>, id: LinkId, all_clear: Option<bool>) {
+        if std::mem::replace(&mut self.all_clear, all_clear) != all_clear {
+            notify(cx, id, Notice::AllClear(all_clear == Some(true)));
+        }
+    }
+
     fn tell(&mut self, cx: &mut Context<'_>, id: LinkId, is_hampered: bool) {
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             notify(cx, id, Notice::Hampered(is_hampered));
@@ -136,8 +150,16 @@ impl Links {
         self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, id)));
         let used_at = (duty == Duty::Send).then_some(cx.now.moment);
         self.by_last_use.extend(used_at.map(|at| (at, id)));
-        let mut link =
-            Link { pass, map_version, is_held, used_at, allowance: Allowance::default(), is_hampered: false };
+        let mut link = Link {
+            pass,
+            map_version,
+            is_held,
+            used_at,
+            allowance: Allowance::default(),
+            is_hampered: false,
+            all_clear: None,
+        };
+        link.tell_all_clear(cx, id, self.all_clear);
         link.tell(cx, id, self.is_hampered);
         let age = self.started_at.map(|at| cx.now.moment - at);
         if let Some(age) = age.filter(|&age| age < YOUTH && duty == Duty::Read) {
@@ -160,15 +182,25 @@ impl Links {
         }
     }
 
-    /// A silent send link hears of trouble only with its next onion, since its NAT may have forgotten it.
+    /// A silent send link hears of trouble only with its next onion.
     pub fn set_hampered(&mut self, cx: &mut Context<'_>, is_hampered: bool) {
         if std::mem::replace(&mut self.is_hampered, is_hampered) == is_hampered {
             return;
         }
         tracing::info!(is_hampered, "telling workers whether this guard is cut off or slow");
         for (&id, link) in &mut self.open {
-            if !is_hampered || link.used_at.is_none_or(|at| cx.now.moment < at + KEEP_ALIVE_GAP) {
+            if !is_hampered || link.is_listening(cx.now.moment) {
                 link.tell(cx, id, is_hampered);
+            }
+        }
+    }
+
+    /// A silent send link hears only with its next onion. Until then its worker goes by its read link.
+    pub fn set_all_clear(&mut self, cx: &mut Context<'_>, is_given: bool) {
+        self.all_clear = Some(is_given);
+        for (&id, link) in &mut self.open {
+            if link.is_listening(cx.now.moment) {
+                link.tell_all_clear(cx, id, self.all_clear);
             }
         }
     }
@@ -177,6 +209,7 @@ impl Links {
     pub fn allowance(&mut self, cx: &mut Context<'_>, id: LinkId) -> Option<&mut Allowance> {
         let (link, now) = (self.open.get_mut(&id)?, cx.now.moment);
         link.tell(cx, id, self.is_hampered);
+        link.tell_all_clear(cx, id, self.all_clear);
         if let Some(at) = &mut link.used_at {
             self.by_last_use.remove(&(std::mem::replace(at, now), id));
             self.by_last_use.insert((now, id));

@@ -1,4 +1,5 @@
-//! Which nodes are worth sending to. Until one is lost, only those with circuits are pinged, so an idle fleet is quiet.
+//! Which nodes are worth sending to. Until one is lost, only those with circuits are pinged, and one member of each
+//! quiet swarm.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub struct Peers {
 
 #[derive(Default)]
 struct Peer {
+    is_connected: bool,
     avoided: bool,
     /// Whether it is a member that has said that it has no quorum.
     is_isolated: bool,
@@ -64,6 +66,11 @@ impl Peer {
 impl Peers {
     pub fn usable(&self, node: NodeId) -> bool {
         self.all.get(&node).is_none_or(|peer| !peer.avoided)
+    }
+
+    /// As [`Peers::usable`], but not while the first dial is still under way.
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.is_connected && !peer.avoided)
     }
 
     pub fn is_isolated(&self, member: NodeId) -> bool {
@@ -97,6 +104,10 @@ impl Peers {
     /// Whether `node` has not been heard since it was asked.
     pub fn is_missing(&self, node: NodeId) -> bool {
         self.all.get(&node).is_some_and(|peer| peer.avoided || peer.pinged_at.is_some())
+    }
+
+    pub fn heard_at(&self, node: NodeId) -> Moment {
+        self.all.get(&node).map(|peer| peer.heard_at).unwrap_or_default()
     }
 
     /// The least round trip seen to `node`, or zero.
@@ -167,7 +178,7 @@ impl Peers {
         let peer = self
             .all
             .entry(node)
-            .insert_entry(Peer { quiet_since: cx.now.moment, ..Peer::default() })
+            .insert_entry(Peer { is_connected: true, quiet_since: cx.now.moment, ..Peer::default() })
             .into_mut();
         if role_of(cx, node) == Some(NodeRole::Relay) {
             peer.ping(cx, node);

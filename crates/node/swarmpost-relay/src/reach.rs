@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::{NodeId, SwarmId};
+use swarmpost_base::{NodeId, SwarmId, limits::ACK_COPIES_MIN};
 use swarmpost_map::Duty;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
@@ -12,6 +12,7 @@ use swarmpost_wire::peer::{PeerFrame, Reach};
 use crate::peers::Peers;
 
 const FEATURE_LEVEL_MIN: u32 = 2;
+const ALL_CLEAR_LEVEL_MIN: u32 = 4;
 
 /// Those to whom this relay passes onions.
 pub fn next_hops(cx: &Context<'_>) -> Vec<NodeId> {
@@ -25,6 +26,11 @@ pub fn next_hops(cx: &Context<'_>) -> Vec<NodeId> {
 /// Whether every guard can read a middle's word of it.
 pub fn is_spoken(cx: &Context<'_>) -> bool {
     cx.network.roster.policy.feature_level >= FEATURE_LEVEL_MIN
+}
+
+/// Whether every guard can read [`Reach::All`].
+pub fn can_say_all(cx: &Context<'_>) -> bool {
+    cx.network.roster.policy.feature_level >= ALL_CLEAR_LEVEL_MIN
 }
 
 /// Whether a middle hears no member of a swarm that has a quorum.
@@ -41,7 +47,13 @@ pub fn of_middle(cx: &Context<'_>, peers: &Peers) -> Reach {
     let swarms = &cx.network.map.swarms;
     let heard = |members: &[NodeId]| members.iter().filter(|&&member| peers.usable(member)).count();
     let out = swarms.values().filter(|members| 2 * heard(members) <= members.len()).count();
-    if 2 * out <= swarms.len() || !is_spoken(cx) {
+    let is_whole = |members: &[NodeId]| {
+        let serving = members.iter().filter(|&&member| peers.is_heard(member) && !peers.is_isolated(member));
+        serving.count() >= (members.len() / 2 + 1).max(ACK_COPIES_MIN)
+    };
+    if can_say_all(cx) && !swarms.is_empty() && swarms.values().all(|members| is_whole(members)) {
+        Reach::All
+    } else if 2 * out <= swarms.len() || !is_spoken(cx) {
         Reach::Most
     } else if swarms.values().any(|members| heard(members) > 0) {
         Reach::Little
@@ -69,4 +81,10 @@ pub fn is_hampered(cx: &Context<'_>, peers: &Peers) -> bool {
     let is_slower = (map.relays.get(&cx.me))
         .is_some_and(|me| me.is_slow() && map.relays_with(me.duty).any(|(_, other)| !other.is_slow()));
     is_slower || of_guard(cx, peers) < Reach::Most && next_hops(cx).into_iter().any(|it| !peers.usable(it))
+}
+
+/// Whether most of the middles that a guard hears reach every swarm. One that is starting, cut off or lying is outvoted.
+pub fn is_all_clear(cx: &Context<'_>, peers: &Peers) -> bool {
+    let heard = Vec::from_iter(next_hops(cx).into_iter().filter(|&middle| peers.is_heard(middle)));
+    2 * heard.iter().filter(|&&middle| peers.reach(middle) == Reach::All).count() > heard.len()
 }

@@ -88,6 +88,8 @@ pub enum Action {
     Peers(Arc<Peers>),
     /// Acts on a worker's link.
     Link(LinkId, LinkAction),
+    /// Sets whether handshakes with workers give the all-clear. At first they do not.
+    AllClear(bool),
     /// Runs blocking disk work off the node's thread. Jobs may run in parallel and end in any order.
     Job(JobId, Job),
     /// Makes a one-off request of a directory node.

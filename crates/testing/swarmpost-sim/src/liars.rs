@@ -4,7 +4,7 @@ use swarmpost_base::NodeId;
 use swarmpost_map::Duty;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Breakage, Down, Notice};
-use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame};
+use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame, Reach};
 
 use crate::World;
 
@@ -30,6 +30,8 @@ pub(crate) struct Liars {
     kept: Vec<(NodeId, NodeId, Forward)>,
     circuits_made: u64,
     map_withholder: Option<NodeId>,
+    /// What every guard takes each middle to have said.
+    reach: Option<Reach>,
 }
 
 impl Liars {
@@ -55,6 +57,17 @@ impl World {
     /// Has `guard` pass no map on from now on.
     pub fn withhold_maps(&mut self, guard: NodeId) {
         self.liars.map_withholder = Some(guard);
+    }
+
+    /// Has every guard give the all-clear from now on, or deny it, whatever the middles say.
+    pub fn force_all_clear(&mut self, is_given: bool) {
+        let reach = *self.liars.reach.insert(if is_given { Reach::All } else { Reach::Most });
+        let network = self.network.clone();
+        for (guard, _) in Duty::GUARDS.into_iter().flat_map(|duty| network.map.relays_with(duty)) {
+            for (middle, _) in network.map.relays_with(Duty::Middle) {
+                self.inject(guard, Event::Peer(middle, PeerFrame::Reach(reach)));
+            }
+        }
     }
 
     /// Has the liars send every route of the onions that they have kept.
@@ -90,6 +103,10 @@ impl World {
                 let Lie::BlamesMember = lie else { return Some(event) };
                 self.inject(*middle, Event::Peer(node, PeerFrame::Back(*circuit, Back::Busy)));
                 None
+            }
+            (_, Event::Peer(_, PeerFrame::Reach(reach))) => {
+                *reach = self.liars.reach.unwrap_or(*reach);
+                Some(event)
             }
             _ => Some(event),
         }

@@ -77,6 +77,7 @@ pub(crate) struct Process {
     /// The last that has been checked.
     network_version: u64,
     pub paused: bool,
+    pub gives_all_clear: bool,
     /// Whether it is started again as soon as it has stopped.
     pub restarts: bool,
     pub jobs: BTreeMap<JobId, Job>,
@@ -213,6 +214,7 @@ impl World {
                     idle_steps: 0,
                     network_version: 0,
                     paused: false,
+                    gives_all_clear: false,
                     restarts: false,
                     jobs: BTreeMap::new(),
                     peers: None,
@@ -393,6 +395,7 @@ impl World {
             }
             Action::Peers(peers) => self.set_peers(id, peers),
             Action::Link(link, action) => self.guard_acts(id, link, action, witness),
+            Action::AllClear(is_given) => self.set_all_clear(id, is_given),
             Action::Job(job, work) => {
                 self.process(id).map(|process| process.jobs.insert(job, work));
                 self.schedule_job(id, job);

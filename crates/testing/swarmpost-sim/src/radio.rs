@@ -12,7 +12,7 @@ use swarmpost_base::{NodeId, Random};
 use swarmpost_client::GuardLinks;
 use swarmpost_client::engine::{Input, Output};
 use swarmpost_link::transport::quic::Port;
-use swarmpost_link::{Dialer, GuardEvent, tls};
+use swarmpost_link::{Dialer, GuardEvent};
 use swarmpost_map::NodeRole;
 use swarmpost_net::WorkerLinks;
 use swarmpost_radio::{Direction, Host, Link, LinkSpec, MemoryNetwork, Power};
@@ -313,6 +313,17 @@ impl World {
         None
     }
 
+    /// Whether a guard's handshakes give the all-clear.
+    pub fn gives_all_clear(&self, guard: NodeId) -> bool {
+        self.node(guard).process.as_ref().is_some_and(|process| process.gives_all_clear)
+    }
+
+    pub(crate) fn set_all_clear(&mut self, guard: NodeId, is_given: bool) {
+        self.process(guard).into_iter().for_each(|process| process.gives_all_clear = is_given);
+        let port = self.airwaves.as_ref().and_then(|airwaves| airwaves.guards.get(&guard));
+        port.into_iter().for_each(|port| port.links.tls().set_all_clear(is_given));
+    }
+
     /// Gives each relay's process a port, which stops when the process does.
     fn follow_guards(&mut self) {
         for place in 0..self.nodes.len() {
@@ -336,6 +347,7 @@ impl World {
     fn open_port(&mut self, id: NodeId, power: Power) {
         let (random, node) = (Random::from_rng(&mut self.random), self.node(id));
         let (key, address, starts) = (node.key.clone(), node.card.contact.address, node.starts);
+        let is_all_clear = self.gives_all_clear(id);
         let airwaves = self.airwaves();
         let (host, _in_runtime) = (airwaves.network.host(), airwaves.runtime.enter());
         host.set_power(power);
@@ -343,11 +355,12 @@ impl World {
         let port = Port::new(&key, socket, random).expect("the settings are sound");
         let events = airwaves.channel(move |event| News::Guard(id, starts, event));
         let links = WorkerLinks::on_port(port, TCP_LINKS_MAX, events);
-        let (acceptor, greeter) =
-            (TlsAcceptor::from(tls::Identity::new(&key).server_config(tls::Purpose::Worker)), links.clone());
+        links.tls().set_all_clear(is_all_clear);
+        let greeter = links.clone();
         tokio::spawn(async move {
             while let Some(stream) = connections.recv().await {
-                let (handshake, links) = (acceptor.accept(stream), greeter.clone());
+                let (handshake, links) =
+                    (TlsAcceptor::from(greeter.tls().config()).accept(stream), greeter.clone());
                 tokio::spawn(async move { links.greet_tcp(address.ip(), handshake.await?).await });
             }
         });

@@ -134,7 +134,10 @@ impl World {
             world.tell_worker(
                 worker,
                 own,
-                link.map_or(Input::Closed(Obstacle::Silence), |_| Input::Up { rtt }),
+                link.map_or(Input::Closed(Obstacle::Silence), |_| Input::Up {
+                    rtt,
+                    is_all_clear: world.gives_all_clear(guard),
+                }),
                 None,
             );
         };

@@ -118,7 +118,7 @@ impl Links {
                 }
                 dial.tries.iter().for_each(|loser| self.orders.give(loser.line, Order::Close));
                 let wire = Wire::new(now, line, way, now - began);
-                self.inputs.push((id, Input::Up { rtt: wire.rtt() }));
+                self.inputs.push((id, Input::Up { rtt: wire.rtt(), is_all_clear: false }));
                 link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
                 (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
             }
@@ -237,7 +237,7 @@ impl Links {
 
 fn input(event: GuardEvent) -> Input {
     match event {
-        GuardEvent::Up { rtt } => Input::Up { rtt },
+        GuardEvent::Up { rtt, is_all_clear } => Input::Up { rtt, is_all_clear },
         GuardEvent::Notice(notice) => Input::Notice(notice),
         GuardEvent::Delivered(stream) => Input::Delivered(stream),
         GuardEvent::Down(stream, down) => Input::Down(stream, down),

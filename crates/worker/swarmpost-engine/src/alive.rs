@@ -1,8 +1,9 @@
 //! Which members are known to be up.
 //!
 //! Only a middle can say that a member is down, and it could keep the onion and deliver it later. So a head that it has
-//! had can never be called refused on its word. A new head therefore goes only to a member that has just answered. If there
-//! is none, a probe goes first, and meets any outage in its place.
+//! had can never be called refused on its word. That is no loss while the relays give the all-clear, since the head will be
+//! saved. Otherwise a new head goes only to a member that has just answered. If there is none, a probe goes first, and meets
+//! the outage in its place.
 
 use std::collections::BTreeMap;
 

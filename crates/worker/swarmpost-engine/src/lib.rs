@@ -68,6 +68,8 @@ pub enum Input {
     Up {
         /// The first estimate of the round trip.
         rtt: Duration,
+        /// Whether the guard gave [the all-clear](Notice::AllClear) in it. A browser's handshake cannot.
+        is_all_clear: bool,
     },
     /// The guard said something unasked.
     Notice(Notice),

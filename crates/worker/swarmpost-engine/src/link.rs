@@ -70,6 +70,10 @@ pub(crate) struct Link {
     pub leaving: bool,
     /// The guard has said that another may reach more of the network.
     pub is_hampered: bool,
+    /// What it has last said of the all-clear.
+    pub all_clear: Option<bool>,
+    /// When the relay itself last said anything, or else when the handshake ended.
+    pub spoke_at: Moment,
     /// When the guard began to run, if that was just before the dial.
     pub guard_started_at: Option<Moment>,
     pub heard_at: Moment,
@@ -118,6 +122,8 @@ impl Link {
             has_brought_map: false,
             leaving: false,
             is_hampered: false,
+            all_clear: None,
+            spoke_at: now,
             guard_started_at: None,
             heard_at: now,
             reached_at: now,
@@ -158,7 +164,7 @@ impl Link {
     }
 
     pub(crate) fn note_word(&mut self, now: Moment) {
-        (self.spoke, self.heard_at, self.ignoring) = (true, now, None);
+        (self.spoke, self.spoke_at, self.heard_at, self.ignoring) = (true, now, now, None);
     }
 
     /// A frame of `bytes` has come that a middle sealed, so the guard does reach the network.

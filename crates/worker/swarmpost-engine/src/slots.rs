@@ -12,7 +12,7 @@ use swarmpost_wire::link::{LinkId, Notice, Obstacle};
 use crate::context::Context;
 use crate::link::{Link, Owed};
 use crate::slot::{GuardSlot, Setting};
-use crate::timing::{HOLD, REST, SLACK};
+use crate::timing::{HOLD, REST, SLACK, TRY_GAP_MAX};
 
 /// On a shorter one, a handshake is soon made whenever it is needed.
 const FAR_ROUND_TRIP: Duration = Duration::from_millis(300);
@@ -81,6 +81,14 @@ impl GuardSlots {
         self.is_reading && self.slots[place(Duty::Read)].is_link_near(now)
     }
 
+    /// Whether a guard gives the all-clear, and none denies it. Only those count that could have been heard taking it back.
+    pub(crate) fn is_all_clear(&self, now: Moment) -> bool {
+        // A guard tells a silent send link nothing, and a NAT may forget a silent read link.
+        let send = self.link(Duty::Send).filter(|link| now < link.spoke_at + HOLD);
+        let read = self.link(Duty::Read).filter(|link| now < link.heard_at + TRY_GAP_MAX);
+        !self.is_cut_off && send.into_iter().chain(read).filter_map(|link| link.all_clear).min() == Some(true)
+    }
+
     pub(crate) fn is_pass_refused(&self) -> bool {
         self.bad_passes >= REFUSALS_TO_BELIEVE
     }
@@ -116,9 +124,10 @@ impl GuardSlots {
         }
     }
 
-    pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration) {
+    pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration, is_all_clear: bool) {
         cx.memory.rtt = rtt;
         self.slots.iter_mut().for_each(|slot| slot.on_up(cx, id, rtt));
+        self.find(id).into_iter().for_each(|link| link.all_clear = is_all_clear.then_some(true));
     }
 
     pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId) {
@@ -161,6 +170,7 @@ impl GuardSlots {
             Notice::Started { ago_ms } => {
                 link.guard_started_at = Some(Moment(cx.now.0.saturating_sub(1000 * u64::from(ago_ms))));
             }
+            Notice::AllClear(is_given) => link.all_clear = Some(is_given),
             Notice::Idle => {
                 self.spare_link_at = Some(Moment(u64::MAX));
                 self.on_closed(cx, id, Obstacle::HungUp);

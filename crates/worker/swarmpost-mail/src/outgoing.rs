@@ -212,6 +212,11 @@ impl Outgoing<'_> {
         })
     }
 
+    /// Whether a swarm has turned its message down, in this process or another.
+    pub fn was_refused(&self, parcel: &Parcel) -> Result<bool> {
+        Ok(self.0.db.outbox().at(parcel.place)?.is_some_and(|queued| queued.refusal.is_some()))
+    }
+
     /// One part, unless it has been saved or cancelled, or must let an earlier file go first. If it is damaged, the message fails.
     pub fn part_parcel(&self, place: i64, index: u16) -> Result<Option<Parcel>> {
         let outbox = self.0.db.outbox();

@@ -37,6 +37,7 @@ struct Output {
     downs: Vec<Down>,
     notices: Vec<Notice>,
     closed: bool,
+    all_clear: Option<bool>,
 }
 
 impl Output {
@@ -116,6 +117,7 @@ impl Bench {
                 Action::Link(_, LinkAction::Down(_, frame)) => output.downs.push(frame),
                 Action::Link(_, LinkAction::Notice(notice)) => output.notices.push(notice),
                 Action::Link(_, LinkAction::Close) => output.closed = true,
+                Action::AllClear(is_given) => output.all_clear = Some(is_given),
                 _ => panic!("a relay does nothing else"),
             }
         }
@@ -724,6 +726,60 @@ fn a_watch_ends_when_a_middle_has_news_or_is_lost_and_only_a_read_guard_keeps_on
     bench.serve_as(Duty::Send);
     bench.greet(LINK.0, bench.network.invite.pass, Duty::Send, None);
     assert_eq!(bench.event(watch(3)).downs, [Down::Broken(Breakage::NoRoute)]);
+}
+
+#[test]
+fn a_middle_says_that_it_reaches_all_only_while_it_does_and_every_guard_can_read_that() {
+    let mut bench = Bench::new();
+    bench.network.change(|_, roster| roster.policy.feature_level = 3);
+    bench.set_duties([Duty::Middle, Duty::Middle, Duty::Middle, Duty::Send]);
+    let told = |output: Output| {
+        output
+            .sent
+            .into_iter()
+            .find_map(|it| if let PeerFrame::Reach(reach) = it.1 { Some(reach) } else { None })
+    };
+    assert!((1..=3).all(|node| told(bench.event(Event::PeerUp(NodeId(node)))).is_none()));
+    bench.network.change(|_, roster| roster.policy.feature_level = 4);
+    assert_eq!(told(bench.step(|relay, cx| relay.network_changed(cx))), Some(Reach::All));
+    assert_eq!(told(bench.event(Event::PeerUp(NodeId(9)))), Some(Reach::All));
+    // The other two have never connected.
+    assert_eq!(told(bench.event(Event::PeerDown(NodeId(1)))), Some(Reach::Most));
+    assert_eq!(told(bench.event(Event::PeerUp(NodeId(1)))), Some(Reach::All));
+    let isolated = PeerFrame::Member(swarmpost_base::codec::encode(&Isolated(true)).into());
+    assert_eq!(told(bench.event(Event::Peer(NodeId(2), isolated))), Some(Reach::Most));
+}
+
+#[test]
+fn a_guard_gives_the_all_clear_by_most_middles_and_not_again_soon_after_taking_it_back() {
+    let mut bench = Bench::new();
+    let says = |node, reach| Event::Peer(NodeId(node), PeerFrame::Reach(reach));
+    (7..=9).for_each(|node| _ = bench.event(Event::PeerUp(NodeId(node))));
+    assert_eq!(bench.event(says(7, Reach::All)).all_clear, None);
+    for (reach, is_given) in [(Reach::All, true), (Reach::Most, false)] {
+        let output = bench.event(says(8, reach));
+        assert_eq!((output.all_clear, output.notices), (Some(is_given), vec![Notice::AllClear(is_given)]));
+    }
+    // Its handshake may have begun before that.
+    assert_eq!(
+        bench.greet(2, bench.network.invite.pass, Duty::Read, None).notices[0],
+        Notice::AllClear(false)
+    );
+    assert_eq!(bench.event(says(8, Reach::All)).notices, []);
+    assert_eq!(bench.wait(9900).notices, []);
+    assert_eq!(bench.wait(200).notices, [Notice::AllClear(true), Notice::AllClear(true)]);
+}
+
+#[test]
+fn the_all_clear_crosses_a_link_as_a_welcome_that_earlier_workers_ignore() {
+    for (is_given, first) in [(true, 0xfe), (false, 0xfd)] {
+        let sent = Notice::AllClear(is_given).into_sent();
+        assert_eq!(
+            swarmpost_base::codec::encode(&sent),
+            [0, first, 255, 0xf7, 255, 255, 255, 255, 255, 255, 1]
+        );
+        assert_eq!(sent.into_meant(), Notice::AllClear(is_given));
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use swarmpost_wire::mail::Refusal;
 
 use super::*;
 
-/// The onions that go before a lone text's head: its probe.
-const HEAD: usize = 1;
+/// Whether the guards give the all-clear, truthfully or not, and how many onions then go before a lone text's head.
+const WAYS: [(bool, usize); 2] = [(false, 1), (true, 0)];
 const EXCUSES: [Lie; 3] =
     [Lie::Says(Breakage::NoRoute), Lie::Says(Breakage::Busy { retry_after_ms: 250 }), Lie::BlamesMember];
 
@@ -33,7 +33,12 @@ fn cancel_after(
 }
 
 fn without_a_quorum(lie: (Lie, usize)) -> (Vec<State>, bool) {
+    without_a_quorum_after(lie, |_| {})
+}
+
+fn without_a_quorum_after(lie: (Lie, usize), set_up: impl FnOnce(&mut World)) -> (Vec<State>, bool) {
     let mut world = world_of(40, Layout::default());
+    set_up(&mut world);
     let people = (writer(&mut world), writer(&mut world));
     let down = world.nodes(NodeRole::Storage)[..3].to_vec();
     down.iter().for_each(|&node| world.kill(node));
@@ -41,13 +46,18 @@ fn without_a_quorum(lie: (Lie, usize)) -> (Vec<State>, bool) {
     cancel_after(&mut world, people, lie, |world| down.iter().for_each(|&node| world.start(node)))
 }
 
-fn to_a_full_mailbox(lie: (Lie, usize)) -> (Vec<State>, bool) {
-    to_a_full_mailbox_then(lie, |_| {})
+fn to_a_full_mailbox(is_clear: bool, lie: (Lie, usize)) -> (Vec<State>, bool) {
+    to_a_full_mailbox_then(is_clear, lie, |_| {})
 }
 
-fn to_a_full_mailbox_then(lie: (Lie, usize), fault: impl FnOnce(&mut World)) -> (Vec<State>, bool) {
+fn to_a_full_mailbox_then(
+    is_clear: bool,
+    lie: (Lie, usize),
+    fault: impl FnOnce(&mut World),
+) -> (Vec<State>, bool) {
     let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
     let mut world = world_of(41, Layout { policy, ..Layout::default() });
+    world.force_all_clear(is_clear);
     let [alice, bob, carol] = [(); 3].map(|()| writer(&mut world));
     (0..40).for_each(|_| _ = text(&mut world, carol, bob));
     world.run(5 * SECOND);
@@ -64,10 +74,12 @@ fn to_a_full_mailbox_then(lie: (Lie, usize), fault: impl FnOnce(&mut World)) -> 
 #[test]
 fn a_spare_route_that_a_guard_has_kept_stores_nothing_after_a_refusal() {
     assert_eq!(without_a_quorum((Lie::KeepsSpare, 0)), (vec![State::Refused(Refusal::NoQuorum)], false));
-    assert_eq!(
-        to_a_full_mailbox((Lie::KeepsSpare, HEAD)),
-        (vec![State::Refused(Refusal::MailboxFull)], false)
-    );
+    for (is_clear, head) in WAYS {
+        assert_eq!(
+            to_a_full_mailbox(is_clear, (Lie::KeepsSpare, head)),
+            (vec![State::Refused(Refusal::MailboxFull)], false)
+        );
+    }
 }
 
 #[test]
@@ -95,21 +107,33 @@ fn the_saved_start_of_a_batch_is_not_refused_when_its_spare_route_is() {
 #[test]
 fn a_head_that_a_relay_says_it_has_not_passed_on_is_never_called_refused() {
     for lie in [Lie::Says(Breakage::NoRoute), Lie::BlamesMember] {
-        assert_eq!(to_a_full_mailbox((lie, HEAD)), (vec![State::Unknown], true), "{lie:?}");
+        for (is_clear, head) in WAYS {
+            assert_eq!(to_a_full_mailbox(is_clear, (lie, head)), (vec![State::Unknown], true), "{lie:?}");
+        }
     }
 }
 
 #[test]
 fn a_head_that_a_guard_pushes_back_is_offered_again_so_that_a_kept_copy_stores_nothing() {
     let lie = Lie::Says(Breakage::Busy { retry_after_ms: 250 });
-    assert_eq!(to_a_full_mailbox((lie, HEAD)), (vec![State::Refused(Refusal::MailboxFull)], false));
+    for (is_clear, head) in WAYS {
+        assert_eq!(
+            to_a_full_mailbox(is_clear, (lie, head)),
+            (vec![State::Refused(Refusal::MailboxFull)], false)
+        );
+    }
 }
 
 #[test]
 fn no_lie_about_any_onion_lets_a_relay_deliver_what_was_refused() {
     for lie in EXCUSES.into_iter().chain([Lie::KeepsSpare]).flat_map(|lie| (0..4).map(move |at| (lie, at))) {
-        let (told, is_stored) = to_a_full_mailbox(lie);
-        assert!(!is_stored || told.last() == Some(&State::Unknown), "{lie:?} delivered what was {told:?}");
+        let misled = without_a_quorum_after(lie, |world| world.force_all_clear(true));
+        for (told, is_stored) in [to_a_full_mailbox(false, lie), to_a_full_mailbox(true, lie), misled] {
+            assert!(
+                !is_stored || told.last() == Some(&State::Unknown),
+                "{lie:?} delivered what was {told:?}"
+            );
+        }
         assert_eq!(without_a_quorum(lie), (vec![State::Refused(Refusal::NoQuorum)], false), "{lie:?}");
     }
 }
@@ -133,6 +157,7 @@ fn a_send_to_a_swarm_without_a_quorum_is_refused_though_a_middle_is_dead() {
 fn a_lost_probe_leaves_a_refusal_certain() {
     let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
     let mut world = world_of(41, Layout { policy, ..Layout::default() });
+    world.force_all_clear(false);
     let [bob, carol] = [(); 2].map(|()| writer(&mut world));
     (0..40).for_each(|_| _ = text(&mut world, carol, bob));
     let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE });
@@ -254,22 +279,27 @@ fn a_member_refuses_a_replay_that_the_middles_have_forgotten() {
             world.start(node);
         }
     };
-    assert_eq!(
-        to_a_full_mailbox_then((Lie::KeepsSpare, HEAD), cut_power),
-        (vec![State::Refused(Refusal::MailboxFull)], false)
-    );
+    for (is_clear, head) in WAYS {
+        assert_eq!(
+            to_a_full_mailbox_then(is_clear, (Lie::KeepsSpare, head), cut_power),
+            (vec![State::Refused(Refusal::MailboxFull)], false)
+        );
+    }
 }
 
 #[test]
 fn a_replay_of_a_refused_send_stores_nothing_after_every_node_has_lost_power() {
     let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
-    for lie in [Lie::KeepsSpare, Lie::KeepsCopy] {
+    for (lie, (is_clear, head)) in
+        [Lie::KeepsSpare, Lie::KeepsCopy].into_iter().flat_map(|lie| WAYS.map(|way| (lie, way)))
+    {
         let mut world = world_of(46, Layout { policy: policy.clone(), ..Layout::default() });
+        world.force_all_clear(is_clear);
         let [alice, bob, carol] = [(); 3].map(|()| writer(&mut world));
         (0..40).for_each(|_| _ = text(&mut world, carol, bob));
         world.run(5 * SECOND);
         world.set_online(carol, false);
-        world.lie_once(lie, HEAD);
+        world.lie_once(lie, head);
         let id = text(&mut world, alice, bob);
         world.run_until(MINUTE, |world| !outcomes(world, alice, id).is_empty());
         assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::MailboxFull)]);

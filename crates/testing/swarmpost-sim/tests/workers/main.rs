@@ -1,5 +1,6 @@
 //! Faults that field workers meet, with the real client engine. Damage to its files is tested in the client's crate.
 
+mod all_clear;
 mod catch_up;
 mod healing;
 mod liars;

@@ -217,6 +217,12 @@ impl Network {
         self.obstacles.prove(self.now, retry);
     }
 
+    /// Whether the relays know of no outage, and no send of this device's has met one at the swarm of `mailbox`.
+    pub(crate) fn is_all_clear(&self, now: Moment, mailbox: &MailboxId) -> bool {
+        let swarm = self.map_cache.map().map(|map| map.placement(map.shard_of(mailbox)).swarm);
+        self.slots.is_all_clear(now) && swarm.is_some_and(|swarm| !self.obstacles.are_sends_unreached(swarm))
+    }
+
     /// See [`Obstacles::is_swarm_missed`].
     pub(crate) fn is_swarm_missed(&self, retry: &Retry) -> bool {
         self.obstacles.is_swarm_missed(retry)

@@ -17,7 +17,9 @@ impl Network {
     pub(crate) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
         let duty = Duty::GUARDS.into_iter().find(|&duty| self.carriers[place(duty)] == Some(id));
         match (input, duty) {
-            (Input::Up { rtt }, _) => self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt)),
+            (Input::Up { rtt, is_all_clear }, _) => {
+                self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt, is_all_clear))
+            }
             (Input::Closed(obstacle), _) => {
                 self.with_slots(now, |slots, cx| slots.on_closed(cx, id, obstacle))
             }

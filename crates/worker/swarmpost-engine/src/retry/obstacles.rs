@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::limits::SWARM_MEMBERS_MAX;
-use swarmpost_base::{Moment, NodeId, Random};
+use swarmpost_base::{Moment, NodeId, Random, SwarmId};
 use swarmpost_map::Duty;
 use swarmpost_wire::mail::Refusal;
 
@@ -240,6 +240,11 @@ impl Obstacles {
     /// The middles that have said lately that its swarm is out.
     pub(crate) fn doubters(&self, way: Way) -> &[NodeId] {
         self.down(way.keys()[SWARM]).map_or(&[], |down| &down.promises)
+    }
+
+    /// Whether sends have found `swarm` out of reach, and none has been answered since.
+    pub(crate) fn are_sends_unreached(&self, swarm: SwarmId) -> bool {
+        self.down(Key::Swarm(Duty::Send, swarm)).is_some_and(|down| down.cause.is_unreached())
     }
 
     /// Whether it has waited while every member of its swarm was missed.

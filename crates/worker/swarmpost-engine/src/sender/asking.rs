@@ -59,8 +59,11 @@ impl Sender {
             && job.parts.is_none()
             && job.attempts.iter().all(|attempt| attempt.probe)
             && parcels.iter().any(|parcel| !parcel.tried);
-        let member = job.answerer.or_else(|| self.alive.member(now, map?, &mailbox)).filter(|_| is_new);
-        let is_opener = is_new && member.is_none();
+        let may_be_refused =
+            is_new && (!network.is_all_clear(now, &mailbox) || tx.outgoing().was_refused(&parcels[0])?);
+        let member =
+            job.answerer.or_else(|| self.alive.member(now, map?, &mailbox)).filter(|_| may_be_refused);
+        let is_opener = may_be_refused && member.is_none();
         if is_opener {
             parcels.truncate(1);
             (request, key) = tx.outgoing().request(&job.mailbox, &parcels, true)?;

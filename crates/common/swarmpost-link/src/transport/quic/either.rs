@@ -16,8 +16,7 @@ use quinn_proto::{Connection, ConnectionId, Side, TransportError};
 use rustls::server::{Acceptor, CertificateType};
 use swarmpost_base::SigningKey;
 
-use crate::WebIdentity;
-use crate::tls::{Identity, Purpose};
+use crate::{GuardTls, WebIdentity};
 
 /// Four times a browser's. A longer one is left to the session for raw keys, which has its own limit.
 const HELLO_BYTES_MAX: usize = 8192;
@@ -25,15 +24,17 @@ const HELLO_BYTES_MAX: usize = 8192;
 const RECORD_HEADER: [u8; 3] = [22, 3, 1];
 
 pub struct Either {
-    native: Arc<dyn ServerConfig>,
+    tls: GuardTls,
+    native: [Arc<dyn ServerConfig>; 2],
     web: Arc<dyn ServerConfig>,
 }
 
 impl Either {
-    pub fn new(key: &SigningKey) -> io::Result<Self> {
+    pub fn new(key: &SigningKey, tls: &GuardTls) -> io::Result<Self> {
         let for_quic = |config| QuicServerConfig::try_from(config).map(Arc::new).map_err(io::Error::other);
         Ok(Self {
-            native: for_quic(Identity::new(key).server_config(Purpose::Worker))?,
+            tls: tls.clone(),
+            native: [for_quic(tls.configs[0].clone())?, for_quic(tls.configs[1].clone())?],
             web: for_quic(WebIdentity::new(key).server_config())?,
         })
     }
@@ -41,15 +42,15 @@ impl Either {
 
 impl ServerConfig for Either {
     fn initial_keys(&self, version: u32, id: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
-        self.native.initial_keys(version, id)
+        self.native[0].initial_keys(version, id)
     }
 
     fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
-        self.native.retry_tag(version, id, packet)
+        self.native[0].retry_tag(version, id, packet)
     }
 
     fn start_session(self: Arc<Self>, version: u32, parameters: &TransportParameters) -> Box<dyn Session> {
-        let session = self.native.clone().start_session(version, parameters);
+        let session = self.tls.choose(&self.native).clone().start_session(version, parameters);
         let choice = Choice { web: self.web.clone(), version, parameters: *parameters, hello: Vec::new() };
         Box::new(Late { session, choice: Some(Box::new(choice)), is_browser: false })
     }

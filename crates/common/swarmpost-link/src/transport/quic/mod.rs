@@ -41,7 +41,8 @@ use flight::Flight;
 pub use guard::{Arrears, Lane, Port};
 use port::Source;
 
-/// Makes one handshake with `guard`, and says what it showed of the link. With `twice`, both ends send its packets twice unless it is over quickly.
+/// Makes one handshake with `guard`, and says what it showed of the link and whether it brought the all-clear.
+/// With `twice`, both ends send its packets twice unless it is over quickly.
 pub async fn connect(
     socket: Arc<dyn AsyncUdpSocket>,
     guard: Contact,
@@ -49,7 +50,7 @@ pub async fn connect(
     twice: bool,
     gauge: &Mutex<Gauge>,
     mut random: Random,
-) -> io::Result<(Wire, Rates)> {
+) -> io::Result<(Wire, Rates, bool)> {
     // A new socket takes nothing until the runtime has looked at it.
     let mut poller = socket.clone().create_io_poller();
     poll_fn(|cx| poller.as_mut().poll_writable(cx)).await?;
@@ -62,7 +63,8 @@ pub async fn connect(
         .map_err(io::Error::other)?;
     let mut mux = QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle), flight);
     let rates = mux.handshake().run_as_worker(twice, gauge).await?;
-    Ok((Wire::new(mux), rates))
+    let is_all_clear = mux.is_all_clear();
+    Ok((Wire::new(mux), rates, is_all_clear))
 }
 
 struct Timer(Pin<Box<Sleep>>);

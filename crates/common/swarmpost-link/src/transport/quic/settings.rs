@@ -18,6 +18,7 @@ use swarmpost_map::Duty;
 use super::either::Either;
 use super::flight::Flight;
 use super::web_transport::ONE_WAY_STREAMS;
+use crate::GuardTls;
 use crate::tls::{self, Purpose};
 use crate::transport::{End, SILENCE_MAX, STREAMS_MAX};
 
@@ -106,6 +107,7 @@ pub fn allow_streams(connection: &mut Connection) {
 /// A guard's endpoint, and the settings that each of its connections starts from.
 pub fn guard_endpoint(
     key: &SigningKey,
+    tls: &GuardTls,
     socket: &dyn AsyncUdpSocket,
     ids: impl ConnectionIdGenerator + Clone + 'static,
     random: &mut Random,
@@ -117,7 +119,7 @@ pub fn guard_endpoint(
         .cid_generator(move || Box::new(ids.clone()))
         // A reset also answers a knock, and everyone on a guard that has died knocks at once.
         .min_reset_interval(Duration::ZERO);
-    let mut server = ServerConfig::with_crypto(Arc::new(Either::new(key)?));
+    let mut server = ServerConfig::with_crypto(Arc::new(Either::new(key, tls)?));
     server
         .max_incoming(HANDSHAKES_QUEUED_MAX)
         .incoming_buffer_size(32 * 1024)
@@ -146,7 +148,7 @@ pub fn client(
     flight: &Flight,
 ) -> io::Result<ClientConfig> {
     let mut config = tls::client_config(Purpose::Worker, None, guard);
-    Arc::make_mut(&mut config).alpn_protocols = vec![tls::HTTP_3.to_vec()];
+    Arc::make_mut(&mut config).alpn_protocols = tls::QUIC_NAMES.map(<[u8]>::to_vec).into();
     let crypto = QuicClientConfig::try_from(config);
     let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let mut transport = transport(flight, End::Worker);

@@ -18,6 +18,7 @@ use quinn::udp::RecvMeta;
 use swarmpost_base::{Random, SigningKey};
 
 use super::{port, settings};
+use crate::GuardTls;
 use crate::transport::Chains;
 pub use arrears::Arrears;
 use lane::Inlet;
@@ -36,6 +37,7 @@ const PACKET_BYTES_MAX: usize = 1500;
 /// A guard's QUIC port. Dropping it closes every connection.
 pub struct Port {
     key: SigningKey,
+    tls: GuardTls,
     socket: Arc<dyn AsyncUdpSocket>,
     random: Random,
     steering: Steering,
@@ -59,11 +61,12 @@ impl Port {
         mut random: Random,
         lanes: usize,
     ) -> io::Result<Self> {
-        let steering = Steering::new(lanes);
+        let (steering, tls) = (Steering::new(lanes), GuardTls::new(key));
         // A fault in the settings shows now, and not when a lane is needed.
-        settings::guard_endpoint(key, &*socket, steering.generator(0), &mut random)?;
+        settings::guard_endpoint(key, &tls, &*socket, steering.generator(0), &mut random)?;
         Ok(Self {
             key: key.clone(),
+            tls,
             socket,
             random,
             steering,
@@ -82,6 +85,11 @@ impl Port {
     /// How far it is behind with its socket.
     pub fn arrears(&self) -> Arrears {
         self.arrears.clone()
+    }
+
+    /// The settings of its handshakes, which those by TCP share.
+    pub fn tls(&self) -> GuardTls {
+        self.tls.clone()
     }
 
     /// Deals packets until the socket fails. Each lane goes to `run` with its number when it is first needed. Lane 0 is
@@ -138,6 +146,7 @@ impl Port {
         let number = self.inlets.len();
         let (endpoint, server) = settings::guard_endpoint(
             &self.key,
+            &self.tls,
             &*self.socket,
             self.steering.generator(number),
             &mut self.random,
