@@ -49,6 +49,7 @@ impl Target for LinkFrames {
             [data(1, true, &onion()), data(0, false, &hello), data(2, true, &onion()), cancel, ping].concat(),
             [
                 read,
+                data(0, false, &Notice::AllClear(true).into_sent()),
                 data(0, false, &Notice::Map("map".into())),
                 data(1, false, &Down::Spare),
                 data(1, true, &reply),

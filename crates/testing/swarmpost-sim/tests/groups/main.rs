@@ -97,14 +97,8 @@ fn random_stories_keep_every_requirement() {
 }
 
 #[test]
-fn a_post_is_saved_after_one_probe_with_no_read_of_a_busy_group() {
-    assert_eq!(requests_for_a_post(), [swarmpost_map::Duty::Send; 2]);
-}
-
-#[test]
-#[should_panic(expected = "misses the target")]
-fn open_n521_a_post_is_saved_by_one_request() {
-    assert_eq!(requests_for_a_post().len(), 1, "it misses the target");
+fn a_post_is_saved_by_one_request_with_no_read_of_a_busy_group() {
+    assert_eq!(requests_for_a_post(), [swarmpost_map::Duty::Send]);
 }
 
 fn requests_for_a_post() -> Vec<swarmpost_map::Duty> {

@@ -163,8 +163,7 @@ fn a_reboot_causes_no_resend_and_costs_a_send_no_request() {
     let (first, before) = requests_of_a_send(&mut world);
     reboot(&mut world);
     let (_, after) = requests_of_a_send(&mut world);
-    // The first of them looks for a member that is up.
-    assert_eq!((before, after, times_saved(&world, sender, first)), (2, 2, 1));
+    assert_eq!((before, after, times_saved(&world, sender, first)), (1, 1, 1));
 }
 
 #[test]
