@@ -223,3 +223,20 @@ async fn take_nothing(streams: usize) {
         assert!(mebibytes < mebibytes_max);
     }
 }
+
+#[tokio::test]
+async fn a_handshake_gives_the_all_clear_until_a_swarm_loses_its_quorum() {
+    let mut rig = Rig::start().await;
+    let await_word = async |rig: &Rig, word: bool| {
+        let is_said =
+            |event| matches!(event, (_, GuardEvent::Up { is_all_clear, .. }) if is_all_clear == word);
+        while !rig.dial().events.recv().await.is_some_and(is_said) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, await_word(&rig, true)).await.expect("it is given");
+    for &node in &rig.fleet.network.nodes_with(NodeRole::Storage)[..3] {
+        rig.fleet.network.node(node).kill().unwrap();
+    }
+    timeout(PATIENCE, await_word(&rig, false)).await.expect("it is taken back");
+}

@@ -42,17 +42,17 @@ fn start(udp_allowed: bool) -> (Dialer, Contact, mpsc::Receiver<LinkEvent>) {
 
 /// Returns the guard's contact for UDP, and its address for TCP.
 pub fn start_guard() -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
-    start_guard_with(STALL_MAX)
+    start_guard_with(|links| links.set_stall_limit(STALL_MAX))
 }
 
-fn start_guard_with(stall_limit: Duration) -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
+fn start_guard_with(set_up: impl FnOnce(&WorkerLinks)) -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     let any = SocketAddr::from(([127, 0, 0, 1], 0));
     let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
     let contact = Contact { key: key(1).public(), address: socket.local_addr().unwrap() };
     let tcp = listener.address().unwrap();
     let (sender, events) = mpsc::channel(64);
     let links = WorkerLinks::new(&key(1), socket, 8, sender.clone()).unwrap();
-    links.set_stall_limit(stall_limit);
+    set_up(&links);
     let services =
         Services { peers: PeerLinks::new(&key(1), tcp, sender), workers: Some(links.clone()), calls: None };
     tokio::spawn(listener.serve(key(1), services, 16));
@@ -103,6 +103,16 @@ async fn a_last_notice_arrives_before_the_link_closes() {
         assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Up { .. }));
         assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Notice(Notice::BadPass)));
         assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Closed(_)));
+    }
+}
+
+#[tokio::test]
+async fn the_handshake_says_whether_the_guard_gives_the_all_clear() {
+    for (udp_allowed, is_given) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (guard, tcp, _) = start_guard_with(|links| links.tls().set_all_clear(is_given));
+        let mut worker = Worker::dial(&Dialer::new(Arc::new(Detour { udp_allowed, tcp })), guard, PASS);
+        let GuardEvent::Up { is_all_clear, .. } = next(&mut worker.events).await.1 else { panic!("no link") };
+        assert_eq!(is_all_clear, is_given);
     }
 }
 
@@ -190,7 +200,8 @@ async fn no_download_stops_at_a_guard_that_is_short_of_time() {
 #[tokio::test]
 async fn an_onion_that_waited_through_a_stall_of_its_guard_is_lost_with_its_link() {
     for udp_allowed in [true, false] {
-        let (guard, tcp, mut endings) = start_guard_with(Duration::from_secs(2));
+        let (guard, tcp, mut endings) =
+            start_guard_with(|links| links.set_stall_limit(Duration::from_secs(2)));
         let mut worker = Worker::dial(&Dialer::new(Arc::new(Detour { udp_allowed, tcp })), guard, PASS);
         let fresh = worker.ask(128, 10, false);
         worker.answer(fresh).await;
