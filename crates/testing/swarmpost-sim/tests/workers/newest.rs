@@ -47,8 +47,11 @@ pub(super) fn groups(world: &mut World, admin: Worker, member: Worker, count: us
 }
 
 /// The times to the newest 50, the slowest live message and send, and all of the text over what its bytes need.
-fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 4] {
+///
+/// Each live message follows the last send. So with the all-clear they come sooner, and meet more of the groups' backlogs.
+fn homecoming(seed: u64, profile: Profile, [texts, posts]: [usize; 2], is_all_clear: bool) -> [f64; 4] {
     let mut world = world(seed, 8, 10);
+    world.force_all_clear(is_all_clear);
     let (alice, bob) = (world.add_worker(), writer(&mut world));
     let groups = groups(&mut world, bob, alice, 25);
     world.set_online(alice, false);
@@ -91,7 +94,7 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
 
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
-    let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, 2500, 20));
+    let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, [2500, 20], false));
     let [newest, live, send, all] = [0, 1, 2, 3].map(|figure| runs.iter().map(move |run| run[figure]));
     assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 0)]);
     assert_spread(live, 2.6, &[(3.5, 4), (4.2, 0)]);
@@ -100,14 +103,21 @@ fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite
 }
 
 #[test]
+fn with_the_all_clear_sends_pass_that_backlog_sooner_and_live_mail_keeps_its_promise() {
+    let runs = on_seeds(50..66, |seed| homecoming(seed, Profile::GEO, [2500, 20], true));
+    assert_spread(runs.iter().map(|run| run[1]), 2.6, &[(5.0, 0)]);
+    assert_spread(runs.iter().map(|run| run[2]), 2.1, &[(9.0, 0)]);
+}
+
+#[test]
 #[should_panic(expected = "misses the target")]
 fn open_n521_live_mail_passes_a_backlog_on_a_satellite_in_two_seconds() {
-    assert_always_within((50..82).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)[1]), 2.0);
+    assert_always_within((50..82).map(|seed| homecoming(seed, Profile::GEO, [2500, 20], true)[1]), 2.0);
 }
 
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_2g() {
-    let runs: Vec<_> = (55..60).map(|seed| homecoming(seed, Profile::EDGE, 800, 3)).collect();
+    let runs: Vec<_> = (55..60).map(|seed| homecoming(seed, Profile::EDGE, [800, 3], true)).collect();
     for (figure, (limit, worst)) in [(7.0, 10.0), (3.0, 6.0), (2.5, 5.0), (1.3, 1.5)].into_iter().enumerate()
     {
         assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
