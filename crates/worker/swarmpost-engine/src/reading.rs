@@ -389,7 +389,16 @@ impl Reading {
             self.slices[place].after = position;
             self.slices.retain(|slice| slice.after < slice.through);
         }
-        if let Some(slices) = slices {
+        if let Some(mut slices) = slices {
+            // A later poll's marks also cover what has been asked for since the first's.
+            let asked_to = match self.backlog.open.as_ref().map(|open| open.fetch.span) {
+                Some(Span::Before(held)) if is_front => held.after,
+                _ => 0,
+            };
+            slices.retain(|new| {
+                new.after >= asked_to
+                    && self.slices.iter().all(|old| old.through <= new.after || new.through <= old.after)
+            });
             self.slices.extend(slices);
             self.slices.sort_by_key(|slice| slice.after);
             self.is_marked = true;
