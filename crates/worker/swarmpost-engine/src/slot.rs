@@ -181,7 +181,10 @@ impl GuardSlot {
                 self.dialler.note_refusal();
             }
             cx.budget.lose(cx.now, link.wasted_bytes());
-            cx.give_up(link.key, if is_cut { Duration::ZERO } else { HOLD });
+            // The device has closed that one itself, and its guard is as good as ever.
+            if *obstacle != Obstacle::LeftForTcp {
+                cx.give_up(link.key, if is_cut { Duration::ZERO } else { HOLD });
+            }
         }
     }
 
