@@ -18,6 +18,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [One budget for failure, and knocks before dials](knocks-and-budget.md)
 - [Leaving a guard that is cut off or slow](hampered-guards.md)
 - [One state and one probe for each obstacle](obstacles.md)
+- [One trip for a send, while the relays give the all-clear](one-trip-sends.md)
 - [Retries: who repeats a lost request, and when](retries.md)
 - [Followers: noticing a dead hop in five seconds, on 40 kB an hour](followers.md)
 - [What TCP hides: uploads without acknowledgments, and back-off after a partition](silent-tcp.md)

@@ -19,3 +19,5 @@ The changed timing put two more figures past [their targets](bug-N521-targets-hi
 
 **Tests.** `liars::no_lie_about_any_onion_…` and `a_head_that_a_relay_says_…` in the simulator. The second has the case that was expected to fail before.
 The first version of the fix left a lost probe open beside its retry, which made a refusal `unknown`. `a_lost_probe_…` failed until that was mended.
+
+The probe now goes [only when there is a sign of an outage](one-trip-sends.md).

@@ -60,3 +60,21 @@ They failed once [fetches changed](headcounts.md). The first two ran with eight 
 A first limit, of 9 downloads in 400, took them for independent. It failed with 15, which were five satellite workers': one who has given up a guard does so again about half the time.
 
 The tails are real: on TCP about one upload in seven stalls for over 20 s. That was not traced.
+
+## Five more, met by the all-clear
+
+[That change](one-trip-sends.md) moves every draw. Before and after are the same values of `SWARMPOST_SEED_SHIFT`.
+
+| test | before | after | now judged by |
+|---|---|---|---|
+| a slow download's bytes | 5 of 30 runs over 1.22; a mean of 1.202 | 6 of 30; 1.204 | 16 seeds: the mean within 1.22, at most half over it, none over 1.27 |
+| dials in a slow upload | failed on 3 shifts of 6 | on none of 6, but on the test's own seeds | at most 3 dials in 64 runs |
+| guards given up in a throttled download | 24 workers in 640, and once 7 in 80 | 21 in 640, and 7 on the test's own seeds | the same share of twice as many: 12 in 160 |
+| 500 texts on a satellite | not measured again | one of 40 took 6.6 s | one may pass 6.5 s, none 7.5, and the mean is within 5.8 |
+| live mail behind 25 groups | a mean of 1.0 to 1.2 s, and 3.6 at worst | 1.5, and 4.9 | the old limits without the all-clear, and 5 s with it |
+
+The last is no luck. Each live message there follows the last send, so quicker sends put them earlier in the backlog. With the all-clear denied the mean is 0.97 s.
+`udp_that_works_badly_…` is unchanged, and failed on 2 shifts of 24 before and 3 after.
+
+Three of the seven workers who gave up a guard had only moved to TCP, which demoted it. That is mended, but the count stayed at seven. Six of them had no statistics of their link.
+In the two traces that were read, knocks passed a full queue in which every answer to a probe was lost.

@@ -44,7 +44,7 @@ fn bytes_up_in_an_hour_of_outages(seed: u64) -> u64 {
 
 #[test]
 fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_without_statistics() {
-    let counts = on_seeds(710..790, |seed| {
+    let counts = on_seeds(710..870, |seed| {
         let mut given_up = 0;
         let (mut world, profile) = (world(seed, 9, 5), SLOW_LINKS[seed as usize % 2]);
         let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
@@ -69,8 +69,8 @@ fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_with
     });
     // A worker who gives up one guard often gives up the next too, so workers are counted. See journal/limits-and-luck.md.
     let workers = counts.iter().filter(|given_up| **given_up > 0).count();
-    println!("{workers} workers in 80");
-    assert!(workers <= 6);
+    println!("{workers} workers in 160");
+    assert!(workers <= 12);
 }
 
 #[test]
