@@ -112,6 +112,8 @@ fn copies_that_the_network_loses_are_written_again() {
         // No sync waits for copies while their swarm does not answer.
         let shard = org.world.network().map.shard_of(&org.world.look(laptop, copies_mailbox));
         org.world.wait_for("a leader", PATIENCE, |world| world.leader(shard).is_some());
+        // Middles may take 2 s more to dial its members again.
+        org.world.run(Duration::from_secs(3));
         [laptop, laptop, phone].into_iter().for_each(|one| org.try_sync(one));
         let whole = |tx: &Tx| tx.line(tx.history(&her, None, 9)?.remove(0));
         assert!(org.world.look(phone, whole).text == long);

@@ -104,7 +104,7 @@ fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite
 
 #[test]
 fn with_the_all_clear_sends_pass_that_backlog_sooner_and_live_mail_keeps_its_promise() {
-    let runs = on_seeds(50..66, |seed| homecoming(seed, Profile::GEO, [2500, 20], true));
+    let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, [2500, 20], true));
     assert_spread(runs.iter().map(|run| run[1]), 2.6, &[(5.0, 0)]);
     assert_spread(runs.iter().map(|run| run[2]), 2.1, &[(9.0, 0)]);
 }
