@@ -106,13 +106,6 @@ impl QuicMux {
         Handshake { connection, socket: &**socket, source, timer }
     }
 
-    /// Whether a worker's finished handshake has brought the all-clear.
-    pub(super) fn is_all_clear(&self) -> bool {
-        let data = self.connection.crypto_session().handshake_data();
-        let data = data.and_then(|data| data.downcast::<quinn::crypto::rustls::HandshakeData>().ok());
-        data.is_some_and(|data| crate::tls::is_all_clear(data.protocol.as_deref()))
-    }
-
     fn take_in(&mut self, cx: &mut Context<'_>, now: Instant, events: &mut Vec<MuxEvent>) -> io::Result<()> {
         self.source.feed(cx, &*self.socket, &mut self.connection)?;
         self.connection.handle_timeout(now);

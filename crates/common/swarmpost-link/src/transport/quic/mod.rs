@@ -29,6 +29,7 @@ use std::task::Context;
 use std::time::{Duration, Instant};
 
 use quinn::AsyncUdpSocket;
+use quinn::crypto::rustls::HandshakeData;
 use swarmpost_base::Random;
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::Rates;
@@ -63,7 +64,9 @@ pub async fn connect(
         .map_err(io::Error::other)?;
     let mut mux = QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle), flight);
     let rates = mux.handshake().run_as_worker(twice, gauge).await?;
-    let is_all_clear = mux.is_all_clear();
+    let data = mux.handshake().connection.crypto_session().handshake_data();
+    let name = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
+    let is_all_clear = crate::tls::is_all_clear(name.as_deref());
     Ok((Wire::new(mux), rates, is_all_clear))
 }
 
