@@ -30,6 +30,7 @@ The kernel's 7 s are the first row's. The others were not timed alone. The secon
 ## Not in use
 [Putting off the spare send link](waking-spare-link.patch) after a late first answer would halve a storm's handshakes. Without its exception for thin links, a slow download took 1.23 times its bytes, past a limit of 1.22.
 With it, that patch or the handshake's made two more tests of bad links fail, and they were not told apart.
+In [the whole fleet](whole-fleet.md) the send guards' machines are not the limit, so it was not tried again.
 
 ## Left
 SQLite is now the largest part, at a fifth. Each `Taken` or `Delivered` opens a transaction. The guard's profile is flat: 28% kernel, 13% tokio and 12% QUIC.

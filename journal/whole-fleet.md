@@ -24,7 +24,7 @@ It passed and was valid: the driver was 0.08 s late at p99. A step of a waker wa
 | wakers' catch-up, median / p99, s | 21 / 31 | 9.1 / 20.7 | 8 |
 | three days on `geo`: newest 50; overview; everything | 27; 58; 168 | 15.9; 40; 157 | 6; 30; 150 |
 | `online`'s send wait, p99 | 6.7 | 5.4 | 1.8 |
-| its median in the worst sampled 2 s of the join; of the leave, over the calm one | 1.9 | 1.12; 1.18 | 1.1 |
+| its median through the join; the leave, over the calm one | 1.9 | 1.01; 1.11 | 1.1 |
 | failed fetches; attempts | 10.3%; 1.25 | 5.5%; 1.18 | 5%; 1.10 |
 | CPU for a send; a node's peak memory | 31 ms; 76 MB | 20 ms; 74 MB | 14; 50 |
 
@@ -64,3 +64,36 @@ Each also has 70 to 80 members. The rest of its time went to the tunnels and to 
 - **A calm waker's packets.** A trace shows full packets, one acknowledgment for four or five, and one receipt for each flight of requests. There is nothing large to remove.
   A `mobile` link takes a packet each 3 to 6 ms, so segmentation offload has nothing to join, and `sendmmsg` across links would save system calls but no packets. Not built.
 - **A waker's own CPU** is about 12 ms for 27 messages: 16% running queries, 11% compiling each for the first time, 10% opening heads, 7% reports, 6% handshakes. Nothing stands out, and it is a hundredth of the wait.
+
+## The third run
+The same machines' sizes, seed and script, and again with LTO, which the release profile lacks. Besides the changes above it had [the spares' fix and a starved guard's](overload.md), [one-trip sends](one-trip-sends.md),
+[headcounts](headcounts.md) and the members' other savings. **No gain below belongs to one change**, and the hosts stole more time than before. It passed and was valid.
+
+| | second | third | target |
+|---|---|---|---|
+| wakers' catch-up, median / p99, s | 9.1 / 20.7 | 8.9 / **17.0** | 8 |
+| their own newest mail | 2.7 / 14.2 | 3.3 / 8.8 | |
+| `geo`: newest 50; overview; everything | 15.9; 40; 157 | **12.7; 36; 152** | 6; 30; 150 |
+| `online`'s send wait, median / p99 | 0.82 / 5.4 | 0.46 / 1.2 | 1.8 |
+| a post to `online`; to `geo` catching up, p99 | 5.5; 19 | 2.4; 25 | |
+| median send in the join; the leave, over the calm one | 1.01; 1.11 | 1.0; 1.04 | 1.1 |
+| failed fetches; attempts | 5.5%; 1.18 | 4.4%; 1.094 | 5%; 1.10 |
+| reads refused for want of a quorum; of a member; ended with their link | 11,160; 11,368; 12,245 | 391; 1,860; 13,500 | |
+| CPU for a send; a node's peak memory | 20 ms; 74 MB | **17 ms; 52 MB** | 14; 50 |
+
+In the storm the middles' machines now sent 34,000 packets a second, dropped none, and added under 40 ms. The read guards' were still 86 to 93% busy, and dropped up to 4%.
+
+**A wrong guess:** that the wakers' tail was one machine, whose host stole 31%. In a sample of one waker in eleven, p99 was 16 to 18 s at every guards' machine.
+It is the group of 20,000. Its readers took 11.1 / 17.3 s, and everybody else 7.7 / 12.8. Thousands of reads stood in members' queues, for 5 to 8 s, and that swarm ended only 700 to 2,200 first reads a second, for 5 s after the guards had gone quiet.
+
+## Next, best first
+1. **The large group** (K30) is worth 4 s of the p99. Its 13,000 wakers need about 4,000 reads a second. A poller also asks it again as soon as its backlog is in.
+2. **The read guards' machines** bound everybody else, at about 10 s. In the third and fourth seconds each moved 42,000 datagrams a second each way, for only 2,100 onions and few replies.
+   Most likely those are probes, knocks, repeated handshakes and receipts, but they were not counted by kind. Count them first. A guard's profile is flat: 40% kernel, 27% QUIC and links.
+3. **One waker in six left its guard**, mostly in those seconds, and had its own mail 1.2 s later. The detector convicts a guard that is three probes behind a witness, which a merely late one is. This is probably `geo`'s tail too.
+4. **A worker asks for its groups only after its own mail**, so each waits in its guard's line twice or more.
+5. **Duties are dealt evenly**, but in a storm the send guards' machines have a third to spare. More read guards would help, at the price of more senders at each send guard.
+6. **Members are about four fifths of the CPU**, and 43% of theirs was the kernel's in the second run.
+7. **The crowd's polls come in waves**, from 2,500 to 12,000 a second, since their beat covers only half an interval. They have no spare, so they are most of the failed fetches.
+
+`fleet-sites` has not run at full size. For any run, set `net.core.rmem_max` and `wmem_max` to 8 MiB or more.
