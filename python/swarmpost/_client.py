@@ -104,6 +104,11 @@ class Client:
         """The messages that are not saved, each with its state. They go at any later call that connects."""
         return [typed(Message, line) for line in self._program.run("outbox").of("message")]
 
+    def search(self, words: str, *, limit: int | None = None, before: int | None = None) -> list[Message]:
+        """The stored messages that have all the words, latest first: 50 unless `limit` says. `before` is a row."""
+        outcome = self._program.run("search", "-", *options(limit=limit, before=before), stdin=words)
+        return [typed(Message, line) for line in outcome.of("message")]
+
     def _read(self, given: list[str], *, endless: bool) -> Generator[Received, None, None]:
         with closing(self._program.stream("fetch", *given, endless=endless)) as lines:
             for line in lines:

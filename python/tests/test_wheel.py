@@ -58,6 +58,13 @@ class Wheel(unittest.TestCase):
     def test_it_is_the_installed_package(self) -> None:
         self.assertTrue(Path(swarmpost.__file__).is_relative_to(sys.prefix))
 
+    def test_search(self) -> None:
+        self.ann.send_many([Draft("Bob", text) for text in ("École 1", "pump", "ecole 2")])
+        [last] = self.ann.search("ECOLE", limit=1)
+        [first] = self.ann.search("ECOLE", before=last.row)
+        self.assertEqual((first.text, last.text, self.ann.search("--help")), ("École 1", "ecole 2", []))
+        self.assertRaises(swarmpost.BadInput, self.ann.search, " ")
+
     def test_the_manuals_examples(self) -> None:
         shutil.copy(INVITE, "invite")
         printed = subprocess.check_output([sys.executable, "manual.py"], text=True)

@@ -18,6 +18,7 @@ mod people;
 mod people_file;
 mod printer;
 mod repair;
+mod search;
 mod secrets;
 mod seizure;
 mod send;
@@ -71,6 +72,8 @@ pub enum Command {
     Status,
     /// List conversations, or show one
     History(people::History),
+    /// Find messages by their words, latest first. `-` reads the words from standard input
+    Search(search::Search),
     /// Count a conversation as read, on the page and on your other devices
     MarkRead {
         /// A person or a group
@@ -187,6 +190,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Open => page::open(session).await,
         Command::Status => status::status(session),
         Command::History(history) => people::history(session, history),
+        Command::Search(given) => search::search(session, given),
         Command::MarkRead { who } => linking::mark_read(session, who),
         Command::Contact(command) => people::contact(session, command),
         Command::Group(command) => groups::group(session, command).await,

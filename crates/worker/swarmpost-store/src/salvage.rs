@@ -64,6 +64,8 @@ impl Transaction<'_> {
         self.skip_lost_numbers(&counts)?;
         self.display().catch_up()?;
         self.feed().clear()?;
+        // It may list the words of messages that are lost.
+        self.sql().execute_batch("DELETE FROM search_segments; DELETE FROM search_slices")?;
         self.restore_from_outbox()?;
         Ok(counts)
     }

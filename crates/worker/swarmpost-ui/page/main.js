@@ -9,6 +9,7 @@ import "./focus.js";
 import { go, openKey, whenMoved } from "./navigation.js";
 import { loadNotes } from "./notes.js";
 import { showOwed } from "./owed.js";
+import { showHits } from "./search.js";
 import { showTimer } from "./seizure.js";
 import { shell } from "./shell.js";
 import { showStaff } from "./staff.js";
@@ -35,6 +36,7 @@ const draw = attempt(async () => {
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
   showConversations(conversations, key);
+  showHits(state.change);
   showElsewhere(conversations.filter((other) => other !== open));
   showStatus(state, trouble);
   showDialogs(state, open);

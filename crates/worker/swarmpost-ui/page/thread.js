@@ -43,6 +43,20 @@ let hasLater = false;
 let shown = [];
 /** Counts loads, so that a slow one cannot replace a later one. */
 let loads = 0;
+/**
+ * The hit of a search that was chosen last.
+ * @type {{key: string, row: number, isReached: boolean} | undefined}
+ */
+let sought;
+
+/**
+ * Has a conversation open at a message, and mark it.
+ * @param {string} key
+ * @param {number} row
+ */
+export function aimAt(key, row) {
+  sought = { key, row, isReached: false };
+}
 
 /**
  * @param {Conversation | undefined} conversation
@@ -80,6 +94,8 @@ export async function showThread(conversation, ownAddress) {
   showComposer(open, !ending && !readOnly);
   // At once if the conversation is another, since its messages may fail to load.
   if (asked === LATEST) showUnqueued();
+  if (sought?.key !== open.key) sought = undefined;
+  else if (!sought.isReached) [asked, target, sought.isReached] = [around(sought.row), sought.row, true];
   await load();
 }
 
@@ -157,6 +173,7 @@ async function load() {
       "row" in item ? drawMessage(item, where) : make("li", { className: "event", dir: "auto" }, item.text),
   );
   offerOneDelete(messages);
+  for (const item of messages.children) item.classList.toggle("sought", item.id === `m${sought?.row}`);
   updateViewer(shown);
   showUnqueued();
   find("button", "earlier").hidden = !found.hasEarlier;

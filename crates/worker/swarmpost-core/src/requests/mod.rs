@@ -9,12 +9,13 @@ mod news;
 mod page;
 mod people;
 mod reading;
+mod search;
 mod sending;
 mod staff;
 
 pub use {
-    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, sending::*,
-    staff::*,
+    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, search::*,
+    sending::*, staff::*,
 };
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
@@ -38,6 +39,7 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     people::COMMANDS,
     reading::QUERIES,
     reading::COMMANDS,
+    search::CONTROLS,
     sending::QUERIES,
     sending::COMMANDS,
     staff::QUERIES,

@@ -158,4 +158,7 @@ pub enum InputError {
     /// It concerns linking a device, or a backup.
     #[error(transparent)]
     Device(super::DeviceError),
+    /// There is nothing to search for, or too much.
+    #[error("give at least one word to search for, and at most {0} bytes")]
+    SearchWords(usize),
 }

@@ -8,6 +8,7 @@ mod feed;
 mod new_count;
 mod packing;
 mod people;
+mod search;
 mod stubs;
 
 use crate::{Result, Transaction};
@@ -22,6 +23,7 @@ pub(crate) const STEPS: &[Step] = &[
     new_count::STEP,
     stubs::STEP,
     people::STEP,
+    search::STEP,
 ];
 
 /// One change to the tables, or to what they hold.

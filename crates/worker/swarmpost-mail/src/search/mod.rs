@@ -1,0 +1,138 @@
+//! Finding messages by their words. The index only narrows down which are opened, and each hit is checked against
+//! the message itself.
+
+mod excerpt;
+mod folding;
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use swarmpost_store::{Body, Grams, Listed, Phase, Segment};
+
+use self::{excerpt::excerpt, folding::fold};
+use crate::social::{InputError, Line};
+use crate::{Error, Result, Row, Tx};
+
+const WORDS_BYTES_MAX: usize = 1000;
+/// One step reads about this much, so that mail keeps moving during a long search.
+const STEP_BYTES: usize = 6 << 20;
+/// What opening a message counts for, besides its text.
+const OPENING_BYTES: usize = 256;
+/// About what a segment's index takes in the store and its log.
+const SEGMENT_BYTES: u64 = 1 << 20;
+/// What clings to a word that is quoted, or pasted from a sentence.
+const PUNCTUATION: &str = "\"'“”„«»「」(),.;:!?¿¡،؛؟。、।";
+
+/// A message that has every word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hit {
+    /// The message.
+    #[serde(flatten)]
+    pub line: Line,
+    /// Its conversation's key, in hexadecimal.
+    pub conversation: String,
+    /// Some text before one of the words, that word as it was written, and some after.
+    pub excerpt: [String; 3],
+}
+
+/// One step of a search.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hits {
+    /// The last to be stored comes first.
+    pub hits: Vec<Hit>,
+    /// The row before which nothing has been searched yet, unless the search is over.
+    pub next: Option<Row>,
+    /// What had to be read whole, and is worth [`Tx::index`].
+    #[serde(skip)]
+    pub unindexed: Vec<Segment>,
+}
+
+impl Tx<'_> {
+    /// At most `limit` messages `before` a row whose text or file's name has all of `words`, even inside longer ones.
+    /// It leaves out what blocked people wrote. It may stop early: see [`Hits::next`].
+    pub fn search(&self, words: &str, before: Option<Row>, limit: u32) -> Result<Hits> {
+        let words = parse(words)?;
+        let (index, grams) = (self.db.search_index(), Grams::of(&words));
+        let growing = Segment::of(self.db.messages().next_row()?);
+        let (mut found, mut before, mut bytes) = (Hits::default(), before.unwrap_or(Row(i64::MAX)), 0);
+        while let Some(segment) = index.segment_before(before)? {
+            let candidates = index.candidates(segment, &grams)?;
+            let wants_index = candidates.is_none() && segment < growing;
+            let rows = candidates.unwrap_or_else(|| segment.rows().map(Row).collect());
+            for row in rows.into_iter().rev().filter(|row| *row < before) {
+                if found.hits.len() >= limit as usize || bytes >= STEP_BYTES {
+                    return Ok(Hits { next: Some(Row(row.0 + 1)), ..found });
+                }
+                let Some(listed) = self.db.messages().get(row)? else { continue };
+                let text = self.folded_text(&listed)?;
+                bytes += OPENING_BYTES + text.len();
+                if words.iter().all(|word| text.contains(word.as_str())) && !self.is_hidden(&listed)? {
+                    let (line, conversation) =
+                        (self.line(self.entry(row)?)?, HEXLOWER.encode(&listed.conversation.0));
+                    found.hits.push(Hit { excerpt: excerpt(&line.text, &words), conversation, line });
+                }
+            }
+            found.unindexed.extend(wants_index.then_some(segment));
+            before = Row(segment.rows().start);
+        }
+        Ok(found)
+    }
+
+    /// Spares later searches from reading these segments, until one of their messages changes.
+    pub fn index(&self, segments: &[Segment]) -> Result<()> {
+        self.check_room(SEGMENT_BYTES * segments.len() as u64)?;
+        for segment in segments {
+            let mut indexing = self.db.search_index().begin(*segment);
+            for row in segment.rows().map(Row) {
+                if let Some(listed) = self.db.messages().get(row)? {
+                    indexing.add(row, &self.folded_text(&listed)?);
+                    // Its text may yet become readable with no change to its parts.
+                    if has_long_text(&listed) && listed.phase != Phase::Done {
+                        indexing.add_unknown(row);
+                    }
+                }
+            }
+            self.db.search_index().keep(indexing)?;
+        }
+        Ok(())
+    }
+
+    /// All that a message can be found by. It depends only on its record and its parts, whose changes reset the index.
+    fn folded_text(&self, listed: &Listed) -> Result<String> {
+        let (Body::Chat { text, file_name, .. } | Body::FileDeleted { text, file_name, .. }) =
+            &listed.record.body
+        else {
+            return Ok(String::new());
+        };
+        let mut folded = if has_long_text(listed) { fold(&self.long_text(listed.row)?) } else { fold(text) };
+        if let Some(name) = file_name {
+            folded.extend([" ", &fold(name)]);
+        }
+        Ok(folded)
+    }
+
+    fn long_text(&self, row: Row) -> Result<String> {
+        match self.line(self.entry(row)?) {
+            Err(Error::Incomplete | Error::Unpack) => Ok(String::new()),
+            line => Ok(line?.text),
+        }
+    }
+
+    /// A note to oneself is found by its sent half.
+    fn is_hidden(&self, Listed { row, record, .. }: &Listed) -> Result<bool> {
+        Ok(record.to.is_none() && (self.is_blocked(&record.from)? || self.other_half(*row)?.is_some()))
+    }
+}
+
+fn has_long_text(listed: &Listed) -> bool {
+    matches!(listed.record.body, Body::Chat { parts: Some(parts), .. } if parts.text_bytes > 0)
+}
+
+fn parse(words: &str) -> Result<Vec<String>> {
+    let bare = |word: &str| match word.trim_matches(|mark| PUNCTUATION.contains(mark)) {
+        "" => word.to_owned(),
+        bare => bare.to_owned(),
+    };
+    let words =
+        (words.len() <= WORDS_BYTES_MAX).then(|| Vec::from_iter(fold(words).split_whitespace().map(bare)));
+    Ok(words.filter(|words| !words.is_empty()).ok_or(InputError::SearchWords(WORDS_BYTES_MAX))?)
+}

@@ -1,0 +1,111 @@
+// The messages that have the words in the search box.
+
+import { call } from "./api.js";
+import { attempt, find, make, showAll } from "./dom.js";
+import { isolated, nameOr, time } from "./format.js";
+import { go } from "./navigation.js";
+import { aimAt } from "./thread.js";
+
+/** @typedef {import("./api.js").Entry & {conversation: string, excerpt: [string, string, string]}} Found */
+/** @typedef {Found & Record<"group" | "to" | "to_name", string | null>} Hit */
+
+const PAGE_HITS = 30;
+const TYPING_MILLISECONDS = 150;
+
+const box = find("input", "search");
+
+let [words, limit] = ["", PAGE_HITS];
+/** @type {number | undefined} */
+let change;
+let [isRunning, isStale] = [false, false];
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let typing;
+
+/**
+ * Searches again when the store has changed, so that deleted text leaves the list.
+ * @param {number} latest
+ */
+export function showHits(latest) {
+  if (words && latest !== change) refresh();
+  change = latest;
+}
+
+const refresh = attempt(async () => {
+  isStale = true;
+  if (isRunning) return;
+  isRunning = true;
+  try {
+    while (isStale && words) {
+      isStale = false;
+      await search(words);
+    }
+  } finally {
+    isRunning = false;
+  }
+});
+
+/** @param {string} sought */
+async function search(sought) {
+  /** @type {Hit[]} */
+  const hits = [];
+  for (let before = null; ;) {
+    /** @type {{hits: Hit[], next: number | null}} */
+    const step = await call("Search", { words: sought, before, limit: limit + 1 - hits.length });
+    if (sought !== words) return;
+    hits.push(...step.hits);
+    before = step.next;
+    if (before === null || hits.length > limit) return show(hits, hits.length ? "Messages with" : "No message has");
+    if (hits.length > find("ul", "hits").children.length) show(hits, "Searching for");
+  }
+}
+
+/**
+ * @param {Hit[]} hits
+ * @param {string} state
+ */
+function show(hits, state) {
+  find("section", "found").hidden = !words;
+  find("p", "found-text").textContent = words && `${state} ${isolated(words)}`;
+  find("button", "more-hits").hidden = hits.length <= limit;
+  showAll(find("ul", "hits"), hits.slice(0, limit), draw);
+}
+
+/** @param {Hit} hit */
+function draw({ row, conversation, excerpt, group, to, to_name, from, from_name, state, written_at, file }) {
+  const author = state === "received" ? nameOr(from_name, from) : "You";
+  const place = group ? ` in ${isolated(group)}` : to ? ` to ${isolated(nameOr(to_name, to))}` : "";
+  const onclick = () => {
+    // The hits stay, and the conversations come back with their new mail.
+    box.value = "";
+    aimAt(conversation, row);
+    go(conversation);
+  };
+  const button = make(
+    "button",
+    { type: "button", onclick },
+    make("span", { className: "name" }, make("bdi", { dir: "ltr" }, make("bdi", {}, author), place)),
+    make("span", { className: "when" }, time(written_at)),
+    make("span", { className: "excerpt", dir: "auto" }, excerpt[0], make("mark", {}, excerpt[1]), excerpt[2]),
+    !!file && make("span", { className: "excerpt", dir: "auto" }, file.name),
+  );
+  return make("li", {}, button);
+}
+
+/** @param {string} next */
+function seek(next) {
+  [words, limit] = [next, PAGE_HITS];
+  show([], "Searching for");
+  clearTimeout(typing);
+  typing = setTimeout(refresh, TYPING_MILLISECONDS);
+}
+
+box.addEventListener("input", () => seek(box.value.trim()));
+find("ul", "conversations").addEventListener("click", () => seek(""));
+find("button", "end-search").onclick = () => {
+  box.value = "";
+  box.dispatchEvent(new Event("input"));
+};
+find("button", "more-hits").onclick = () => {
+  limit += PAGE_HITS;
+  refresh();
+};
