@@ -34,12 +34,16 @@ impl Beat {
         self.next.filter(|_| self.has_peers)
     }
 
+    pub(crate) fn is_due(&self, now: Moment) -> bool {
+        self.has_peers && (self.is_fetch_asked || self.is_staying && self.next.is_none_or(|at| at <= now))
+    }
+
     /// Begins a beat if one is due, and returns whether it has.
     pub(crate) fn advance(&mut self, tx: &Tx, now: Moment) -> Result<bool> {
-        let is_time = self.is_staying && self.next.is_none_or(|at| at <= now);
-        if !self.has_peers || !std::mem::take(&mut self.is_fetch_asked) && !is_time {
+        if !self.is_due(now) {
             return Ok(false);
         }
+        self.is_fetch_asked = false;
         let factor = if tx.low_data()? { LOW_DATA_FACTOR } else { 1 };
         self.next = Some(now + factor * tx.random(|random| random.random_range(GAPS)));
         self.tasks = vec![TaskName::ReadCopies, TaskName::WriteCopies];

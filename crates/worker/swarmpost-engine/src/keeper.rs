@@ -123,7 +123,10 @@ impl Keeper {
             self.beat.has_peers = tx.devices().has_peers()?;
         }
         let is_linked = network.link().or(network.send_link()).is_some();
-        if is_linked && self.beat.advance(tx, now)?
+        if is_linked
+            && self.beat.is_due(now)
+            && !self.is_history_early(tx, reader)?
+            && self.beat.advance(tx, now)?
             || self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL)
         {
             let stalled = self.jobs.iter().filter(|(name, job)| job.is_stalled_notice(name)).count();
@@ -164,6 +167,15 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    /// Whether a new device still has mail to read before its copies.
+    fn is_history_early(&self, tx: &Tx, reader: &Reader) -> Result<bool> {
+        Ok(tx.devices().is_new()?
+            && (reader.is_mail_coming()
+                || tx.summary()?.last_sync.is_none()
+                || tx.incoming().has_changed()
+                || tx.groups().tasks(0)?.iter().any(|(_, urgency)| *urgency == Urgency::Reading)))
     }
 
     pub(crate) fn hear(

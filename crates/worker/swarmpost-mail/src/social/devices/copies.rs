@@ -123,14 +123,14 @@ impl Devices<'_> {
         let (keys, state) = (self.copy_keys()?, self.state()?);
         let op = Op::Fetch(Fetch { cursor: state.cursor, ..Fetch::default() });
         let task = Task::other(TaskName::ReadCopies, keys.mailbox(), op, Some(keys.reader), state.writes);
-        Ok(self.has_peers()?.then_some(task))
+        Ok((self.has_peers()? || self.former_keys()?.is_some()).then_some(task))
     }
 
     /// The next batch, which is empty if only cover is due.
     pub(in crate::social) fn write_task(self) -> Result<Option<Task>> {
         let (state, now) = (self.state()?, self.0.wall());
         let is_cover_due = !(1..COVER_GAPS.end).contains(&state.cover_at.0.saturating_sub(now.0));
-        if !self.has_peers()? || !self.owes_copies()? && !is_cover_due {
+        if !self.has_peers()? || self.former_keys()?.is_some() || !self.owes_copies()? && !is_cover_due {
             return Ok(None);
         }
         let (keys, (changes, end)) = (self.copy_keys()?, self.batch(state.queue.0..state.queue.1)?);
@@ -156,6 +156,8 @@ impl Devices<'_> {
             match owed {
                 Some(Owed::Sent(row) | Owed::History(_, row)) => {
                     let Some(listed) = self.sound(row)? else { continue };
+                    // History is older than what its device has been handed by then.
+                    let listed = Listed { new: false, phase: swarmpost_store::Phase::Done, ..listed };
                     let from = swarmpost_envelope::Address(listed.record.from);
                     if only_for.is_some() && told.insert((true, listed.conversation)) {
                         self.carry_conversation(listed.conversation, &mut changes)?;
@@ -224,7 +226,9 @@ impl Devices<'_> {
             batches.extend(keys.join(&mut state.unfinished, item).filter(|_| !is_own));
         }
         let unmet = state.unmet.extract_if(.., |(_, number)| page.end && *number <= writes).count();
-        self.0.set_setting(STATE, &State { cursor: page.cursor(), ..state })?;
+        let is_read_out = page.end && self.former_keys()?.is_some();
+        let key = state.key.filter(|_| !is_read_out);
+        self.0.set_setting(STATE, &State { key, cursor: page.cursor(), ..state })?;
         batches.iter().try_for_each(|batch| self.take_batch(batch))?;
         if unmet > 0 { self.mend_loss() } else { self.owe((page.gone() > 0).then_some(Owed::Missed)) }
     }
@@ -286,12 +290,28 @@ impl Devices<'_> {
     }
 
     fn copy_keys(self) -> Result<CopyKeys> {
-        Ok(CopyKeys::of(self.0.keys()?.latest()))
+        Ok(CopyKeys::of(self.former_keys()?.unwrap_or(self.0.keys()?).latest()))
+    }
+
+    /// The keys from before a sign-out, until their mailbox has been read once more for a lost device's last copies.
+    fn former_keys(self) -> Result<Option<swarmpost_envelope::DeviceKeys>> {
+        let Some(key) = self.0.setting(STATE)?.and_then(|state| state.key) else { return Ok(None) };
+        Ok(self.0.keys()?.before_last_move().filter(|keys| keys.latest().address().0 == key))
+    }
+
+    pub(in crate::social) fn last_read(self) -> Result<Option<(TaskName, crate::social::Urgency)>> {
+        Ok(self.former_keys()?.map(|_| (TaskName::ReadCopies, crate::social::Urgency::Optional)))
+    }
+
+    /// Whether this device has been added, and has read no copies yet. Its mailboxes are then read first, so that
+    /// history adds only what they no longer hold.
+    pub fn is_new(self) -> Result<bool> {
+        Ok(self.0.setting(STATE)?.is_none_or(|state| state.writes == 0 && state.cursor.number == 0))
     }
 
     fn state(self) -> Result<State> {
         let (state, key) = (self.0.setting(STATE)?.unwrap_or_default(), Some(self.key()?));
-        if state.key == key {
+        if state.key == key || self.former_keys()?.is_some() {
             return Ok(state);
         }
         let (State { queue, writes, .. }, salt) = (state, self.0.random(|random| random.random()));

@@ -116,7 +116,7 @@ impl Devices<'_> {
         if own.unread && !carried.is_unread {
             tx.db.messages().mark_one_read(row)?;
             tx.timers().start_if_read(row)?;
-        } else if own.phase == Phase::Abandoned && carried.is_done {
+        } else if matches!(own.phase, Phase::Abandoned | Phase::Cancelled) && carried.is_done {
             tx.db.messages().set_phase(row, Phase::Done)?;
         }
         Ok(())

@@ -81,14 +81,14 @@ impl Devices<'_> {
         } else if peers.is_empty() {
             return Ok(tx.db.remove_setting(PEERS)?);
         }
-        let newcomers = others.iter().filter(|it| peers.contains(&it.id) && !before.contains(&it.id));
-        let added_at = newcomers.map(|it| it.added_at).max();
+        // From the earliest, since that one may have yet to be told too.
+        let added_at = others.iter().map(|it| it.added_at).min().filter(|_| !peers.is_subset(&before));
         tx.set_setting(PEERS, &(key, peers))?;
         tx.changes.borrow_mut().groups = true;
         let Some(added_at) = added_at else { return Ok(()) };
         let age = (tx.wall() - added_at).min(CLAIMED_AGE_MAX);
         let since = WallTime(tx.wall().0.saturating_sub(age.as_millis() as u64));
-        tx.set_setting(SINCE, &since.max(self.in_step_since()?)).and_then(|()| self.owe_recent())
+        tx.set_setting(SINCE, &since).and_then(|()| self.owe_recent())
     }
 
     /// From when every other device may be told what this one has sent. Only linking hands over what is older.

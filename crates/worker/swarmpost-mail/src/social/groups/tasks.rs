@@ -147,6 +147,7 @@ impl Groups<'_> {
             }
         }
         tasks.extend(self.0.devices().tend_links(list.is_none())?);
+        tasks.extend(self.0.devices().last_read()?);
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
