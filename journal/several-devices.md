@@ -66,6 +66,20 @@ Neither was tuned. The web app's first load went from 1.49 to 1.58 MB, together 
 - The cost was first held to one wake-up, which a single lost packet made a round trip longer, with one device as with two.
 - More writes to the list changed its timing, and two old faults in names showed. A device that ended a dispute kept the loser's numbered name. One that saw the worker's own rename before the list took the number that the renaming device needed.
 
+## Found from outside
+
+A tester (a model) found eight faults within minutes of landing. Each has a script in `regressions/device`.
+
+| Fault | Fix |
+|---|---|
+| History raced the mailbox, so a linked device printed mail out of order. It also hid the files of the worker's own posts | Mailboxes are read first, and history is never new |
+| A sign-out left a lost device's last copies unread | One more read under the old key |
+| A third device cost the second what it had yet to be told | Copies count from the earliest device, up to 14 days back |
+| A message that was cancelled here and sent from there stayed cancelled | Its copy makes it saved |
+| A new device got no timer for a conversation whose messages had all gone | Timers are found by conversation |
+| A device that was restored from an old backup wrote under a key that had been signed out | A restored device reads its lock before it sends |
+| A backup left out unsent mail whose timer could have ended | It is kept. If it did go and disappear, it is so back for one more period |
+
 ## Left
 
 A sent file does not reach the other devices but by a backup. One device cannot be signed out alone. A copy of a home is not kept in step.

@@ -97,9 +97,10 @@ impl Outgoing<'_> {
         Ok(self.0.db.outbox().is_settled(self.0.resend_allowance()?)?)
     }
 
-    /// Whether what waits for a mailbox can go now. Only a group's posts may not.
+    /// Whether what waits for a mailbox can go now. Only a group's posts may not, and a restored device's first mail.
     pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
         Ok(match self.0.groups().route(mailbox)? {
+            None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
             None | Some(Route::Open(..)) => Way::Open,
             Some(Route::Wait) => Way::Wait,
             Some(Route::Held(_)) => Way::Held,

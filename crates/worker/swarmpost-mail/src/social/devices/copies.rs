@@ -85,7 +85,7 @@ impl Devices<'_> {
 
     /// Has what was sent and read here lately told again.
     pub(super) fn owe_recent(self) -> Result<()> {
-        let (tx, since, mut owed, mut timed) = (self.0, self.in_step_since()?, Vec::new(), BTreeSet::new());
+        let (tx, since, mut owed) = (self.0, self.in_step_since()?, Vec::new());
         for listed in self.latest()? {
             let Listed { row, conversation, phase, unread, record, .. } = listed?;
             if tx.wall() - record.stored_at > RECENT_AGE_MAX {
@@ -95,9 +95,12 @@ impl Devices<'_> {
             } else if record.stored_at >= since && self.is_direct(&record) && self.is_saved(row, phase)? {
                 owed.push(Owed::Sent(row));
             }
-            timed.insert(conversation);
         }
-        self.owe(timed.into_iter().map(Owed::Timer).chain(owed.into_iter().rev()))
+        // A conversation with a timer often has no messages left.
+        for (key, _) in tx.every_about()? {
+            owed.extend(tx.timers().in_force(&key)?.map(|_| Owed::Timer(key)));
+        }
+        self.owe(owed.into_iter().rev())
     }
 
     /// Has the latest messages, without their files, sent to a device that is being linked.
@@ -291,6 +294,11 @@ impl Devices<'_> {
 
     fn copy_keys(self) -> Result<CopyKeys> {
         Ok(CopyKeys::of(self.former_keys()?.unwrap_or(self.0.keys()?).latest()))
+    }
+
+    /// Notes the key that is about to be left, in case this device has read nothing under it yet.
+    pub(in crate::social) fn before_sign_out(self) -> Result<()> {
+        if self.has_peers()? { self.0.set_setting(STATE, &self.state()?) } else { Ok(()) }
     }
 
     /// The keys from before a sign-out, until their mailbox has been read once more for a lost device's last copies.

@@ -101,7 +101,9 @@ impl Devices<'_> {
         } else if tx.has_deleted(conversation, record)? {
             return Ok(());
         }
-        if let Some(timer) = timer.filter(|timer| timer.ends_at <= tx.wall()) {
+        // Mail that had yet to be saved may be nowhere else, so its timer starts only now.
+        if let Some(timer) = timer.filter(|it| it.ends_at <= tx.wall() && (it.is_running || carried.is_done))
+        {
             // One that was unread may still be, and its swarm then serves it.
             return if timer.is_running { self.add(&carried).and_then(|row| tx.delete(row)) } else { Ok(()) };
         }
@@ -157,6 +159,7 @@ impl Devices<'_> {
             }
         }
         if let Some(Countdown { timer, is_running, ends_at }) = carried.timer {
+            let ends_at = if is_running || carried.is_done { ends_at } else { WallTime(u64::MAX) };
             tx.timers().resume(row, record.id, timer, (is_running || is_sent).then_some(ends_at))?;
         }
         Ok(row)

@@ -116,6 +116,7 @@ impl Tx<'_> {
             Some(phrase) => own.recover(&me.mailbox(), &lock, phrase),
             None => self.check_access()?,
         }
+        self.devices().before_sign_out()?;
         let seed = self.random(|random| random.random());
         own.add(seed);
         let sealed = Address(lock.rescue())
@@ -214,10 +215,11 @@ impl Locks<'_> {
         Ok(self.own()?.list.map_or_else(|| self.0.identity().keys().clone(), DeviceKeys::from_seed))
     }
 
-    /// Whether a restored device must read its lock before its list, which a thief may have been writing to.
+    /// Whether a restored device must read its lock before its list, which a thief may have been writing to, and before it
+    /// sends, since its mail would lack the key in force.
     ///
     /// Where the phrase is the key itself, a thief has that too, and nothing is gained by waiting.
-    pub(in crate::social) fn holds_up_list(self) -> Result<bool> {
+    pub(crate) fn holds_up_list(self) -> Result<bool> {
         Ok(self.0.identity().account().is_some_and(Account::is_above_devices)
             && self.own()?.is_restoring
             && self.0.is_lock_open()?
@@ -261,6 +263,8 @@ impl Locks<'_> {
 
     pub(super) fn settle_own(self, lock: Option<&Lock>) -> Result<()> {
         let (tx, mut own) = (self.0, self.own()?);
+        let waiting = tx.outgoing().mailboxes()?;
+        tx.changes.borrow_mut().outbox.extend(waiting);
         if self.is_list_moving()? {
             tx.groups().list_is_behind().and_then(|()| tx.groups().read_list_again())?;
         }
