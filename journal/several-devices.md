@@ -68,7 +68,7 @@ Neither was tuned. The web app's first load went from 1.49 to 1.58 MB, together 
 
 ## Found from outside
 
-A tester (a model) found eight faults within minutes of landing. Each has a script in `regressions/device`.
+A tester (a model) found nine faults within minutes of landing. Each has a script in `regressions/device`.
 
 | Fault | Fix |
 |---|---|
@@ -78,6 +78,7 @@ A tester (a model) found eight faults within minutes of landing. Each has a scri
 | A message that was cancelled here and sent from there stayed cancelled | Its copy makes it saved |
 | A new device got no timer for a conversation whose messages had all gone | Timers are found by conversation |
 | A device that was restored from an old backup wrote under a key that had been signed out | A restored device reads its lock before it sends |
+| A backup from the middle of a catch-up delivered the newest mail first | That mail is left to the swarm |
 | A backup left out unsent mail whose timer could have ended | It is kept. If it did go and disappear, it is so back for one more period |
 
 ## Left

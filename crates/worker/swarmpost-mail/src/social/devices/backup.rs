@@ -234,7 +234,9 @@ impl Devices<'_> {
                     let listed = tx.listed(row)?;
                     let is_unsent = listed.record.to.is_some() && !self.is_saved(row, listed.phase)?;
                     let is_withdrawn = is_unsent && listed.phase == Phase::Cancelled;
+                    // Mail that is ahead of a backlog would be delivered before it.
                     if !is_withdrawn
+                        && !tx.db.ahead().is_early(row)?
                         && matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. })
                     {
                         tally.messages += 1;
