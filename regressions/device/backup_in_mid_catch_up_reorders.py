@@ -20,5 +20,5 @@ sync.terminate()
 sync.wait()
 new = old.restored() if CONTROL else from_backup(old, backup(old))
 printed = [int(text[:4]) for text in new.fetch()]
-jumps = [(a, b) for a, b in zip([-1, *printed], printed) if b != a + 1]
+jumps = [(a, b) for a, b in zip([-1, *printed], printed, strict=False) if b != a + 1]
 verdict(printed == list(range(900)), f"{len(printed)} printed, with jumps {jumps}")
