@@ -52,6 +52,8 @@ const PIECE_BYTES: usize = 8 * 1024;
 /// The messages of all streams that have yet to leave.
 #[derive(Default)]
 pub struct Outbox {
+    /// Whether what leaves next is awaited, and too long to be sent twice. A transport that has parity takes this.
+    pub wants_parity: bool,
     streams: BTreeMap<u64, Waiting>,
     bytes: usize,
     pushes: u64,
@@ -90,7 +92,9 @@ struct Message {
 enum Lead {
     /// Before all, so that a request which lacks one is known to be lost.
     Receipt,
-    /// The first frame of what a group has waiting, which holds its newest post, or all up to a live one.
+    /// A live post, and all that is before it on its stream.
+    Push,
+    /// The first frame of what a group has waiting, which holds its newest post.
     Opening,
     None,
 }
@@ -116,16 +120,8 @@ impl Outbox {
         if bytes.len() <= PIECE_BYTES {
             // What is shorter than a burst's frame has been pushed, and takes what is before it along.
             if class == Class::Group && bytes.len() <= PUSH_BYTES_MAX && credit > 0 {
-                waiting
-                    .messages
-                    .iter_mut()
-                    .for_each(|earlier| earlier.lead = earlier.lead.min(Lead::Opening));
-                return waiting.messages.push_back(Message {
-                    bytes,
-                    credit,
-                    twice: false,
-                    lead: Lead::Opening,
-                });
+                waiting.messages.iter_mut().for_each(|earlier| earlier.lead = earlier.lead.min(Lead::Push));
+                return waiting.messages.push_back(Message { bytes, credit, twice: false, lead: Lead::Push });
             }
             let is_first = waiting.messages.iter().all(|earlier| earlier.lead == Lead::Receipt);
             let is_opening = class == Class::Group && is_first && bytes.len() <= SMALL_BYTES_MAX;
@@ -277,6 +273,6 @@ mod tests {
         for (stream, bytes) in [(1, 2048), (1, 2048), (2, 2048), (1, 384), (3, 2048), (3, 2048), (2, 384)] {
             outbox.push(stream, Class::Group, &vec![0u8; bytes], 1);
         }
-        assert_eq!(order(&mut outbox), [2, 2, 3, 1, 1, 1, 3]);
+        assert_eq!(order(&mut outbox), [2, 2, 1, 1, 1, 3, 3]);
     }
 }

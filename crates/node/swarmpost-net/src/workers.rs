@@ -492,8 +492,11 @@ impl Session {
             Down::Reply { .. } => self.wire.outbox.push(id, class, down, credit),
             _ => self.wire.outbox.push_receipt(id, class, down),
         }
-        if credit > 0 && std::mem::take(twice) && credit as usize <= TWICE_BYTES_MAX {
-            self.wire.outbox.copy_last(id);
+        if credit > 0 && std::mem::take(twice) {
+            match credit as usize {
+                ..=TWICE_BYTES_MAX => self.wire.outbox.copy_last(id),
+                _ => self.wire.outbox.wants_parity = true,
+            }
         }
         if down.ends_stream() {
             self.wire.outbox.finish(id);

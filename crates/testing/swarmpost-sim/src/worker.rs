@@ -214,7 +214,8 @@ impl World {
         input: Input,
         witness: Option<Witness>,
     ) {
-        self.lend_engine(worker, |engine, now| engine.handle(now.moment, link, input));
+        let span = tracing::info_span!("at", s = self.elapsed.as_secs_f64(), ?worker);
+        span.in_scope(|| self.lend_engine(worker, |engine, now| engine.handle(now.moment, link, input)));
         // At once, so that what the engine reports can be put down to this reply.
         if witness.is_some() {
             self.step_worker(worker, witness);

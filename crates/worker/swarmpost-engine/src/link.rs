@@ -25,7 +25,7 @@ const TCP_RATE_MIN: f64 = 2000.0;
 pub(crate) struct Owed {
     /// When the oldest onion that the guard lacks was queued, and the size of them all.
     pub unsent: Option<(Moment, usize)>,
-    /// Whether some reply has begun and not ended.
+    /// Whether some reply has begun and not ended, or is next in a download.
     pub mid_stream: bool,
     /// Whether a subscription is waiting for new mail.
     pub following: bool,

@@ -17,7 +17,7 @@ use crate::network::Network;
 use crate::reading::Reading;
 use crate::requests::Report;
 use crate::retry::Retry;
-use crate::timing::TRY_GAP_MAX;
+use crate::timing::{COPIES_FROM, TRY_GAP_MAX};
 
 /// Every group that a worker may be in has a subscription. Only a program can read more mailboxes, and those are polled.
 const SUBSCRIPTIONS_MAX: usize = GROUPS_MAX + 6;
@@ -34,6 +34,8 @@ const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
 const GROUPS_THAT_FILL: usize = 8;
 /// Below this many bytes a second, twenty requests fill the way up for seconds.
 const THIN_RATE: u64 = 27_500;
+/// Behind more requests, a download's acknowledgments wait so long that it stalls.
+const GROUPS_A_ROUND_TRIP: u32 = 3;
 
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
@@ -48,6 +50,7 @@ pub(crate) struct Reader {
     fetch_at_load: Option<Moment>,
     /// From 0 to 1. All mailboxes share it, so that their polls wake the radio once.
     poll_phase: Option<f64>,
+    group_asked_at: Moment,
 }
 
 impl Reader {
@@ -61,6 +64,7 @@ impl Reader {
             cuts: Cuts::default(),
             fetch_at_load: None,
             poll_phase: None,
+            group_asked_at: Moment::default(),
         }
     }
 
@@ -120,7 +124,9 @@ impl Reader {
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
-        let holds_groups = self.readings.values().any(|reading| holds_groups(network, self.receive, reading));
+        let groups_at = self.readings.values().try_fold(Moment::default(), |at, reading| {
+            Some(at.max(groups_at(network, self.receive, reading, self.group_asked_at)?))
+        });
         let readings = self.readings.values().filter(|_| network.link().is_some() && !self.awaits_list);
         let looks = self
             .lookout
@@ -130,7 +136,7 @@ impl Reader {
         let reads = readings.flat_map(move |reading| {
             reading
                 .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default(), &self.cuts)
-                .filter(|_| !(holds_groups && reading.shared))
+                .and_then(|at| if reading.shared { Some(at.max(groups_at?)) } else { Some(at) })
                 .into_iter()
                 .chain(reading.backlog_due_at())
         });
@@ -166,15 +172,20 @@ impl Reader {
         let own = tx.identity().mailbox();
         readings.sort_by_key(|(reading, _)| (reading.mailbox != own, reading.overflows, reading.shared));
         let has_groups = readings.len() > GROUPS_THAT_FILL;
-        let mut is_held = false;
-        for (reading, mode) in &mut readings {
-            if !(is_held && reading.shared)
-                && reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now)
+        for place in 0..readings.len() {
+            let (earlier, [(reading, mode), ..]) = readings.split_at_mut(place) else { break };
+            let lets_go = |(other, _): &(&mut Reading, _)| {
+                groups_at(network, self.receive, other, self.group_asked_at).is_some_and(|at| at <= now)
+            };
+            if reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now)
+                && (!reading.shared || earlier.iter().all(lets_go))
             {
                 let newest = if reading.shared { NEWEST_POSTS } else { newest_own(network, has_groups) };
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
+                if reading.shared {
+                    self.group_asked_at = now;
+                }
             }
-            is_held |= reading.mailbox == own && holds_groups(network, self.receive, reading);
         }
         for (reading, _) in readings {
             if reading.backlog_due_at().is_some_and(|at| at <= now) {
@@ -225,12 +236,18 @@ impl Reader {
     }
 }
 
-/// On a thin link, groups are asked for once the worker's own newest mail is nearly in. A follower's live posts cannot wait.
-fn holds_groups(network: &Network, receive: Receive, reading: &Reading) -> bool {
-    receive != Receive::Push
-        && !reading.shared
-        && network.rates().down.is_none_or(|rate| rate < THIN_RATE)
-        && reading.awaits_newest(network)
+/// On a thin link, groups wait until the worker's own newest mail is nearly in, and then go one by one beside its backlog.
+/// A follower's live posts cannot wait. This is when `reading` lets the next go, if it does.
+fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Moment) -> Option<Moment> {
+    let link = network.read_link()?;
+    // A handshake cannot time a fast link, nor one over TCP.
+    let is_thin = network.rates().down.map_or(link.least_rtt >= COPIES_FROM, |rate| rate < THIN_RATE);
+    match () {
+        () if receive == Receive::Push || reading.shared || !is_thin => Some(Moment::default()),
+        () if reading.awaits_newest(network) => None,
+        () if reading.is_filling_gap() => Some(last_at + link.least_rtt / GROUPS_A_ROUND_TRIP),
+        () => Some(Moment::default()),
+    }
 }
 
 /// A second of the link, which keeps it busy while the backlog is asked for.

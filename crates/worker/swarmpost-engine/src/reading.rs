@@ -103,13 +103,13 @@ impl Reading {
     }
 
     pub(crate) fn is_under_way(&self) -> bool {
-        let is_flowing = |stream: &Stream| {
-            stream.open.as_ref().is_some_and(|open| open.resting_since.is_none())
-                && !stream.exchange.retry.is_persistent()
-        };
-        is_flowing(&self.front)
-            || is_flowing(&self.backlog)
-            || self.slices.iter().any(|slice| is_flowing(&slice.stream))
+        self.front.is_flowing()
+            || self.backlog.is_flowing()
+            || self.slices.iter().any(|slice| slice.stream.is_flowing())
+    }
+
+    pub(crate) fn is_filling_gap(&self) -> bool {
+        self.is_ahead
     }
 
     /// Whether its first read on this link is going well, and most of the newest are still to come.
@@ -195,7 +195,7 @@ impl Reading {
     fn gap_due_at(&self) -> Option<Moment> {
         let is_coming = match self.floor() {
             // Any marks come before the end of that run.
-            Some(_) => self.is_covered || !self.is_marked && self.front.exchange.extras.get(MARKED).is_some(),
+            Some(_) => self.is_covered || self.front.awaits_marks(),
             None => self.is_covered && !self.slices.is_empty(),
         };
         self.backlog.exchange.due_at().filter(|_| self.is_ahead && !is_coming)

@@ -80,6 +80,8 @@ pub(crate) struct Request {
     pub checked: Option<EpochName>,
     /// Otherwise it is a write: one small answer, to a request that may be large.
     pub is_read: bool,
+    /// Whether its answer begins with a short frame. A group's then passes the later frames of all other groups.
+    pub opens_short: bool,
     pub priority: Priority,
     pub bytes: usize,
     pub routes: Vec<[NodeId; 2]>,
@@ -105,6 +107,8 @@ struct Flight {
     clock: Moment,
     /// When a stream that the guard serves before it last brought waiting mail.
     behind_at: Moment,
+    /// Whether a download has come since it was asked, so that its answer may be next in line at the guard.
+    is_in_line: bool,
     /// When streams that the guard would serve after it first passed it, and when they last did.
     overtaken: Option<(Moment, Moment)>,
     /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
@@ -147,6 +151,8 @@ pub(crate) struct Requests {
     pub reports: VecDeque<(Owner, Report)>,
     /// The version of the map that the last sealed frame named, until that is taken.
     pub map_version_heard: u64,
+    /// The newest request that has had a receipt.
+    last_taken: Option<StreamId>,
     /// For writes, which also wait for replication, and for reads.
     timers: [AnswerTimer; 2],
 }
@@ -186,6 +192,7 @@ impl Requests {
                 awaits_receipt,
                 clock,
                 behind_at: now,
+                is_in_line: false,
                 overtaken: None,
                 has_rested: false,
                 excuse: Excuse { link_bytes: link.received_bytes.unwrap_or(0), ..Excuse::default() },
@@ -217,7 +224,9 @@ impl Requests {
             unsent: unsent
                 .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes + other_bytes)),
             anything: !self.flights.is_empty() || !self.reports.is_empty(),
-            mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
+            mid_stream: self.flights.values().any(|flight| {
+                flight.stage == Stage::Flowing || flight.stage == Stage::Asked && flight.is_in_line
+            }),
             following: self
                 .flights
                 .values()
@@ -255,6 +264,9 @@ impl Requests {
         down: Down,
         out: &mut Vec<Output>,
     ) -> Option<Answered> {
+        if matches!(down, Down::Taken { .. }) {
+            self.last_taken = self.last_taken.max(Some(stream));
+        }
         let flight = self.flights.get_mut(&stream)?;
         let was_delivered = std::mem::replace(&mut flight.delivered, true);
         flight.has_word = true;
@@ -373,11 +385,21 @@ impl Requests {
             self.end(stream, Failure::Unsettled);
         }
         if sealed.len() > PASSING_BYTES {
-            self.note_overtaking(now, priority, stream);
+            self.note_overtaking(now, |other, it| {
+                is_served_before((it.request.priority, other), (priority, stream))
+            });
         }
+        let is_later_frame =
+            priority == Priority::Group && !first && !is_pushed && sealed.len() > PACKET_PAYLOAD_BYTES;
+        let is_passed = |it: &Flight| is_later_frame && it.request.opens_short && it.stage == Stage::Asked;
+        self.note_overtaking(now, |_, it| is_passed(it));
         for (&later, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
-            if !is_pushed && !is_served_before((other.request.priority, later), (priority, stream)) {
+            if !is_pushed
+                && !is_passed(other)
+                && !is_served_before((other.request.priority, later), (priority, stream))
+            {
                 other.behind_at = now;
+                other.is_in_line |= sealed.len() > PACKET_PAYLOAD_BYTES;
             }
             let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
             if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
@@ -398,11 +420,9 @@ impl Requests {
         }
     }
 
-    fn note_overtaking(&mut self, now: Moment, priority: Priority, stream: StreamId) {
+    fn note_overtaking(&mut self, now: Moment, is_passed: impl Fn(StreamId, &Flight) -> bool) {
         for (&other, flight) in &mut self.flights {
-            if is_served_before((flight.request.priority, other), (priority, stream))
-                && now > flight.clock.max(flight.behind_at) + flight.request.wait
-            {
+            if is_passed(other, flight) && now > flight.clock.max(flight.behind_at) + flight.request.wait {
                 flight.overtaken = Some((flight.overtaken.map_or(now, |(first, _)| first), now));
             }
         }
@@ -438,7 +458,7 @@ impl Requests {
 
     fn deadlines(&self, link: &Link) -> impl Iterator<Item = (StreamId, Moment)> {
         self.flights.iter().filter_map(move |(&stream, flight)| {
-            let at = flight.deadline(link)?;
+            let at = flight.deadline(link, self.last_taken > Some(stream))?;
             // Asking a silent guard again would only throw away what is on its way.
             let is_futile = link.doubted_since.is_some_and(|since| at > since + timing::echo(link.rtt));
             (!(is_futile && flight.request.is_read)).then_some((stream, at))
@@ -467,7 +487,8 @@ impl Flight {
         if self.request.is_read { least.max(READ_WAIT_MIN.saturating_sub(link.least_rtt)) } else { least }
     }
 
-    fn deadline(&self, link: &Link) -> Option<Moment> {
+    /// It `is_skipped` if a later request has had its receipt.
+    fn deadline(&self, link: &Link, is_skipped: bool) -> Option<Moment> {
         let Request { wait, is_read, priority, started, .. } = self.request;
         let clock = if is_read { self.clock.max(link.resumed_at) } else { self.clock };
         // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
@@ -487,6 +508,10 @@ impl Flight {
             }
             // Nobody waits on one part, and the others keep the link full meanwhile.
             Stage::Asked if !is_read && priority == Priority::Part => Some(clock + wait + 2 * link.rtt),
+            // If only the receipt was lost, the answer has come by then.
+            Stage::Asked if is_receipt_due && is_read && is_first && is_skipped => {
+                Some(clock + ANSWER_WAIT_MIN)
+            }
             Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + queued),
             Stage::Asked if !is_read => Some(clock + wait + queued),
             Stage::Asked if self.awaits_receipt && self.delivered && link.spoke => {

@@ -269,6 +269,10 @@ impl Reads {
         while stream.reader.is_some() && stream.circuit.writer.has_room() {
             match stream.next(cx, shards, &mut self.cache, may_read && bytes == 0) {
                 Next::More(reply) => bytes += stream.write(totals, &reply),
+                Next::EndOfFrame(reply) => {
+                    bytes += stream.write(totals, &reply);
+                    stream.transmit(cx);
+                }
                 Next::Last(reply) => bytes += stream.write_last(totals, &reply),
                 Next::AwaitMail => break,
                 Next::AwaitDisk(lane) => {

@@ -26,6 +26,8 @@ const FIRST_FRAME_ITEMS: u64 = 8;
 const NEAREST_BYTES: u32 = 1280;
 /// So that one job finds their slots, with those of the newest.
 const BEHIND_ITEMS_MAX: u64 = 192;
+/// Younger mail has come while its follower was connecting, or changing guard, and is owed as soon as a push is.
+const LIVE_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Pages {
     /// Its cursor moves with each page.
@@ -106,8 +108,10 @@ impl Pages {
         let gone_through = gone_end.clamp(after, through);
         let wanted = if gone_end < gone { 0 } else { self.left };
         let wanted_through = through.min(gone_through + u64::from(wanted));
-        // The first page lets the reader ask for the backlog.
-        let page_bytes = if after > cursor.number || is_in_run { FIRST_FRAME_BYTES } else { PAGE_BYTES };
+        // The first page lets the reader ask for the backlog. Nobody waits for the oldest run.
+        let is_awaited =
+            after > cursor.number || is_in_run && (after == cursor.number || self.runs.len() > 1);
+        let page_bytes = if is_awaited { FIRST_FRAME_BYTES } else { PAGE_BYTES };
         let slots = slots(source, gone_through..wanted_through, page_bytes)?;
         let stored =
             Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(Lane::Main, number, slot)));
@@ -167,7 +171,23 @@ impl Pages {
         self.subscribed |= end;
         let is_joined = matches!(self.fetch.span, Span::Before(_)) && next == through;
         let is_last = self.left == 0 || (end && !self.fetch.follow) || is_joined;
-        Ok(if is_last { Next::Last } else { Next::More }(Reply::Page(page)))
+        // A guard knows live mail by its short frame, so that shares none with older mail.
+        let borders_on_live = match self.runs.is_empty() {
+            true => self.fetch.follow && self.fetch.cursor.number < last,
+            false => slots.first().is_some_and(|(_, oldest)| self.is_live(source, oldest)),
+        };
+        let reply = Reply::Page(page);
+        Ok(match () {
+            () if is_last => Next::Last(reply),
+            () if is_in_run && next == through && borders_on_live => Next::EndOfFrame(reply),
+            () => Next::More(reply),
+        })
+    }
+
+    /// A wrong clock changes only the order in which mail comes.
+    fn is_live(&self, source: &Source<'_>, slot: &Slot) -> bool {
+        let (now, saved_at) = (source.now.wall, source.saved_at(slot));
+        self.fetch.follow && (now - saved_at).max(saved_at - now) < LIVE_AGE_MAX
     }
 
     fn is_of_this_history(&self, source: &Source<'_>) -> Result<bool, Failure> {
@@ -202,23 +222,30 @@ impl Pages {
         };
         let lowest =
             bottom.max(older.saturating_sub(BEHIND_ITEMS_MAX.min((behind_bytes / ITEM_BYTES_MIN).into())));
-        let size = |number| {
+        let slot = |number| {
             let slot = source.known_slot(Lane::Main, number);
-            slot.map(|slot| slot.bytes).ok_or(Failure::Cold(Want::Slots(Lane::Main, lowest + 1, last)))
+            slot.ok_or(Failure::Cold(Want::Slots(Lane::Main, lowest + 1, last)))
         };
+        let size = |number| slot(number).map(|slot| slot.bytes);
         let is_short = lowest == bottom && last - bottom <= FIRST_FRAME_ITEMS;
         if is_short && (bottom + 1..=last).map(size).sum::<Result<u32, _>>()? <= FIRST_FRAME_BYTES {
             return Ok(());
         }
+        let (mut live, mut live_bytes) = (older, 0);
+        while live > lowest && self.is_live(source, &slot(live)?) && live_bytes + size(live)? <= behind_bytes
+        {
+            (live, live_bytes) = (live - 1, live_bytes + size(live)?);
+        }
         let reach = |behind_bytes| {
-            let (mut nearest, mut floor, mut bytes) = (older, older, 0);
+            let (mut nearest, mut floor, mut bytes) = (live, live, live_bytes);
             while floor > lowest {
                 bytes += size(floor)?;
                 if bytes > behind_bytes {
                     break;
                 }
                 floor -= 1;
-                nearest = if bytes <= NEAREST_BYTES || nearest == older { floor } else { nearest };
+                nearest =
+                    if bytes <= NEAREST_BYTES && live == older || nearest == older { floor } else { nearest };
             }
             Ok::<_, Failure>((nearest, floor))
         };

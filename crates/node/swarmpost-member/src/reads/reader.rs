@@ -35,6 +35,8 @@ impl Reader {
     pub fn new(unchecked: UncheckedRequest) -> Self {
         let is_slice = unchecked.extras.get(SKIP_THROUGH).is_some();
         let opening_bytes = match unchecked.request.op {
+            // Only a group's first frame is awaited.
+            Op::Fetch(Fetch { span: Span::Latest { count: ..=1, .. }, .. }) => Some(1),
             Op::Fetch(Fetch { span: Span::Latest { .. }, .. }) => Some(NEWEST_BYTES),
             // A slice is from the middle of a backlog.
             _ => is_slice.then_some(0),

@@ -63,7 +63,10 @@ impl Stream {
         };
         let refusal = match reader.next(&mut source) {
             Ok(next) => {
-                if let Next::More(Reply::Page(page)) | Next::Last(Reply::Page(page)) = &next {
+                if let Next::More(Reply::Page(page))
+                | Next::EndOfFrame(Reply::Page(page))
+                | Next::Last(Reply::Page(page)) = &next
+                {
                     reader.fork.note(&source, page);
                 }
                 return next;

@@ -22,6 +22,8 @@ pub enum Task {
 
 pub enum Next {
     More(Reply),
+    /// What follows begins a new frame.
+    EndOfFrame(Reply),
     Last(Reply),
     /// Until a read index comes, or the log is applied up to one.
     AwaitFreshness,

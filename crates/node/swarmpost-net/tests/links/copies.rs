@@ -68,3 +68,18 @@ async fn a_handshake_whose_packets_come_in_a_bunch_takes_no_longer() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn parity_spares_most_first_answers_the_wait_for_a_lost_packet() {
+    let mut times = Vec::new();
+    for seed in 0..LINKS as u64 {
+        let (start, (_link, mut worker)) = (Instant::now(), bad_link::start_for(Duty::Read, true, GEO, seed));
+        let stream = worker.ask(256, 22_000, false);
+        worker.answer(stream).await;
+        times.push(start.elapsed().as_secs_f64());
+    }
+    times.sort_by(f64::total_cmp);
+    // One in six loses a packet.
+    let late = times.iter().filter(|time| **time > times[LINKS / 2] + 0.4).count();
+    assert!(late < LINKS / 12, "{late} of {LINKS} were late");
+}

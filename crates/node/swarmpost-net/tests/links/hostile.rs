@@ -77,3 +77,17 @@ async fn reordering_costs_little() {
         check_median(&name, limit, async |seed| download(profile, 20, seed).await).await;
     }
 }
+
+/// Every late packet may be taken for lost before it is heard of, and then nothing shows the reordering.
+#[tokio::test(start_paused = true)]
+async fn k46_few_short_downloads_start_slowly_on_a_link_that_reorders() {
+    let delay = Span::fixed(0.1);
+    let profile = LinkSpec { rtt: delay, reorder: delay, down_kbit: 2000.0, loss: 0.0, ..MOBILE };
+    let mut runs = Vec::new();
+    for seed in 0..100 {
+        runs.push(download(profile, 6, seed).await);
+    }
+    runs.sort_by(f64::total_cmp);
+    println!("median {:.2}, p80 {:.2}, p95 {:.2}, worst {:.2}", runs[49], runs[79], runs[94], runs[99]);
+    assert!(runs[94] < 1.8);
+}

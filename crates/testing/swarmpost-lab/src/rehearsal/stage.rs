@@ -163,6 +163,8 @@ impl<'a> Stage<'a> {
     pub fn play(mut self) -> Result<Figures> {
         let (backlog, bytes) = self.load_backlog()?;
         let class = self.plan.population.class(self.model);
+        // As in a run, the backlog is no longer live mail when its readers wake.
+        self.world.run(seconds(class.wake_at.map_or(0.0, |at| at.low)));
         let home = self.world.back_up_new_device(self.owner);
         let workers = Vec::from_iter((0..self.arguments.workers).map(|_| self.world.restore_home(&home)));
         let failure = if self.arguments.calm { 0.0 } else { self.plan.scenario.fleet.hop_failure };

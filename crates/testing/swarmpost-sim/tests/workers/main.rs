@@ -4,6 +4,7 @@ mod all_clear;
 mod catch_up;
 mod healing;
 mod liars;
+mod live;
 mod newest;
 mod outbox;
 mod photos;

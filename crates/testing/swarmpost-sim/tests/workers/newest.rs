@@ -97,7 +97,7 @@ fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite
     let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, [2500, 20], false));
     let [newest, live, send, all] = [0, 1, 2, 3].map(|figure| runs.iter().map(move |run| run[figure]));
     assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 0)]);
-    assert_spread(live, 2.6, &[(3.5, 4), (4.2, 0)]);
+    assert_spread(live, 1.1, &[(2.0, 3), (4.2, 0)]);
     assert_spread(send, 2.95, &[(2.5, 15), (4.0, 6), (9.0, 0)]);
     assert_spread(all, 1.09, &[(1.4, 0)]);
 }
@@ -107,12 +107,6 @@ fn with_the_all_clear_sends_pass_that_backlog_sooner_and_live_mail_keeps_its_pro
     let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, [2500, 20], true));
     assert_spread(runs.iter().map(|run| run[1]), 2.6, &[(5.0, 0)]);
     assert_spread(runs.iter().map(|run| run[2]), 2.1, &[(9.0, 0)]);
-}
-
-#[test]
-#[should_panic(expected = "misses the target")]
-fn open_n521_live_mail_passes_a_backlog_on_a_satellite_in_two_seconds() {
-    assert_always_within((50..82).map(|seed| homecoming(seed, Profile::GEO, [2500, 20], true)[1]), 2.0);
 }
 
 #[test]

@@ -140,6 +140,10 @@ impl Network {
             mailbox: *mailbox,
             checked: extras.get(CHECKED).map(|checked| checked.epoch),
             is_read,
+            opens_short: matches!(
+                ask.request.op,
+                mail::Op::Fetch(mail::Fetch { span: mail::Span::Latest { .. }, .. })
+            ),
             priority: ask.priority,
             bytes: onion.payload.len(),
             routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),

@@ -72,6 +72,10 @@ impl Network {
     fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
         let Some(link) = self.slots.link_mut(duty) else { return };
         link.note_word(now);
+        match &down {
+            Down::Reply { sealed, last, .. } => tracing::trace!(?stream, bytes = sealed.len(), last, "heard"),
+            word => tracing::trace!(?stream, ?word, "heard"),
+        }
         if self.watch.has(stream) {
             if self.watch.hear(stream, &down) {
                 self.obstacles.renew(now, duty);

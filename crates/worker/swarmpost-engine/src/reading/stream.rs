@@ -4,7 +4,7 @@ use swarmpost_base::Moment;
 use swarmpost_mail::Followed;
 use swarmpost_wire::custody::READS_IN;
 use swarmpost_wire::link::{Priority, StreamId};
-use swarmpost_wire::mail::{Fetch, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, MARKED, Op, Reply, Request};
 
 use super::open::Open;
 use crate::exchange::Exchange;
@@ -42,6 +42,7 @@ impl Stream {
         };
         let epochs = network.map().map().map(|map| map.epochs(map.shard_of(&mailbox))).unwrap_or_default();
         self.exchange.extras.set(READS_IN, &epochs.current());
+        tracing::trace!(?priority, span = ?fetch.span, "reading");
         self.exchange.ask(network, now, ask);
         let open = Open {
             started: now,
@@ -64,6 +65,17 @@ impl Stream {
         self.exchange.close(network);
         self.open = None;
         self.close_late(network);
+    }
+
+    pub(super) fn is_flowing(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.resting_since.is_none())
+            && !self.exchange.retry.is_persistent()
+    }
+
+    /// Whether it may yet bring slices.
+    pub(super) fn awaits_marks(&self) -> bool {
+        self.exchange.extras.get(MARKED).is_some()
+            && self.open.as_ref().is_some_and(|open| !open.has_marks || open.slices.is_some())
     }
 
     pub(super) fn opens(&self) -> impl Iterator<Item = &Open> {

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use super::copier::Copier;
 use super::handshake::Handshake;
+use super::parity::{self, Parity};
 use super::port::{self, Source};
 use super::round_trip::DOUBTFUL;
 use super::streams::{Streams, Written};
@@ -36,6 +37,8 @@ const STALLED: VarInt = VarInt::from_u32(1);
 const URGENT_EXTRA_PACKETS: u64 = 1;
 /// A little more than the headers and tag of one packet, so that what is meant for a packet does not spill into a second.
 const PACKET_OVERHEAD_BYTES: u64 = 40;
+/// On a link that holds less, parity delays the newest mail by as much as it saves.
+const PARITY_WINDOW_BYTES_MIN: u64 = 20 * 1024;
 /// The most packets that go to the kernel at once.
 const SEGMENTS_MAX: usize = 32;
 
@@ -51,6 +54,7 @@ pub struct QuicMux {
     source: Source,
     flight: Flight,
     copier: Copier,
+    parity: Parity,
     /// A worker's, with how much it had downloaded at the last look.
     gauge: Option<(Arc<Mutex<Gauge>>, u64)>,
     strains: Option<mpsc::Sender<Strain>>,
@@ -88,6 +92,7 @@ impl QuicMux {
             source,
             flight,
             copier: Copier::default(),
+            parity: Parity::default(),
             streams: Streams::new(end),
             gauge: None,
             strains: None,
@@ -137,6 +142,12 @@ impl QuicMux {
         if let Some(sent) = self.flight.state().acknowledged_through {
             self.copier.settle_tail(sent);
         }
+        if std::mem::take(&mut outbox.wants_parity)
+            && !self.streams.is_browser()
+            && self.flight.state().controller.window_bytes() >= PARITY_WINDOW_BYTES_MIN
+        {
+            self.parity.begin();
+        }
         while self.unblock(cx)? {
             while let Some(copy) = self.copier.take_due(now) {
                 port::send_beside(&*self.socket, &self.connection, &copy);
@@ -146,6 +157,8 @@ impl QuicMux {
                 (flight.paced_packets(now), flight.owes_resends)
             };
             let packets = match paced {
+                // quinn would fill all but the last of several, and leave parity no room for its header.
+                Ok(_) if self.parity.is_on() => 1,
                 Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
                 Err(until) => return Ok(Some(until)),
             };
@@ -176,7 +189,11 @@ impl QuicMux {
             if has_data && !flight.stall.note_sent(now, packet_bytes, transmit.size.div_ceil(packet_bytes)) {
                 continue;
             }
+            let mut parity = None;
             for packet in bytes[..transmit.size].chunks(packet_bytes) {
+                if has_data {
+                    parity = self.parity.cover(packet, flight.controller.packet_bytes as usize);
+                }
                 self.copier.note_sent(now, packet, written.twice);
                 // Behind a policer a copy would take the place of a packet whose arrival counts.
                 if has_data && !written.is_full && !flight.controller.is_losing_heavily() {
@@ -192,6 +209,9 @@ impl QuicMux {
             if port::send(&*self.socket, &transmit, bytes).is_err_and(would_block) {
                 let poller = self.socket.clone().create_io_poller();
                 self.blocked = Some(Blocked { transmit, bytes: bytes.clone(), poller });
+            } else if let Some(parity) = parity {
+                flight.note_sent(now, parity.len(), false);
+                port::send_beside(&*self.socket, &self.connection, &parity);
             }
         }
         Ok(None)
@@ -201,7 +221,8 @@ impl QuicMux {
     fn write(&mut self, packets: [u64; 2], outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Written {
         let [urgent, others] = {
             let flight = self.flight.state();
-            let data_bytes = flight.controller.packet_bytes - PACKET_OVERHEAD_BYTES;
+            let spared = if self.parity.is_on() { parity::HEADER_BYTES as u64 } else { 0 };
+            let data_bytes = flight.controller.packet_bytes - PACKET_OVERHEAD_BYTES - spared;
             [(URGENT_EXTRA_PACKETS, packets[0]), (0, packets[1])]
                 .map(|(extra, packets)| (flight.free_packets(extra).min(packets) * data_bytes) as usize)
         };

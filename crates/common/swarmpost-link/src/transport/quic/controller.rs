@@ -358,7 +358,11 @@ impl RateController {
         self.measured_rate = Some(best(&self.rates[..QUEUEING_RATE_ROUNDS]) as u64);
         self.rising_rounds =
             if rate > best_before * 1.15 && !self.is_queueing { self.rising_rounds + 1 } else { 0 };
-        if self.rising_rounds >= if self.has_queued { RISING_ROUNDS_MAX } else { FIRST_RISING_ROUNDS_MAX } {
+        // Up to the handshake's rate, rounds rise only because the link is filling.
+        let is_news = self.has_queued || self.first_rate.is_none_or(|(first, _)| rate > first * 1.15);
+        if is_news
+            && self.rising_rounds >= if self.has_queued { RISING_ROUNDS_MAX } else { FIRST_RISING_ROUNDS_MAX }
+        {
             (self.phase, self.rising_rounds) = (Phase::Startup { flat_rounds: 0 }, 0);
             return;
         }

@@ -30,7 +30,8 @@ impl FirstRates {
             self.full.truncate(FULL_PACKETS_MAX);
             self.full.push(now);
         } else if datagram_bytes > 0 && self.full.is_empty() {
-            self.acknowledged.get_or_insert(now);
+            // If there are two, the worker's second packet was lost, and it is the repeat that is answered.
+            self.acknowledged = Some(now);
         }
     }
 

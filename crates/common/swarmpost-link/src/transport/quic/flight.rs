@@ -167,7 +167,9 @@ impl Controller for Flight {
         let mut state = self.state();
         let sent = state.slack.sent_at(date);
         state.stall.note_acknowledged(sent, bytes as usize);
+        state.slack.arrived_bytes += bytes;
         if state.acknowledged_through < Some(sent) {
+            state.slack.has_jitter |= state.round_trip.latest > Some((now - sent) * 9 / 8);
             let smoothed = (!state.slack.is_used()).then(|| rtt.get());
             state.round_trip.note_sample(now - sent, smoothed);
         } else if state.acknowledged_through > Some(sent) {
@@ -189,6 +191,8 @@ impl Controller for Flight {
         let mut state = self.state();
         let sent = state.slack.sent_at(date);
         (state.bytes, state.owes_resends) = (state.bytes.saturating_sub(lost_bytes), true);
+        let rtt = state.round_trip.latest.unwrap_or_default();
+        state.slack.note_lost(now, lost_bytes, rtt);
         state.controller.note_lost(now, sent, lost_bytes, persistent);
     }
 

@@ -12,6 +12,7 @@ mod first_rates;
 mod flight;
 mod guard;
 mod handshake;
+mod parity;
 mod port;
 mod round_trip;
 mod settings;
@@ -62,7 +63,8 @@ pub async fn connect(
     let (handle, connection) = endpoint
         .connect(now(), config, guard.address, &crate::tls::UNUSED_NAME.to_string())
         .map_err(io::Error::other)?;
-    let mut mux = QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle), flight);
+    let mut mux =
+        QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle, Default::default()), flight);
     let rates = mux.handshake().run_as_worker(twice, gauge).await?;
     let data = mux.handshake().connection.crypto_session().handshake_data();
     let name = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);

@@ -15,6 +15,7 @@ use quinn_proto::{
 
 use super::guard::Switch;
 use super::now;
+use super::parity::Mender;
 use crate::lock;
 
 /// Datagrams that one call takes from the kernel, and room for each: the kernel may join many packets into one.
@@ -29,7 +30,7 @@ thread_local! {
 }
 
 pub(super) enum Source {
-    Own(Box<Endpoint>, ConnectionHandle),
+    Own(Box<Endpoint>, ConnectionHandle, Mender),
     Port(Arc<Mutex<Switch>>, ConnectionHandle),
 }
 
@@ -49,8 +50,10 @@ impl Source {
         connection: &mut Connection,
     ) -> io::Result<()> {
         match self {
-            Self::Own(endpoint, _) => receive(cx, socket, BATCHES_MAX, |meta, packet| {
-                if let Some(DatagramEvent::ConnectionEvent(_, event)) = route(endpoint, socket, meta, packet)
+            Self::Own(endpoint, _, mender) => receive(cx, socket, BATCHES_MAX, |meta, datagram| {
+                if let Some(packet) = mender.pass(datagram)
+                    && let Some(DatagramEvent::ConnectionEvent(_, event)) =
+                        route(endpoint, socket, meta, packet)
                 {
                     connection.handle_event(event);
                 }
@@ -79,7 +82,7 @@ impl Source {
         connection: &mut Connection,
         mut look: impl FnMut(&mut Connection, Arrival),
     ) -> io::Result<()> {
-        let Self::Own(endpoint, _) = self else { return self.feed(cx, socket, connection) };
+        let Self::Own(endpoint, ..) = self else { return self.feed(cx, socket, connection) };
         receive(cx, socket, BATCHES_MAX, |meta, mut datagram| {
             let mut datagram_bytes = datagram.len();
             let parser = FixedLengthConnectionIdParser::new(0);
@@ -101,7 +104,7 @@ impl Source {
 
     fn tell(&mut self, event: EndpointEvent) -> Option<ConnectionEvent> {
         match self {
-            Self::Own(endpoint, handle) => endpoint.handle_event(*handle, event),
+            Self::Own(endpoint, handle, _) => endpoint.handle_event(*handle, event),
             Self::Port(switch, handle) => lock(switch).endpoint.handle_event(*handle, event),
         }
     }

@@ -16,10 +16,19 @@ const QUINNS_SHARE: u32 = 8;
 /// While the lead grows, packets' dates move at this fraction of the clock's pace, so that they keep their order.
 const SLOWING: u32 = 4;
 const RAMPS_MAX: usize = 24;
+/// A link may reorder so much that no late packet is ever heard of. So this is allowed once a few packets seem lost,
+/// and more than one byte for so many that arrived.
+const TRIAL_SLACK_MAX: Duration = Duration::from_millis(80);
+const TRIAL_LOST_BYTES: u64 = 4000;
+const TRIAL_LOSS_SHARE: u64 = 16;
 
 #[derive(Clone, Default)]
 pub struct Slack {
     late_packets: u32,
+    pub arrived_bytes: u64,
+    lost_bytes: u64,
+    /// Whether a round trip has been shorter than the one before by more than quinn waits.
+    pub has_jitter: bool,
     /// The most that a packet has been late by.
     pub lateness: Duration,
     /// In order. None overlaps the next.
@@ -57,7 +66,17 @@ impl Slack {
             return;
         }
         self.lateness = self.lateness.max(took.saturating_sub(rtt)).min(LATENESS_MAX);
-        let slack = self.lateness.mul_f64(MARGIN);
+        self.allow(now, self.lateness.mul_f64(MARGIN), rtt);
+    }
+
+    pub fn note_lost(&mut self, now: Instant, bytes: u64, rtt: Duration) {
+        self.lost_bytes += bytes;
+        if self.has_jitter && self.lost_bytes >= TRIAL_LOST_BYTES.max(self.arrived_bytes / TRIAL_LOSS_SHARE) {
+            self.allow(now, TRIAL_SLACK_MAX.min(rtt / 2), rtt);
+        }
+    }
+
+    fn allow(&mut self, now: Instant, slack: Duration, rtt: Duration) {
         let (to, aim) = ((QUINNS_SHARE * slack).saturating_sub(rtt), self.ramps.last().map(|ramp| ramp.to));
         if to > aim.unwrap_or_default().mul_f64(1.2) && self.ramps.len() < RAMPS_MAX {
             self.ramps.push(Ramp { start: now, from: now - self.date(now), to });

@@ -1,0 +1,137 @@
+//! Parity for a link's first answer, so that a lost packet does not cost the newest mail a long round trip.
+//!
+//! It is the XOR of a few sealed packets, in a datagram beside QUIC. QUIC checks a mended packet like any other.
+
+use std::collections::VecDeque;
+
+use bytes::BytesMut;
+
+/// The start of a long header, with no version that QUIC has.
+const MARK: [u8; 2] = [0xc1, 0xff];
+/// How many packets are covered in all, which is about the newest 50, and by each datagram.
+const COVERED_PACKETS: usize = 20;
+const ROW_PACKETS: usize = 10;
+/// The mark, the XOR of the packets' lengths, and the last two bytes of each.
+pub const HEADER_BYTES: usize = 4 + 2 * ROW_PACKETS;
+/// A worker keeps its last few packets, until so many bytes have come. A map may be among them.
+const KEPT_PACKETS: usize = 3 * ROW_PACKETS;
+const WATCHED_BYTES: usize = 128 * 1024;
+
+/// The guard's end.
+#[derive(Default)]
+pub struct Parity {
+    /// `None` until it has begun, which it does once.
+    packets_left: Option<usize>,
+    names: Vec<u8>,
+    sum: Sum,
+}
+
+/// The worker's end.
+#[derive(Default)]
+pub struct Mender {
+    kept: VecDeque<Vec<u8>>,
+    seen_bytes: usize,
+}
+
+#[derive(Default)]
+struct Sum {
+    len: u16,
+    bytes: Vec<u8>,
+}
+
+impl Sum {
+    fn add(&mut self, packet: &[u8]) {
+        self.len ^= packet.len() as u16;
+        self.bytes.resize(self.bytes.len().max(packet.len()), 0);
+        self.bytes.iter_mut().zip(packet).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
+impl Parity {
+    pub fn begin(&mut self) {
+        self.packets_left.get_or_insert(COVERED_PACKETS);
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.packets_left > Some(0)
+    }
+
+    /// Takes a packet that has left, and gives the datagram that is to follow it, of `bytes_max` at most.
+    pub fn cover(&mut self, packet: &[u8], bytes_max: usize) -> Option<Vec<u8>> {
+        let fits = HEADER_BYTES + packet.len() <= bytes_max;
+        *self.packets_left.as_mut().filter(|left| **left > 0 && fits)? -= 1;
+        self.names.extend(packet.last_chunk::<2>()?);
+        self.sum.add(packet);
+        (self.names.len() == 2 * ROW_PACKETS).then(|| {
+            let (names, sum) = (std::mem::take(&mut self.names), std::mem::take(&mut self.sum));
+            [&MARK[..], &sum.len.to_le_bytes(), &names, &sum.bytes].concat()
+        })
+    }
+}
+
+impl Mender {
+    /// What QUIC is to get for a datagram: itself, or for parity the one packet of its row that has not come.
+    pub fn pass(&mut self, datagram: BytesMut) -> Option<BytesMut> {
+        if let Some(parity) = datagram.strip_prefix(&MARK) {
+            return self.mend(parity);
+        }
+        self.seen_bytes = self.seen_bytes.saturating_add(datagram.len());
+        if self.seen_bytes < WATCHED_BYTES {
+            self.kept.truncate(KEPT_PACKETS - 1);
+            self.kept.push_front(datagram.to_vec());
+        } else {
+            self.kept = VecDeque::new();
+        }
+        Some(datagram)
+    }
+
+    fn mend(&self, parity: &[u8]) -> Option<BytesMut> {
+        let (len, rest) = parity.split_first_chunk()?;
+        let (names, bytes) = rest.split_at_checked(2 * ROW_PACKETS)?;
+        let find = |name| self.kept.iter().find(|packet| packet.ends_with(name));
+        let found = Vec::from_iter(names.chunks(2).filter_map(find));
+        if found.len() != ROW_PACKETS - 1 {
+            return None;
+        }
+        let mut sum = Sum { len: u16::from_le_bytes(*len), bytes: bytes.to_vec() };
+        found.into_iter().for_each(|packet| sum.add(packet));
+        sum.bytes.get(..sum.len.into()).map(Into::into)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row() -> (Vec<Vec<u8>>, Vec<u8>) {
+        let packets = Vec::from_iter((0..ROW_PACKETS).map(|n| vec![n as u8 + 1; 1176 - 120 * n]));
+        let mut parity = Parity::default();
+        parity.begin();
+        assert_eq!(parity.cover(&[9; 1177], 1200), None);
+        let datagram = packets.iter().find_map(|packet| parity.cover(packet, 1200)).unwrap();
+        assert_eq!(datagram.len(), 1200);
+        (packets, datagram)
+    }
+
+    fn after_losing(lost: &[usize]) -> Mender {
+        let mut mender = Mender::default();
+        for (_, packet) in row().0.iter().enumerate().filter(|(place, _)| !lost.contains(place)) {
+            assert_eq!(mender.pass(packet[..].into()).unwrap(), packet);
+        }
+        mender
+    }
+
+    #[test]
+    fn one_lost_packet_of_a_row_is_mended_and_nothing_else_is_made_up() {
+        let (packets, datagram) = row();
+        let mended = |lost: &[usize]| after_losing(lost).pass(datagram[..].into());
+        (0..ROW_PACKETS).for_each(|lost| assert_eq!(mended(&[lost]).unwrap(), packets[lost]));
+        assert_eq!((mended(&[]), mended(&[1, 2])), (None, None));
+    }
+
+    #[test]
+    fn parity_that_is_cut_short_gives_nothing() {
+        let ((_, datagram), mut mender) = (row(), after_losing(&[0]));
+        assert!((MARK.len()..datagram.len()).all(|len| mender.pass(datagram[..len].into()).is_none()));
+    }
+}
