@@ -8,6 +8,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Newest first](newest-first.md)
 - [Urgent mail first, without telling the swarm](urgent-first.md)
 - [The first seconds of a catch-up](first-seconds.md)
+- [Live mail during a catch-up, and the tails of its first seconds](live-mail-and-tails.md)
 - [What a waking worker asks for, and in which order](order-of-reads.md)
 - [The first seconds of a link, and its queue](first-seconds.md)
 - [Filling a bad link without burying small messages](congestion-control.md)

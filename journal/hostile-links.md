@@ -51,7 +51,7 @@ quinn's thresholds for loss are fixed when a connection is made.
 
 The window must allow for half the lateness too, since only the packets that pass are timed. That alone took 30 ms on 30 ms from 1.34 to 1.14.
 
-**A slow tail is left, and is not traced.** In 16 runs of `links/reordering_slows_catch_up` on a debug build, at load averages of 50 to 97, TCP took 9 to 12 s. QUIC took 8 to 12 s in thirteen, and 15 to 17 s in three, two of which failed the script.
+**A slow tail was left, and [traced later](live-mail-and-tails.md#reordering-k46).** In 16 runs of `links/reordering_slows_catch_up` on a debug build, at load averages of 50 to 97, TCP took 9 to 12 s. QUIC took 8 to 12 s in thirteen, and 15 to 17 s in three, two of which failed the script.
 The slow runs sent no more bytes, and runs beside them were fast. So the sender probably holds back, as in the worst seed above, and neither repairs nor the machine explain it.
 
 ## Throttled UDP

@@ -21,12 +21,15 @@ The work was shaped on seeds below 12. [The manual's figures](../docs/performanc
 | One first answer in five loses a packet | Parity, one packet in nine | the same, p90 / p99 | 3.1 / 3.9 | 2.7 / 3.6 |
 | A poller's requests for groups filled the way up, so its slices and acknowledgments waited | Three groups a round trip, beside its own backlog | its backlog with 60 quiet groups, test; 23 with none | 32 | under 26 |
 
+On seeds 20 to 27, the live p99 on `edge` went from 6.7 to 4.9. Without the guard's new order it was 6.3, and leaving out young mail, lost group reads or either change to the rates did not raise it.
+**The gain in `edge`'s newest 50 did not hold there:** 6.9 before, 7.9 after, and 6.9 without the change to the handshake's timing.
+
 A second backlog, behind a half-read one, was also asked for twice: whole, and as slices. The whole request now waits for the marks of the read that is open.
 
 **Padding.** A follower's guard sees the size of young mail as it would have seen that push a few seconds earlier. A poller's frames are as they were.
 
 ## Costs
-- Parity made the whole text of 25 groups 0.5% slower, which broke a test's limit. So it is now two packets, for the first twenty, and the oldest run has full pages. On `edge` it only moved the median from 4.0 to 4.2, so a link with a small window gets none.
+- Parity made the whole text of 25 groups 0.5% slower, which broke a test's limit. So it is now two packets, for the first twenty, and the oldest run has full pages, which did not mend it (1.093, against 1.09). Long frames after a group's first did: 1.085 to 1.088 on three sets of seeds. On `edge` it only moved the median from 4.0 to 4.2, so a link with a small window gets none.
 - Groups that wait their turn are later. With an earlier form of that change, `homecoming-urgent` on the cell had urgent texts at 30 s for 36, and the last urgent post at 54 for 45.
 - The rehearsal now waits for `wake_at`, as a run does. Before, the end of the backlog was seconds old, and would have passed for live mail. Both sides of each row have that.
 
@@ -50,4 +53,5 @@ Allowing for the lateness in the sign of a queue gained nothing.
 - About one worker in 200 on `edge` and the cell loses three probes by chance while its guard answers a knock, and takes the network for one that cuts flows. It moves to TCP in small pieces, and everything takes two to seven times as long.
 - A live post of over 1 KiB is padded like a backlog's frame, so it can wait behind its own group's first 12 KiB and other groups'.
 - Young mail is known by nodes' clocks. If they are 10 s apart, it waits as it did.
+- `rough-links`' `throttled` was not traced. Everything took 24 / 63 s before, and 26.5 / 63 after.
 - A quiet group still costs an onion, and a follower's all leave at once.
