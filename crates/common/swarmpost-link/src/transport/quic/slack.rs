@@ -21,6 +21,8 @@ const RAMPS_MAX: usize = 24;
 const TRIAL_SLACK_MAX: Duration = Duration::from_millis(80);
 const TRIAL_LOST_BYTES: u64 = 4000;
 const TRIAL_LOSS_SHARE: u64 = 16;
+/// Loss that begins later is more likely a policer's, which a longer wait would hide.
+const TRIAL_WITHIN_BYTES: u64 = 100_000;
 
 #[derive(Clone, Default)]
 pub struct Slack {
@@ -71,7 +73,10 @@ impl Slack {
 
     pub fn note_lost(&mut self, now: Instant, bytes: u64, rtt: Duration) {
         self.lost_bytes += bytes;
-        if self.has_jitter && self.lost_bytes >= TRIAL_LOST_BYTES.max(self.arrived_bytes / TRIAL_LOSS_SHARE) {
+        if self.has_jitter
+            && self.arrived_bytes < TRIAL_WITHIN_BYTES
+            && self.lost_bytes >= TRIAL_LOST_BYTES.max(self.arrived_bytes / TRIAL_LOSS_SHARE)
+        {
             self.allow(now, TRIAL_SLACK_MAX.min(rtt / 2), rtt);
         }
     }
