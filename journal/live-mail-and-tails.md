@@ -47,7 +47,7 @@ A second backlog, behind a half-read one, was also asked for twice: whole, and a
 ## Reordering (K46)
 In the slow runs the sender never learned that the link reorders. It learns from late packets that are acknowledged, and quinn tells nothing of one that it has already called lost. With a small window that was all of them, and the seeming loss then set a ceiling.
 Now a link whose round trips jitter, and that seems to lose a sixteenth, is allowed up to 80 ms on trial. In 100 downloads of 6 s, the median / p95 / worst went from 1.42 / 2.67 / 3.9 times the floor to 1.37 / 1.61 / 1.85.
-The trial is only for a link's first 100 kB: without that bound, a policer that began later cost 1.68 times the bytes, against a limit of 1.5.
+The trial is only for a link's first 50 kB, which leaves 1.32 / 1.63 / 3.2. With 100 kB or no bound, a policer that began later cost 1.68 times the bytes, for 1.30.
 Allowing for the lateness in the sign of a queue gained nothing.
 
 ## Left

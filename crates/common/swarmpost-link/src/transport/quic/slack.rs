@@ -21,8 +21,8 @@ const RAMPS_MAX: usize = 24;
 const TRIAL_SLACK_MAX: Duration = Duration::from_millis(80);
 const TRIAL_LOST_BYTES: u64 = 4000;
 const TRIAL_LOSS_SHARE: u64 = 16;
-/// Loss that begins later is more likely a policer's, which a longer wait would hide.
-const TRIAL_WITHIN_BYTES: u64 = 100_000;
+/// Loss that begins later is more likely a full queue's or a policer's, and then a longer wait costs bytes.
+const TRIAL_WITHIN_BYTES: u64 = 50_000;
 
 #[derive(Clone, Default)]
 pub struct Slack {
