@@ -50,6 +50,10 @@ Now a link whose round trips jitter, and that seems to lose a sixteenth, is allo
 The trial is only for a link's first 50 kB, which leaves 1.32 / 1.63 / 3.2. With 100 kB or no bound, a policer that began later cost 1.68 times the bytes, for 1.30.
 Allowing for the lateness in the sign of a queue gained nothing.
 
+## On real processes
+`links/reordering_slows_catch_up`, through `sync`, passed 16 runs of 16 at load averages of 71 to 108, where 2 had failed. Four still took 13 to 15 s against 8 to 11, so K46 stays open.
+One run of `homecoming-text`, cut to 12 workers a class, broke no promise, but is invalid: its machine had no core to spare. The slowest live wait was 3.9 s on `geo` and on `edge`. Everything on `geo` took 29 s at the median, against 20 rehearsed, which needs a quiet machine to explain.
+
 ## Left
 - About one worker in 200 on `edge` and the cell loses three probes by chance while its guard answers a knock, and takes the network for one that cuts flows. It moves to TCP in small pieces, and everything takes two to seven times as long.
 - A live post of over 1 KiB is padded like a backlog's frame, so it can wait behind its own group's first 12 KiB and other groups'.
