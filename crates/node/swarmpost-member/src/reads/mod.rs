@@ -41,6 +41,8 @@ const BLOCKED_MAX: usize = 2048;
 const RETRY_AFTER_MS: u32 = 1000;
 /// What one flush spends on readers, so that sends and heartbeats are never far behind.
 const FLUSH_BYTES: usize = 512 * 1024;
+/// What pushes leave of that to other readers, whom a busy group must not stop.
+const UNPUSHED_BYTES_MIN: usize = FLUSH_BYTES / 8;
 /// A turn is charged this much beside its bytes.
 const TURN_BYTES: usize = 2048;
 /// How long subscriptions last once a review has found their shard stale, which is within 2.25 s of a cut. It is enough for
@@ -57,7 +59,9 @@ pub struct Reads {
     audiences: BTreeMap<ShardId, Audience>,
     /// The streams that follow their mailboxes, by when they began.
     following: BTreeSet<(Moment, CircuitKey)>,
-    /// Streams that may have something to say, in turn.
+    /// Subscriptions that may have something to say, in turn. They pass a crowd that is catching up.
+    pushes: VecDeque<CircuitKey>,
+    /// Other such streams.
     ready: VecDeque<CircuitKey>,
     blocked: BTreeSet<(Moment, CircuitKey)>,
     cache: Cache,
@@ -205,7 +209,7 @@ impl Reads {
             && !stream.awaits_disk
             && !mem::replace(&mut stream.ready, true)
         {
-            self.ready.push_back(key);
+            if stream.is_subscribed() { &mut self.pushes } else { &mut self.ready }.push_back(key);
         }
     }
 
@@ -231,6 +235,12 @@ impl Reads {
             self.review(cx, shards, totals);
         }
         let mut spent = self.collect_jobs(cx, shards, totals).min(FLUSH_BYTES / 2);
+        while spent < FLUSH_BYTES
+            && let Some(key) = self.pushes.pop_front()
+        {
+            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, false);
+        }
+        spent = spent.min(FLUSH_BYTES - UNPUSHED_BYTES_MIN);
         while spent < FLUSH_BYTES
             && let Some(key) = self.ready.pop_front()
         {
@@ -333,7 +343,7 @@ impl Reads {
         woken.into_iter().for_each(|key| self.wake(key));
         for key in closed {
             let Some(stream) = self.streams.get_mut(&key) else { continue };
-            if stream.reader.as_ref().is_some_and(Reader::is_subscribed) {
+            if stream.is_subscribed() {
                 stream.write_last(totals, &Reply::Declined(unavailable(cx, shards, stream.shard)));
                 self.transmit(cx, key);
             }
@@ -347,8 +357,8 @@ impl Reads {
             self.shown_alive_at = None;
         } else if now - *self.shown_alive_at.get_or_insert(now) >= SIGN_OF_LIFE_GAP {
             self.shown_alive_at = Some(now);
-            let is_subscribed = |stream: &Stream| stream.reader.as_ref().is_some_and(Reader::is_subscribed);
-            let next = |from| self.streams.range((from, Unbounded)).find(|(_, stream)| is_subscribed(stream));
+            let next =
+                |from| self.streams.range((from, Unbounded)).find(|(_, stream)| stream.is_subscribed());
             successors(next(Unbounded), |&(&(middle, _), _)| next(Excluded((middle, CircuitId(u64::MAX)))))
                 .for_each(|(&key, _)| circuit::queued(cx, key));
         }
@@ -363,7 +373,7 @@ impl Reads {
     }
 
     pub fn wake_at(&self, now: Moment) -> Option<Moment> {
-        if self.ready.is_empty() && !self.has_disk_turns {
+        if self.pushes.is_empty() && self.ready.is_empty() && !self.has_disk_turns {
             (!self.audiences.is_empty()).then_some(self.next_review)
         } else {
             Some(now)

@@ -36,6 +36,10 @@ pub struct Stream {
 }
 
 impl Stream {
+    pub fn is_subscribed(&self) -> bool {
+        self.reader.as_ref().is_some_and(Reader::is_subscribed)
+    }
+
     /// `may_read` is whether it has its turn at the disk.
     pub fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache, may_read: bool) -> Next {
         let shard = self.shard;

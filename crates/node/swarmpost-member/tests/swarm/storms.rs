@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use swarmpost_base::NodeId;
 use swarmpost_service::Event;
-use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Fetch, ItemKind, Op, Refusal, Reply};
 use swarmpost_wire::peer::{CircuitId, Forward, QUEUE_WAIT_MAX};
 
 use crate::fleet::{Fleet, MIDDLE, SECOND};
-use crate::worker::{Mail, Owner, pages, saved, text, texts};
+use crate::worker::{Mail, Owner, pages, saved, sized, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 /// About 320 reads a second.
@@ -153,4 +153,48 @@ fn a_starved_member_with_no_quorum_keeps_its_crowd_waiting_and_a_healthy_one_sen
     // One turn's share is lost for each second of the cut and of the election, where it would be each turn's.
     let served = served_after_a_cut(2 * TURN);
     assert!(served >= 600 - 8 * 16, "{served}");
+}
+
+fn follow(fleet: &mut Fleet, group: &Owner) -> CircuitId {
+    fleet.begin(LEADER, group, Op::Fetch(Fetch { follow: true, ..group.fetch() }))
+}
+
+fn has_post(fleet: &Fleet, reader: CircuitId, number: u32) -> bool {
+    let has_it = |reply: &Reply| matches!(reply, Reply::Page(page) if page.items.contains(&text(number)));
+    fleet.stream(reader).replies.iter().any(has_it)
+}
+
+#[test]
+fn a_post_passes_the_backlogs_that_a_crowd_has_credit_for() {
+    let (mut fleet, group) = (Fleet::new(5), Owner::new(1));
+    let backlog = (1..=128).map(|number| sized(number, ItemKind::Head { parts: 0 }, 4096));
+    fleet.store(LEADER, &group, &Vec::from_iter(backlog));
+    let follower = follow(&mut fleet, &group);
+    fleet.run_for(SECOND);
+    fleet.streams.stalled = true;
+    let readers = Vec::from_iter((0..80).map(|_| fleet.begin(LEADER, &group, Op::Fetch(group.fetch()))));
+    fleet.run_for(SECOND);
+    fleet.node(LEADER).full_turn = TURN;
+    readers.iter().for_each(|&reader| fleet.forward(reader, Forward::Credit(1 << 20)));
+
+    let began = fleet.now;
+    fleet.begin(LEADER, &group, Op::Send(vec![text(129)]));
+    fleet.run_until("the post is pushed", |fleet| has_post(fleet, follower, 129));
+    assert!(fleet.now - began < 8 * TURN, "{:?}", fleet.now - began);
+    fleet.run_for(4 * SECOND);
+    assert!(readers.iter().all(|&reader| fleet.stream(reader).ended) && has_post(&fleet, readers[79], 129));
+}
+
+#[test]
+fn a_post_to_a_crowd_does_not_stop_a_neighbours_read() {
+    let (mut fleet, group) = (Fleet::new(5), Owner::new(1));
+    let followers = Vec::from_iter((0..4000).map(|_| follow(&mut fleet, &group)));
+    fleet.run_for(SECOND);
+    fleet.node(LEADER).full_turn = TURN;
+    assert_eq!(fleet.send(LEADER, &group, vec![text(1)]), saved(1));
+    let began = fleet.now;
+    assert_eq!(fleet.read(LEADER, &Owner::new(2), 0), Mail::of(vec![]));
+    assert!(fleet.now - began < 8 * TURN, "{:?}", fleet.now - began);
+    fleet.run_for(2 * SECOND);
+    assert!(followers.iter().all(|&follower| has_post(&fleet, follower, 1)));
 }
