@@ -1,5 +1,7 @@
 //! One thread's share of a guard's links, and its queue of handshakes.
 
+mod crowding;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
@@ -14,6 +16,7 @@ use quinn::udp::RecvMeta;
 use quinn_proto::{DatagramEvent, Endpoint, Incoming, ServerConfig};
 use tokio::sync::mpsc;
 
+use self::crowding::Crowding;
 use super::super::port::{self, Source};
 use super::super::{Flight, QuicMux, now, settings};
 use super::Switch;
@@ -38,6 +41,7 @@ pub struct Lane {
     waiting: VecDeque<(Instant, Incoming)>,
     gauges: Arc<Gauges>,
     chains: Chains,
+    crowding: Crowding,
 }
 
 /// The port's end of a lane.
@@ -92,6 +96,7 @@ impl Lane {
                 waiting: VecDeque::new(),
                 gauges,
                 chains,
+                crowding: Crowding::new(now()),
             },
             inlet,
         )
@@ -140,6 +145,7 @@ impl Lane {
             if count >= BACKLOG_PACKETS {
                 self.chains.note_backlog();
             }
+            self.crowding.note(now, count, switch.endpoint.open_connections());
             for (meta, packet) in self.arrived.drain(..) {
                 match port::route(&mut switch.endpoint, &*self.socket, &meta, packet) {
                     Some(DatagramEvent::ConnectionEvent(handle, event)) => switch.deliver(handle, event),
@@ -170,6 +176,7 @@ impl Lane {
 
     fn answer(&self, incoming: Incoming) -> Option<QuicMux> {
         let (flight, mut server, mut packet) = (Flight::new(), self.server.clone(), Vec::new());
+        flight.state().is_in_crowd = self.crowding.is_crowd.clone();
         server.transport_config(Arc::new(settings::transport(&flight, End::Guard)));
         let mut switch = lock(&self.switch);
         match switch.endpoint.accept(incoming, now(), &mut packet, Some(Arc::new(server))) {
