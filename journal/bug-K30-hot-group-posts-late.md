@@ -14,6 +14,6 @@ The [cluster's runs](guard-lanes.md#the-crowd-moved-inside) had the guards' mach
 **Cost.** A hot mailbox has two turns where it had one, and its two lines can hold two thirds of the queue where one held half.
 
 **Open.** In a crowd of followers the wait is as it was, 9 s in the simulator. The members serve them in order and as fast as they can, so whoever is put first, somebody is last.
-Only more reads a second would end that, which is work on speed, and none was tried.
+Only more reads a second would end that. [What was tried](one-large-group.md).
 
 **Tests.** `storms::a_post_reaches_a_follower_…` in the simulator. `open_k30_…` beside it is expected to fail.
