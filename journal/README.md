@@ -109,6 +109,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [A hot swarm on a starved core](starved-members.md)
 - [The cost of a send at the members](frames-between-members.md)
 - [Proving a fetch without the leader](headcounts.md)
+- [One group for everybody](one-large-group.md)
 - [CPU for each send](cpu-per-send.md)
 - [A storage node's CPU and memory](members-cpu.md)
 - [Serving from a cold, cheap disk](cold-disks.md)
