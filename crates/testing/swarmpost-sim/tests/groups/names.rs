@@ -41,12 +41,9 @@ fn a_name_that_the_worker_took_from_a_group_does_not_go_back_to_it() {
         world.command(trusting, |tx| tx.add_contact("Ann", &address)).unwrap();
         world.sync(&[second, restored, trusting]);
         world.sync(&[bob]);
-        // A device that hears of the rename before the list has it may list "team-2" for the renamed group first.
-        let is_overtaken = !is_for_person && !is_second_away && named(&world, bob, "team-2").is_none();
-        let numbered = if is_overtaken { [None, Some(theirs)] } else { [Some(theirs), None] };
         for device in [bob, second, restored, trusting] {
             assert_eq!(named(&world, device, "team"), Some(meant));
-            assert_eq!(["team-2", "team-3"].map(|name| named(&world, device, name)), numbered);
+            assert_eq!(["team-2", "team-3"].map(|name| named(&world, device, name)), [Some(theirs), None]);
         }
     }
 }

@@ -99,28 +99,22 @@ fn open_n521_five_hundred_texts_always_come_in_six_seconds_on_a_satellite() {
 #[test]
 fn five_hundred_texts_take_no_longer_than_they_did_on_a_satellite() {
     assert_spread(
-        on_seeds(30..70, |seed| text_before_photos(seed).3.as_secs_f64()),
+        on_seeds(30..70, |seed| text_and_photos_through_three_deaths(seed).0.as_secs_f64()),
         5.8,
         &[(6.5, 1), (7.5, 0)],
     );
 }
 
-/// Runs until the text has come. Also returns all that was sent, and how long that took.
-fn text_before_photos(seed: u64) -> (World, Worker, Vec<MessageId>, Duration) {
+/// How long the text took, and how many times the floor all of it did.
+fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
     let mut world = world(seed, 9, 5);
     let alice = worker_on(&mut world, Profile::GEO);
     world.set_online(alice, false);
     let sent = backlog(&mut world, alice, 500, 40);
+    let start = world.time();
     world.set_online(alice, true);
     let text_took = wait(&mut world, "the text", MINUTE, |world| delivered(world, alice).len() >= 500);
     assert_eq!(delivered(&world, alice)[..500], sent[40..]);
-    (world, alice, sent, text_took)
-}
-
-/// How long the text took, and how many times the floor all of it did.
-fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
-    let (mut world, alice, sent, text_took) = text_before_photos(seed);
-    let start = world.time() - text_took;
     for hop in [2, 1, 2] {
         world.run(25 * SECOND);
         let hops = world
@@ -159,7 +153,7 @@ fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
 
 #[test]
 fn a_slow_download_is_never_taken_for_a_lost_one() {
-    assert_spread(on_seeds(31..47, share_of_a_slow_download), 1.22, &[(1.22, 8), (1.27, 0)]);
+    assert_spread(on_seeds(31..63, share_of_a_slow_download), 1.208, &[(1.22, 10), (1.27, 0)]);
 }
 
 fn share_of_a_slow_download(seed: u64) -> f64 {

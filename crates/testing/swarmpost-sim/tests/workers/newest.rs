@@ -105,8 +105,11 @@ fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite
 #[test]
 fn with_the_all_clear_sends_pass_that_backlog_sooner_and_live_mail_keeps_its_promise() {
     let runs = on_seeds(50..82, |seed| homecoming(seed, Profile::GEO, [2500, 20], true));
-    assert_spread(runs.iter().map(|run| run[1]), 2.6, &[(5.0, 0)]);
-    assert_spread(runs.iter().map(|run| run[2]), 2.1, &[(9.0, 0)]);
+    let [newest, live, send, all] = [0, 1, 2, 3].map(|figure| runs.iter().map(move |run| run[figure]));
+    assert_spread(newest, 2.8, &[(3.5, 4), (5.0, 0)]);
+    assert_spread(live, 2.6, &[(3.5, 4), (4.2, 0)]);
+    assert_spread(send, 2.1, &[(2.5, 15), (4.0, 6), (9.0, 0)]);
+    assert_spread(all, 1.09, &[(1.4, 0)]);
 }
 
 #[test]

@@ -118,8 +118,7 @@ fn a_large_body_is_not_sent_again_when_only_its_acknowledgment_was_lost() {
 fn a_slow_upload_is_never_taken_for_a_lost_one() {
     let (bytes, overtaking, dials): (Vec<_>, Vec<_>, Vec<_>) =
         on_seeds(21..85, slow_upload).into_iter().collect();
-    // A false alarm costs a dial in about one run of 130.
-    assert!(dials.iter().sum::<u32>() <= 3, "{dials:?}");
+    assert_eq!(dials.iter().sum::<u32>(), 0, "{dials:?}");
     assert_spread(bytes.iter().map(|bytes| *bytes as f64), 387_000.0, &[(396_500.0, 7), (412_000.0, 0)]);
     assert_spread(overtaking.iter().map(Duration::as_secs_f64), 8.6, &[(12.0, 13), (30.0, 0)]);
 }

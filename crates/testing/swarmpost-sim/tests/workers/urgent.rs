@@ -74,6 +74,7 @@ fn a_strangers_urgent_mail_waits_its_turn() {
         let texts = write(&mut world, stranger, own, BACKLOG, &URGENT);
         shown_with(&mut world, alice, &[texts[URGENT[0]]])
     });
+    assert!(counts[0] > URGENT[0], "{counts:?}");
     // On one seed in twenty it comes early by chance.
     assert!(counts.iter().filter(|count| **count <= URGENT[0]).count() <= 3, "{counts:?}");
 }

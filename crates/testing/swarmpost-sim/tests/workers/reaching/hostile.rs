@@ -136,11 +136,11 @@ fn files_cross_a_network_that_cuts_every_flow() {
         }
     }
     // See journal/limits-and-luck.md.
-    assert_spread(runs.iter().map(|(run, _)| run.took.as_secs_f64()), 35.5, &[(90.0, 2), (135.0, 0)]);
+    assert_spread(runs.iter().map(|(run, _)| run.took.as_secs_f64()), 35.5, &[(90.0, 0)]);
     assert_spread(
         runs.iter().map(|(run, limit)| run.bytes as f64 / f64::from(*limit)),
         0.665,
-        &[(1.0, 3), (1.6, 0)],
+        &[(1.0, 1), (1.25, 0)],
     );
 }
 
