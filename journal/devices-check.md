@@ -1,7 +1,7 @@
 # Checking headcounts, one-trip sends and linked devices from outside
 
 A tester (a model) who wrote none of these checked them against the manual, on real processes, through the command line. The builds were from 19846bee to 09391c34.
-Each failure below was shown by a script, which passes without its trigger. This entry does not say which have been fixed since.
+Each failure below was shown by a script, which passes without its trigger.
 
 ## What failed
 
@@ -23,6 +23,14 @@ Smaller, and perhaps meant:
 - `fetch` starts a message's timer but leaves no read mark. So it disappears there, and stays unread on the other device. So does a timed note to oneself.
 - The manual says that `fetch` prints each message once on each device. A linked one may skip what the old one had printed, and any skips what a backup brings as printed.
 - A sent message that is deleted before the next sync never reaches the other device.
+
+## After the fixes
+
+At 3fcb4d7f the scripts for 1 to 9 pass, and the trial of copies below holds again, with 1,062 messages. Variants then found:
+
+- A message that is sent straight after `device join`, before any sync, has no timer. It stays on both of the worker's devices.
+- A timer for an address that is no contact, and has no messages, does not reach a restored device.
+- On a linked device, history that was dropped from the swarm takes rows after newer mail.
 
 ## What held
 
