@@ -21,7 +21,8 @@ async function open(context, home) {
 }
 
 test("a registrar imports and revokes on the page, and a worker's page follows", async (context) => {
-  const office = await open(context, newWorker().home);
+  const registrar = newWorker();
+  const office = await open(context, registrar.home);
   await office.button("Me").click();
   await office.button("Organisation").click();
   const sheet = "id;name;office;teams\nE1;<b>Amina</b>;Goma;Water\nE2;Zoé;Goma;Water\n";
@@ -55,8 +56,14 @@ test("a registrar imports and revokes on the page, and a worker's page follows",
 
   await office.button("Revoke: <b>Amina</b>").click();
   await office.answer("Revoke");
-  await worker.message("Hello yourself").getByText("revoked").waitFor();
   await worker.page.locator("#title", { hasNotText: "Amina" }).waitFor();
+  // The book may say so before her swarm does, and mail is dated against the swarm's lock.
+  registrar.run("sync");
+  run("--home", amina, "send", "Zoé", "Still here", "--wait");
+  await worker.message("Still here").getByText("revoked").waitFor();
+  // All her mail is doubted until that lock has been read. Then only what was saved after it is.
+  await worker.message("Hello yourself").filter({ hasNotText: "revoked" }).waitFor();
+  assert.match(await worker.message("Still here").innerText(), /revoked\. It was that of .*<b>Amina<\/b>/);
   await worker.screenshot("revoked");
 });
 
