@@ -3,36 +3,39 @@
 The README lists the known bugs, and [an earlier list](left-of-the-redesigns.md) what the redesigns left. Most wall times in the entries below are
 single runs on a machine with a load average of 25 to 400, so repeat them on a quiet one before building on them.
 
-## Built, and waiting as patches
+## First
 
-No speed change lands while a known loss is open, and [the check from outside](staff-check.md) found several late.
-
-| patch | gains | state |
-|---|---|---|
-| `waking-spare-link.patch` | Half of a storm's handshakes | It or the next breaks two tests of bad links. Try each alone |
-| `overload-greeting.patch` | A welcome after a dropped packet in 2.5 s, not 8.5 | Behind a policer it starts a race with TCP that takes 100 s |
+- If all middles freeze on a quiet network, [the all-clear](one-trip-sends.md) stays, and the next send is `unknown` where it used to stay `queued`. Have guards treat the middles as one swarm in `RollCall::call_quiet_swarms`.
+- A revoked follower prints a false `loss` notice. [The check of linked devices](devices-check.md) has smaller finds. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
+- [Three tests of bad links are looser than they were](limits-and-luck.md#a-second-reading), and so is `staff::a_revoked_person_…`. Any change that moves the simulator's draws fails `no_guard_is_given_up_…` one time in three, until a throttled worker stops giving up sound guards.
+- `links/sender_after_hang` and `links/file_passes_backlog` each failed once on an overloaded machine, untraced. There, too, `lanes::links_in_every_lane…` met a debug assertion in quinn-proto.
+- `headcounts::a_voter_with_an_old_disk_proves_nothing` and `live::a_second_backlog_…` pass without their safeguards. Three rules of `regressions/record/load/check.py` no longer match the manual.
 
 ## The main job
 
 | area | next, best first |
 |---|---|
-| Catch-up: [urgent mail](urgent-first.md), [the first seconds](first-seconds.md) | Live mail's p99 on `edge` is 7.5 s, over the promised 5. The cell's p99 for everything rose from 83 to 95 s, and `geo`'s newest 50 from 4.2 to 5.2; slices that are asked again after a guard's pause are the suspect. A guard now holds up to 3 MB for a link, which no storm has tried. Colleagues known only by the book get no early place. A follower over TCP missed its 5 s when every follower dialled its send link early, for no known reason. Not begun: the one-trip send, photos in layers, quiet groups, the tail of lost hops, fewer bytes of text |
-| [Overload](overload.md) | A starved guard still misses all three targets: add a notice that needs no refused onion. Members fall to 0.77 of their peak for sends and 0.68 for polls. Late reads of backlogs are still cancelled. Not begun: pushes, hot readers, UDP batching |
-| Churn and members | A version that admits a node still rebuilds the peers and writes both copies. The directory and workers still redo the whole map, and versions are no fewer. Not begun: idle upkeep, the group of 60,000 (encode each page once, then copies for reading) |
-| `fleet-real` | [Its own entry](whole-fleet.md) has what is left |
-| [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables. `reading.rs` is over 700 lines |
-| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. On real processes, some `reordered` workers take 1.5 times `control` (K46). `rough-links`' `throttled` is 12% slower. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted. The chain of flows has no fuzz target |
+| [The whole fleet](whole-fleet.md) | The wakers' tail is [the group of 20,000](one-large-group.md), whose swarm is uneven rather than full: let a reader that has been queued for 2 s ask a second member. Then the read guards' CPU. A read with no proof after 2 s is refused, though its shard has a leader. After a whole fleet stops, each waker fetches about 100 kB of map. `fleet-sites` has never run at full size; split its posts' delivery at the author's acknowledgment |
+| [Catch-up](live-mail-and-tails.md) | One worker in 200 wrongly decides that flows are cut, and takes 2 to 7 times as long: let one connection run past a believed cap. Newest 50 on `edge` rose from 6.9 to 7.9 s, and `throttled`'s median from 24 to 26.5. `half-day-edge`'s overview may have risen from 24.7 to 28.2 s with messages' dates: compare `a77154cf` with `c319495f`. The overview's tail is probably guards' failover. Quiet groups cost an onion each. The table is only rehearsed, and from before the last changes. The one real run of `homecoming-text` was starved |
+| [Sends](one-trip-sends.md) | Full `peak` has not run, and the manual still has 0.3.0's sends. A send during a catch-up takes 3.8, 4.0 and 10.6 s, against 3.5, 4 and 8. A waking browser may still probe. One swarm that is out sets the whole fleet probing |
+| [Sketches](sketches.md) | Every reader fetches them, even on a fast link, which adds 11 to 16% to everything. PNG and WebP have none |
+| [Overload](overload.md) | A small storm is at 0.96 of 0.4.0, against 0.6. A starved guard misses all three targets, and its slower reading has no test. `overload-greeting.patch` and `waking-spare-link.patch` gain, but break tests of bad links |
+| [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: thin LTO, and a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
+| [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables |
+| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46: `has_jitter` is fed for every packet of an acknowledgment, so it is nearly always true. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted. The chain of flows has no fuzz target |
 | Sites | A slow site's p99 send wait is three times the usual, against two. The lab's `site-fire` has not been run again. Repair does not yield to mail on the wire. The directory's reserves have run only in the simulator |
 
 ## Phones and people
 
 | area | next, best first |
 |---|---|
-| [The web app](web-app.md) and its [carriers](browser-carriers.md) | By WebTransport on `geo`, the newest 50 and the overview take twice the native time; a page gives the engine no link rates. Opening 100,000 messages on a slowed CPU took 6.1 s, against 2. WebRTC has no window, and runs only part of the suite. CI does not hold the first load to 1.5 MB. Never tried: a phone, Safari, IPv6, a frozen tab, a damaged store. The app cannot forget the phrase |
-| [Other systems](other-systems.md), [Python](python.md) | Linux on x86-64 is 16.1 MB, against 15. macOS has never run. No wheel of a cross-built program has been installed. Android is not begun |
-| [Enrolment](enrolment.md), [signing out](signing-out.md) | A restore of every node undoes locks until the owner or the registrar connects. A seized registrar cannot be replaced. Each enrolled wake-up asks one shard for the book, and every device holds every name. 60,000 were imported but never enrolled. `Groups::is_handing_over` decodes a whole archive at each wake. The page has no printable sheet. Not begun: linked devices and backups (which must carry `Own::seeds` and timers), tokens, weekly keys |
+| [The web app](web-app.md) and its [carriers](browser-carriers.md) | The first load has grown to 1.6 MB, against 1.5, and CI does not hold it. By WebTransport on `geo`, the newest 50 and the overview take twice the native time; a page gives the engine no link rates. Opening 100,000 messages on a slowed CPU took 6.1 s, against 2. WebRTC has no window, and runs only part of the suite. Never tried: a phone, Safari, IPv6, a frozen tab, a damaged store. The app cannot forget the phrase |
+| [Other systems](other-systems.md), [Python](python.md) | Linux on x86-64 was 16.1 MB, against 15, and nothing bounds it. macOS has never run. No wheel of a cross-built program has been installed. Android is not begun |
+| [Enrolment](enrolment.md), [signing out](signing-out.md) | A restore of every node undoes a lock until its owner, the registrar or one of about 64 colleagues connects. A seized registrar cannot be replaced. Every device holds every name. 60,000 were imported but never enrolled. `Groups::is_handing_over` decodes a whole archive at each wake. The page has no printable sheet. Claims and dates have no test vectors. Not begun: tokens, weekly keys |
+| [Several devices](several-devices.md) | Whether copies link a sender to a mailbox is reasoned, not measured: give `curious` workers with two devices. A sent file reaches other devices only as a preview. One device cannot be signed out alone. A second device takes an idle hour from 44 to 104 kB. A restored device cannot send while its own swarm is down |
 | Groups | One leave holds the posts of a group of over 200 while all admins are away. K40's entry has a design for a new key without an admin |
-| The device | K50 to K52, which are wrong answers, and the [lesser finds](staff-check.md). K23, whose entry has a design. A sender's claims have no test vector or fuzz seed. Nothing bounds the worker's program's size, and a 25 MB upload in a private window is untested |
-| Reading | Not begun, except for most of the page's faults |
+| The device | K23, whose entry has a design. A 25 MB upload in a private window is untested |
+| Reading | The first [search](search.md) of a million messages takes 24 s, since nothing indexes when idle. Not begun: delivery receipts, the roll call, replies and corrections, "what needs me", positions, voice notes, the data budget and languages |
 
-About 4,500 more of the nodes' seeds and 1,000 of the groups' have passed. A core runs about 175 and 50 a minute: `cargo run -p swarmpost-sim --example seeds -- [groups] FIRST END`.
+About 4,500 more of the nodes' seeds and 1,000 of the groups' have passed, before headcounts. A core runs about 175 and 50 a minute: `cargo run -p swarmpost-sim --example seeds -- [groups] FIRST END`.
+Sweep with `SWARMPOST_SEED_SHIFT` and `STAFF_SEEDS` too: 35 of the staff's seeds showed two bugs in two minutes.

@@ -110,3 +110,19 @@ So each waker downloaded 8 kB of map, and each first send was refused. With the 
 Real workers pay the same after a whole swarm has stopped at once: 25 bytes for each such shard, behind their newest mail. That is about 100 kB after a power cut of the whole fleet. By the code, a rolling restart begins no epoch.
 
 **Most of the memory is the lab's program.** Of a member's 38 MB, 26 are pages of the program, which the report counts once for each node. That program has grown since 0.4.0, but its share then was not measured.
+
+## The same storm after the fixes
+
+0.4.0 and `a68302f6` in turn, three runs each on 32 quiet cores, with the first 30 s of `storm-and-churn` and no faults. Two of 0.4.0's runs said that their waits were partly the lab's.
+
+| | 0.4.0 | now |
+|---|---|---|
+| wakers' catch-up, p99 in s | 5.06, 3.88, 3.89 | 4.39, 3.72, 3.73 |
+| their newest 50 | 3.49, 2.25, 2.24 | 2.46, 1.94, 1.88 |
+| their median send | 0.82, 0.80, 0.83 | 0.46, 0.47, 0.45 |
+| attempts | 1.25, 1.15, 1.22 | 1.10, 1.08, 1.09 |
+| failed fetches, % | 8.4, 2.8, 3.4 | 1.7, 1.4, 1.7 |
+| nodes' CPU, s | 63, 49, 58 | 59, 50, 45 |
+| their memory, GB | 5.2 | 5.6 |
+
+The regression is gone, except for 7% of memory. The target of 0.6 is far off, at 0.96.
