@@ -32,6 +32,13 @@ At 3fcb4d7f the scripts for 1 to 9 pass, and the trial of copies below holds aga
 - A timer for an address that is no contact, and has no messages, does not reach a restored device.
 - On a linked device, history that was dropped from the swarm takes rows after newer mail.
 
+The first two are fixed (`first_send_of_new_device_has_no_timer.py`). Timers' addresses are now listed. An older device that reads an untimed copy starts the timer that was on, and names the message to the others. Two other ways were weighed, and not built:
+
+- Timers in the grant do nothing for a restored device.
+- A new device that applied timers backwards by itself could hear of one before hearing that it had been turned off, and delete mail that was meant to stay.
+
+Left: the timer starts only once an older device has synced, and not if it was changed meanwhile, or set in the message's own second. The letter has gone without it, so a recipient who never heard of the timer keeps the message. Posts have no copies, so an untimed one stays on the device that wrote it.
+
 ## What held
 
 | | trial | result |

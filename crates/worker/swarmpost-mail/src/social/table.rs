@@ -30,6 +30,7 @@ pub(super) enum Kind {
     Dates,
     Undated,
     OwedCopy,
+    TimerSubject,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

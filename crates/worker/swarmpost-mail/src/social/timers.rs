@@ -1,5 +1,7 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
@@ -9,6 +11,8 @@ use super::table::{Kind, Table};
 use crate::{Error, Result, Row, Tx};
 
 const TIMERS: Table<Timer> = Table::new(Kind::Timer);
+/// Whose they are, since a timer may be all that is known of an address.
+const SUBJECTS: Table<PublicKey> = Table::new(Kind::TimerSubject);
 const TIMED: Table<Timed> = Table::new(Kind::Timed);
 /// Those of them that have yet to be read, or to leave the outbox.
 const UNSTARTED: Table<Row> = Table::new(Kind::Unstarted);
@@ -39,7 +43,7 @@ impl Tx<'_> {
         }
         self.devices().note_timer(conversation)?;
         let after = TIMERS.get(self, &conversation.0)?.map_or(0, |old| old.set_at + 1);
-        TIMERS.put(self, &conversation.0, &Timer { set_at: after.max(self.wall().0 / 1000), seconds })
+        self.timers().put(conversation, Timer { set_at: after.max(self.wall().0 / 1000), seconds })
     }
 
     /// The seconds after which a conversation's new messages disappear.
@@ -113,7 +117,7 @@ impl Timers<'_> {
             && timer.set_at <= tx.wall().0 / 1000 + AHEAD_SECONDS_MAX
             && self.may_set(conversation, record)?
         {
-            TIMERS.put(tx, &conversation.0, &timer)?;
+            self.put(conversation, timer)?;
             known = brought;
         }
         let in_force = known.filter(|timer| timer.set_at < record.written_at.0 / 1000);
@@ -127,11 +131,26 @@ impl Timers<'_> {
         TIMERS.get(self.0, &conversation.0)
     }
 
+    /// Every conversation, and every other address that has a timer.
+    pub(super) fn subjects(self) -> Result<BTreeSet<PublicKey>> {
+        Ok(self.0.every_about()?.into_iter().map(|(key, _)| key).chain(SUBJECTS.all(self.0)?).collect())
+    }
+
+    /// Starts a timer on a sent message that has none.
+    pub(super) fn add_late(self, conversation: &PublicKey, id: MessageId, timer: Timer) -> Result<()> {
+        match self.0.find(conversation, id, true)? {
+            Some(row) if timer.seconds > 0 && self.timed(row, id)?.is_none() => {
+                self.add(Timed { row, id, timer, ends_at: None }).and_then(|()| self.start(row))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Takes the timer that another of the worker's devices has for a conversation.
     pub(super) fn merge(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
         let is_later = Some(timer) > self.in_force(conversation)?
             && timer.set_at <= self.0.wall().0 / 1000 + AHEAD_SECONDS_MAX;
-        if is_later { TIMERS.put(self.0, &conversation.0, &timer) } else { Ok(()) }
+        if is_later { self.put(conversation, timer) } else { Ok(()) }
     }
 
     /// A message's timer, and its end if it is running.
@@ -176,6 +195,7 @@ impl Timers<'_> {
     }
 
     pub(super) fn forget_conversation(self, conversation: &PublicKey) -> Result<()> {
+        SUBJECTS.remove(self.0, &conversation.0)?;
         TIMERS.remove(self.0, &conversation.0)
     }
 
@@ -191,6 +211,11 @@ impl Timers<'_> {
         };
         let is_read = listed.record.to.is_none() && !listed.unread;
         if is_read { self.start(row) } else { Ok(()) }
+    }
+
+    fn put(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
+        SUBJECTS.put(self.0, &conversation.0, conversation)?;
+        TIMERS.put(self.0, &conversation.0, &timer)
     }
 
     fn may_set(self, conversation: &PublicKey, record: &Record) -> Result<bool> {

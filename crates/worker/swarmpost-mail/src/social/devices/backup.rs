@@ -222,7 +222,7 @@ impl Devices<'_> {
         for person in tx.locks().latest_keys()?.into_keys() {
             self.carry_moves(person, changes)?;
         }
-        tx.every_about()?.into_iter().try_for_each(|(key, _)| self.carry_conversation(key, changes))
+        tx.timers().subjects()?.into_iter().try_for_each(|key| self.carry_conversation(key, changes))
     }
 
     fn carry_some(self, stage: &Stage, tally: &mut Tally, changes: &mut Changes) -> Result<Stage> {

@@ -42,6 +42,8 @@ pub(super) enum Change {
     Forgotten(Vec<[u8; 20]>),
     /// What the ID of a sent message stood for, now that it is deleted.
     Meant([u8; 16], Meaning),
+    /// A sent message was written under this timer, which its device had yet to hear of.
+    LateTimer(PublicKey, MessageId, Timer),
 }
 
 /// A message, with all that its device knows of it.
@@ -114,6 +116,7 @@ impl Devices<'_> {
                 ids.into_iter().try_for_each(|id| self.take_mark(&conversation, id))
             }
             Change::Timer(conversation, timer) => tx.timers().merge(&conversation, timer),
+            Change::LateTimer(conversation, id, timer) => self.take_late_timer(&conversation, id, timer),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

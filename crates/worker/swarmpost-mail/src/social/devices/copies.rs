@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
+use swarmpost_envelope::Timer;
 use swarmpost_store::{Listed, Record, Setting, To};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, Op, Page, Refusal, Reply};
 
@@ -56,6 +57,7 @@ enum Owed {
     Missed,
     /// For one new device.
     History([u8; 8], Row),
+    LateTimer(PublicKey, MessageId, Timer),
 }
 
 impl Devices<'_> {
@@ -97,7 +99,7 @@ impl Devices<'_> {
             }
         }
         // A conversation with a timer often has no messages left.
-        for (key, _) in tx.every_about()? {
+        for key in tx.timers().subjects()? {
             owed.extend(tx.timers().in_force(&key)?.map(|_| Owed::Timer(key)));
         }
         self.owe(owed.into_iter().rev())
@@ -165,6 +167,13 @@ impl Devices<'_> {
                     if only_for.is_some() && told.insert((true, listed.conversation)) {
                         self.carry_conversation(listed.conversation, &mut changes)?;
                     }
+                    // So that no reader takes the message for one that has missed a timer.
+                    if let Some(off) =
+                        tx.timers().in_force(&listed.conversation)?.filter(|it| it.seconds == 0)
+                        && told.insert((true, listed.conversation))
+                    {
+                        changes.push(&Change::Timer(listed.conversation, off));
+                    }
                     if only_for.is_some() && told.insert((false, from.0)) {
                         self.carry_moves(from, &mut changes)?;
                     }
@@ -183,6 +192,7 @@ impl Devices<'_> {
                         .into_iter()
                         .for_each(|it| changes.push(&Change::Timer(key, it)));
                 }
+                Some(Owed::LateTimer(key, id, timer)) => changes.push(&Change::LateTimer(key, id, timer)),
                 Some(Owed::Missed) => changes.push(&Change::Missed),
                 None => {}
             }
@@ -250,11 +260,28 @@ impl Devices<'_> {
         };
         changes.retain(|change| match change {
             Change::Message(carried) => is_history || self.is_direct(&carried.record),
-            Change::Part { .. } | Change::Read(..) | Change::Timer(..) | Change::Missed => true,
+            Change::Part { .. }
+            | Change::Read(..)
+            | Change::Timer(..)
+            | Change::LateTimer(..)
+            | Change::Missed => true,
             Change::Conversation(..) | Change::Moves(..) => is_history,
             _ => false,
         });
-        self.apply_all(changes, &mut Tally::default())
+        let untimed = Vec::from_iter(changes.iter().filter_map(|change| match change {
+            Change::Message(it) if !is_history && it.timer.is_none() => {
+                Some((it.conversation, it.record.id, it.record.written_at))
+            }
+            _ => None,
+        }));
+        self.apply_all(changes, &mut Tally::default())?;
+        for (key, id, written_at) in untimed {
+            if let Some(timer) = self.missed_timer(&key, written_at)? {
+                self.0.timers().add_late(&key, id, timer)?;
+                self.owe([Owed::LateTimer(key, id, timer)])?;
+            }
+        }
+        Ok(())
     }
 
     fn owe(self, all: impl IntoIterator<Item = Owed>) -> Result<()> {

@@ -6,6 +6,7 @@ mod backup;
 mod change;
 mod copies;
 mod history;
+mod late_timers;
 mod link;
 mod pieces;
 mod presence;

@@ -96,6 +96,11 @@ impl Devices<'_> {
         Ok(self.0.setting(SINCE)?.unwrap_or_default())
     }
 
+    /// When this device was linked or restored. The first has 0.
+    pub(super) fn added_at(self) -> Result<WallTime> {
+        Ok(self.0.setting(OWN)?.unwrap_or_default().1)
+    }
+
     pub(super) fn own_id(self) -> Result<Option<[u8; 8]>> {
         Ok(self.0.setting(OWN)?.map(|(id, _)| id))
     }
