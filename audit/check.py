@@ -117,16 +117,31 @@ class Checker:
                         late = f"{fetch.device} showed it at {at:.1f}, not by {due:.1f}: {send}"
                         yield Violation("pushed-idle" if idle else "pushed-in-fault", late)
 
+    def resends(self, device: str, label: str) -> list[Send]:
+        """The sends that may have stored a dropped file anew, before this device showed it."""
+        dropped, shown = self.record.dropped_files.get(label, inf), self.first_shown[device, label]
+        sends = (each for each in self.attempts.get(label, []) if each.digest == shown.digest)
+        return [
+            each for each in sends if dropped < min(each.ended, shown.at) and each.began < shown.at
+        ]
+
     def one_order(self) -> Iterator[Violation]:
         for mailbox, orders in self.orders.items():
             for (one, first), (other, second) in combinations(orders.items(), 2):
-                both = set(first) & set(second)
+                both = {
+                    x
+                    for x in set(first) & set(second)
+                    if self.resends(one, x) == self.resends(other, x)
+                }
                 if [x for x in first if x in both] != [x for x in second if x in both]:
                     yield Violation("ordered", f"{one} and {other} disagree about {mailbox}")
             for device, labels in orders.items():
                 latest_start, latest = -inf, ""
                 for label in (label for label in labels if label in self.attempts):
-                    if label in self.saved and self.saved[label].ended < latest_start:
+                    if label in self.saved and all(
+                        send.ended < latest_start
+                        for send in (self.saved[label], *self.resends(device, label))
+                    ):
                         detail = f"{device} has {label} after {latest}, which was written later"
                         yield Violation("real-time", detail)
                     began = min(send.began for send in self.attempts[label])

@@ -14,12 +14,13 @@ from blunders import WEIGHTS, Operator
 from check import VISIBLE_SECONDS, Checker
 from disasters import DISASTERS, drawn_by
 from estate import Estate, say
-from record import Record, Violation
+from record import Record, Violation, now
 from remedies import Mender
 from sandbox import conclude, enter_sandbox, exit_with, noting_stuck, report
 from workers import Crew, Device
 
 ROUNDS = 3
+REFUSED = 3
 BLUNDERS_IN_A_ROUND = 7
 DISASTER_ODDS = 0.2
 
@@ -30,7 +31,13 @@ def start_load(crew: Crew) -> None:
 
     def fetch_and_drop(_: random.Random) -> None:
         dropper.fetch()
-        dropper.run("drop", "--timeout", "4")
+        began = now()
+        if dropper.run("drop", "--timeout", "4").returncode == REFUSED:
+            return
+        for label in [each.label for each in dropper.record.shown if each.device == dropper.name]:
+            letters = (each.written[label] for each in crew.writers if label in each.written)
+            if any(letter.may_have_parts for letter in letters):
+                dropper.record.dropped_files.setdefault(label, began)
 
     for writer in crew.writers:
         crew.repeat(writer.name, 0.15, partial(crew.write, writer))

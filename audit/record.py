@@ -201,6 +201,8 @@ class Record:
     strays: list[int] = field(default_factory=list)
     # For each `drop`, the messages dropped and the number that a new device was told had expired.
     drops: list[tuple[int, int]] = field(default_factory=list)
+    # When a `drop` first covered each file, or text that may be long enough to travel as one.
+    dropped_files: dict[str, float] = field(default_factory=dict)
     # Labels that were refused, and then cancelled before anything could try them again.
     withdrawn: list[str] = field(default_factory=list)
     # For each probe, how many storage nodes had written it just after its acknowledgment.

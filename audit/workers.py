@@ -18,6 +18,7 @@ from privacy import PLAINTEXT, public_key, stored_keys, udp_ports
 from record import Fetch, Removal, Send, Shown, now
 
 GROUP = "team"
+LONG_TEXT = 5000
 ALPHABET = 'abcde é水"\n'
 
 
@@ -27,6 +28,10 @@ class Letter:
     label: str
     text: str
     file: bytes = b""
+
+    @property
+    def may_have_parts(self) -> bool:
+        return bool(self.file) or len(self.text) >= LONG_TEXT
 
 
 def digest(text: str, file: bytes) -> str:
@@ -160,7 +165,7 @@ class Crew:
     def letter(self, draw: random.Random, to: str) -> Letter:
         label = f"m{next(self.labels)}"
         # Some texts straddle the size at which a message is cut into parts.
-        length = draw.choice([draw.randrange(400)] * 9 + [draw.randrange(5000, 7000)])
+        length = draw.choice([draw.randrange(400)] * 9 + [draw.randrange(LONG_TEXT, 7000)])
         text = f"{PLAINTEXT} {label} {''.join(draw.choices(ALPHABET, k=length))}."
         size = draw.choice([100, 9_000, 32_768, 150_000]) if draw.random() < 0.06 else 0
         return Letter(to, label, text, PLAINTEXT.encode() + draw.randbytes(size) if size else b"")

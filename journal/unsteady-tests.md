@@ -25,3 +25,10 @@ processes at random, each about every 4 s, for up to 2.5 s and mostly for far le
 are known to have failed only at load averages of 235 and 615. At about 12 they take 24 s of their 30, and 3.2 s of their 5.
 
 `known/k5b_foreign_groups_folder` failed once in 13 runs, and that is the product's fault: a foreign log passed its trial, and a shard was stranded. With one mailbox in the foreign network, so that most of its logs hold no mail, it failed 3 of 6. That is [fixed](bug-K5-foreign-groups-folder.md#a-foreign-log-with-no-mail).
+
+## A dropped file that was sent again
+
+The clumsy operator's seed 4 once reported that two devices disagreed on the order. A message with parts had been refused, and then left the outbox unseen. Its reader fetched and dropped it.
+The audit sent it again under its `--id` to learn its state, which stored it anew, and a restored device showed it last. Promise 3 has said since 0.4.0 that such a copy takes its place when it is stored,
+so the checker was wrong. A file or long text that is sent again after a `drop` may now stand as late as that resend, on a device that showed it afterwards.
+A second reader found the first replacement too loose, since it let the copy stand anywhere. Any text of 5,000 characters counts as long, though some of those have no parts.
