@@ -96,4 +96,8 @@ It is the group of 20,000. Its readers took 11.1 / 17.3 s, and everybody else 7.
 6. **Members are about four fifths of the CPU**, and 43% of theirs was the kernel's in the second run.
 7. **The crowd's polls come in waves**, from 2,500 to 12,000 a second, since their beat covers only half an interval. They have no spare, so they are most of the failed fetches.
 
-`fleet-sites` has not run at full size. For any run, set `net.core.rmem_max` and `wmem_max` to 8 MiB or more.
+For any run, set `net.core.rmem_max` and `wmem_max` to 8 MiB or more.
+
+## The question for `fleet-sites`
+When one site of five burns in the middle of the storm, 400 nodes are replaced at once while 60,000 read one group. Is any saved mail lost, how long do workers wait, and does repair starve mail?
+One machine holds neither 2,000 nodes nor that many readers. The machines are those of `fleet-real`.
