@@ -1,6 +1,6 @@
 # What the new links, browsers, staff and fleet work left undone
 
-The README lists the known bugs, and [an earlier list](left-of-the-redesigns.md) what the redesigns left. Most wall times in the entries below are
+[The known issues](../docs/known-issues.md) list the bugs, and [an earlier list](left-of-the-redesigns.md) what the redesigns left. Most wall times in the entries below are
 single runs on a machine with a load average of 25 to 400, so repeat them on a quiet one before building on them.
 
 ## First
