@@ -141,3 +141,14 @@ another, the newer map always reached the directory before it could sign. Buildi
 
 It reported a loss, and the fault was the checker's. A leader that was cut off appended a message which it never committed. The resend was saved as another entry. Those two logs survived, and a broken sector
 then took the saved entry, which the operator gave up. The checker had counted the message as held by both. Where a survivor is to be damaged, it now asks that both hold the same entry.
+
+## Later sweeps
+
+Of 255,000 seeds below 310,000 at commit 0c8bcf2, 83 failed. In 52, a loss that was accepted over damage cost mail that a survivor held; those now pass. In 30 a letter was not sent
+or not delivered in time; in the two that were read, its writer dialled send guards in vain. In one, a restored swarm waits for the operator to stop the node that it names. The range has not been run again since.
+Of seeds 400,000 to 439,999 at commit f7eec8b, two failed: [N990](bug-N990-log-taken-back-is-forgotten.md), a loss, and N764. Both are fixed. Of 80,000 to 85,999, run after those fixes, [one failed](bug-N963-loss-refused-for-good.md), and is fixed too.
+Of 600,000 to 628,999 at commit f812c00, 28,500 were run. [One failed](seed-605706.md), by a fault of the checker's.
+Of 100,002 seeds with groups at commit 9792a99, none failed. Nor did any of 7,300,000 to 7,302,999 at commit 8701b3a.
+Of 5,250 seeds from 8,000,000 at commit 44d4769, which draw forks and unnoticed restores, none failed. Nor did 9,001,500 to 9,004,499 at commit c48b6b2.
+
+Of 60 seeds with groups, 26 fail if a removal keeps the key, 14 if an intent can be carried out twice, and 1 if a lost record is not put back.
