@@ -32,7 +32,7 @@ const drawnFrom = new WeakMap();
 const PRESS_MILLISECONDS_MAX = 1000;
 
 /**
- * The button that is held down. A click is lost if that is drawn anew before its release, so its list waits.
+ * The button or link that is held down. A click is lost if that is drawn anew before its release, so its list waits.
  * @type {Element | null}
  */
 let pressed = null;
@@ -45,7 +45,7 @@ function release() {
 }
 
 document.addEventListener("pointerdown", ({ target }) => {
-  const button = (pressed = target instanceof Element ? target.closest("button") : null);
+  const button = (pressed = target instanceof Element ? target.closest("button, a") : null);
   setTimeout(() => pressed === button && release(), PRESS_MILLISECONDS_MAX);
 });
 document.addEventListener("click", release);

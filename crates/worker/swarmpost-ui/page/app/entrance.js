@@ -11,12 +11,15 @@ import { demandPhrase } from "./phrase.js";
 const SCREENS = ["opening", "joining", "restoring", "linking", "unlocking"];
 const WIPE_TRIES = 100;
 const WIPE_GAP_MILLISECONDS = 100;
+/** Marks a tab that reloads because another has locked or joined. */
+const FOLLOWS = "follows";
 const UNFIT =
   "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.";
 
 const invites = [find("textarea", "join-invite"), find("textarea", "restore-invite")];
 const tabs = new BroadcastChannel("account");
 
+let isClosing = false;
 /** @type {() => void} */
 let enter;
 /** Settles once the store is open. */
@@ -27,6 +30,7 @@ function show(screen) {
   document.body.classList.toggle("outside", !!screen);
   find("div", "entrance").hidden = !screen;
   for (const id of SCREENS) find("form", id).hidden = id !== screen;
+  find("p", "opening-away").textContent = "";
 }
 
 /** A link has its invite after the "#", which no browser sends to a host. It leaves the address bar at once. */
@@ -68,7 +72,11 @@ async function found(founding, passphrase) {
 async function begin() {
   if (!navigator.locks || !navigator.storage?.getDirectory) throw new Error(UNFIT);
   await navigator.storage.getDirectory().catch(() => Promise.reject(new Error(UNFIT)));
-  owner.takeTurn();
+  // A tab that nobody has asked for must not take the mail from the one that is in use.
+  const isUnasked = document.hidden || sessionStorage.getItem(FOLLOWS);
+  sessionStorage.removeItem(FOLLOWS);
+  if (isUnasked) owner.awaitTurn();
+  else owner.takeTurn();
   /** @type {Account | null} */
   const account = await owner.call("account");
   keepApp();
@@ -99,6 +107,7 @@ export async function wipe() {
 }
 
 function close() {
+  isClosing = true;
   document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   show("opening");
   return owner.close();
@@ -126,8 +135,17 @@ function showFailure(error) {
 
 const start = () => begin().catch(showFailure);
 
-tabs.onmessage = (/** @type {MessageEvent} */ { data }) =>
-  data === "close" ? close() : (data === "lock" || document.body.classList.contains("outside")) && leave();
+tabs.onmessage = (/** @type {MessageEvent} */ { data }) => {
+  if (data === "close") return close();
+  if (data !== "lock" && !document.body.classList.contains("outside")) return;
+  leave();
+  sessionStorage.setItem(FOLLOWS, "yes");
+};
+
+addEventListener("turn", () => {
+  const isHeldUp = owner.isAway() && !isClosing && !find("form", "opening").hidden;
+  find("p", "opening-away").textContent = isHeldUp ? `${owner.AWAY}.` : "";
+});
 
 opens("joining", () => found({ name: "Join", with: { invite: invites[0].value } }));
 opens("restoring", () =>

@@ -32,11 +32,19 @@ let hangUp = () => {};
 /** @type {(() => void)[]} */
 const waiting = [];
 
+export const AWAY = "In use in another tab. Touch this one to go on here";
 export const isAway = () => place === "away";
+
+/** @param {"away" | "taking" | "here"} next */
+function move(next) {
+  place = next;
+  dispatchEvent(new Event("turn"));
+}
 
 function start() {
   const fresh = new Thread("worker.js", (why) => {
-    hangUp();
+    // The tab may have got its turn back while this one was closing, and the links are then the next core's.
+    if (!thread || thread === fresh) hangUp();
     if (thread !== fresh) return;
     thread = undefined;
     console.error(`The core has ended, and starts again: ${why.message}`);
@@ -66,7 +74,8 @@ export function newLinks() {
 
 async function stop() {
   const old = thread;
-  [thread, place] = [undefined, "away"];
+  thread = undefined;
+  move("away");
   const late = new Promise((resolve) => setTimeout(resolve, CLOSE_MILLISECONDS));
   await Promise.race([old?.call("close").catch(() => {}), late]);
   old?.end("another tab has the turn");
@@ -81,7 +90,7 @@ async function ask(steal) {
     new Promise((release) => {
       if (wish.signal.aborted) return release(null);
       wish.signal.onabort = release;
-      place = "here";
+      move("here");
       start();
     });
   await navigator.locks.request(LOCK, steal ? { steal } : { signal: wish.signal }, hold).catch(async () => {
@@ -93,8 +102,16 @@ async function ask(steal) {
 
 export function takeTurn() {
   if (place !== "away") return;
-  place = "taking";
+  move("taking");
   ask(true);
+}
+
+/** Takes the turn only once no other tab has it. */
+export async function awaitTurn() {
+  if (!isAway()) return;
+  ask(false);
+  const { pending = [] } = await navigator.locks.query();
+  if (isAway() && pending.some(({ name }) => name === LOCK)) move("away");
 }
 
 /**
@@ -152,7 +169,9 @@ export async function close() {
   giveUp();
 }
 
-for (const name of ["focus", "pointerdown", "keydown"]) addEventListener(name, takeTurn, { capture: true });
+for (const name of ["pointerdown", "keydown", "input", "submit"]) addEventListener(name, takeTurn, { capture: true });
+// Only the window's own: a redraw may move the focus in a tab that nobody is using.
+addEventListener("focus", takeTurn);
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) return;
   takeTurn();
@@ -162,8 +181,9 @@ addEventListener("online", () => call("hurry").catch(() => {}));
 // A frozen tab could not let the files go.
 document.addEventListener("freeze", () => {
   const old = thread;
-  [thread, place] = [undefined, "away"];
+  thread = undefined;
+  move("away");
   old?.end("the tab is frozen");
   giveUp();
 });
-document.addEventListener("resume", () => isAway() && ask(false));
+document.addEventListener("resume", awaitTurn);

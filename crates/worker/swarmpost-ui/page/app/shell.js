@@ -28,7 +28,6 @@ export const shell = {
   erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),
 
   post(key, { text, file, asPhoto, urgent, replaces }) {
-    owner.takeTurn();
     const message = { text, urgent, file_name: file?.name, data: new Uint8Array(file?.data ?? new ArrayBuffer(0)) };
     return call("Accept", {
       to: { Key: keyBytes(key) },
@@ -43,7 +42,7 @@ export const shell = {
     // Without a `change`, the page is already saying why it has no state.
     const state = await (change === undefined ? owner.call : owner.callNow)("nextState", change).catch((error) => {
       if (!(error instanceof Ended)) throw error;
-      throw new Error(owner.isAway() ? "In use in another tab. Touch this one to go on here" : "Starting again", {
+      throw new Error(owner.isAway() ? owner.AWAY : "Starting again", {
         cause: "no core",
       });
     });
