@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { Phone } from "./phone.js";
 import { newWorker, world } from "./setting.js";
+import { askCore } from "./world.js";
 
 test("a phone is linked by its code, never holds the phrase, and keeps in step", async (context) => {
   const [phone, laptop, amina] = [await Phone.of(context, world), newWorker(), newWorker()];
@@ -21,6 +23,11 @@ test("a phone is linked by its code, never holds the phrase, and keeps in step",
   await open("Amina");
   await message("From the laptop").getByText("Saved").waitFor();
   await message("An answer").waitFor();
+  // It is read only once it has stayed on screen for a moment. Its mark is then ahead of the next text among the copies.
+  const unread = async () => (await askCore(page, "GetOverview", {})).conversations[0].unread;
+  for (const until = Date.now() + 30_000; (await unread()) > 0; await setTimeout(50)) {
+    assert.ok(Date.now() < until, "the phone has not marked it as read");
+  }
   await write("From the phone");
   await message("From the phone").getByText("Saved").waitFor();
   assert.equal(await page.locator("#address").textContent(), laptop.address);

@@ -2,8 +2,6 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { readFileSync, readdirSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -11,7 +9,7 @@ import { Phone } from "./phone.js";
 import { SLOW_LINK, lookAtPhotos, sendPhotos } from "./photos.js";
 import { postAll } from "./posting.js";
 import { file, newWorker, world } from "./setting.js";
-import { askCore, keyBytes, sendAll } from "./world.js";
+import { askCore, filesWith, keyBytes, sendAll } from "./world.js";
 
 const PATIENCE = { timeout: 180_000 };
 
@@ -85,9 +83,7 @@ for (const [carrier, link] of Object.entries({
     );
     world.up();
 
-    const kept = readdirSync(world.network, { recursive: true, withFileTypes: true }).filter((one) => one.isFile());
-    const telling = kept.filter((one) => readFileSync(join(one.parentPath, one.name)).includes("198.18.1.2"));
-    assert.deepEqual(telling, [], "Unlinked");
+    assert.deepEqual(filesWith(world.network, "198.18.1.2"), [], "Unlinked");
     assert.deepEqual(phone.errors, []);
   });
 }

@@ -147,6 +147,7 @@ test("the tab that is used has the mail, and the other goes on when that closes"
   await second.page.close({ runBeforeUnload: false });
   amina.run("send", "Me", "Both came", "--wait");
   await message("Both came").waitFor();
+  await message("Turn 4.").getByText("Saved").waitFor();
   amina.run("sync");
   assert.deepEqual(texts(amina.run("history", "Me")).sort(), [...written, "Both came"].sort());
 });
@@ -187,6 +188,7 @@ test("a full quota refuses a message that it cannot keep, and mail goes on when 
   const { usage } = await tools.send("Storage.getUsageAndQuota", { origin });
   await tools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: Math.ceil(usage) + 1_000_000 });
   await page.reload();
+  await message("Before").waitFor();
   const long = randomBytes(1_500_000).toString("hex");
   await page.locator("#file").setInputFiles(file("long.txt", long));
   await write("Too much");

@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { SITE } from "./host.js";
 import { Phone } from "./phone.js";
 import { file, newWorker, photo as drawPhoto, world } from "./setting.js";
-import { PROGRAM, run } from "./world.js";
+import { PROGRAM, filesWith, run } from "./world.js";
 
 /**
  * Nothing runs off the screen, and a finger can hit every control.
@@ -155,9 +155,7 @@ test("a locked app shows nothing, and the phrase opens it with its unsent mail, 
     await second.page.close();
     await button("Unlock").waitFor();
     assert.doesNotMatch((await page.locator("body").textContent()) ?? "", /convoy|Amina/);
-    const kept = readdirSync(phone.profile, { recursive: true, withFileTypes: true }).filter((one) => one.isFile());
-    const telling = kept.filter((one) => readFileSync(join(one.parentPath, one.name)).includes("convoy leaves"));
-    assert.deepEqual(telling, []);
+    assert.deepEqual(filesWith(phone.profile, "convoy leaves"), []);
   } finally {
     world.up();
   }
@@ -182,6 +180,17 @@ test("a locked app shows nothing, and the phrase opens it with its unsent mail, 
   await there.button("Restore").click();
   await there.open("Amina");
   await there.message("Understood").waitFor();
+});
+
+test("a tab that starts again unasked leaves the mail to the one in use, and says so", async (context) => {
+  const phone = await Phone.of(context, world);
+  const { page, button } = await phone.open(phone.link);
+  await button("Join").waitFor();
+  const used = await phone.join();
+  await page.getByText("In use in another tab").waitFor();
+  await used.page.getByText("Connected").waitFor();
+  await page.mouse.click(5, 5);
+  await page.getByText("Connected").waitFor();
 });
 
 test("the browser offers to install it, and its notification has no name and no text", async (context) => {

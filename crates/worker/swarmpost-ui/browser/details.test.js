@@ -246,3 +246,16 @@ test("a click is not lost to a redraw between press and release", async (context
   await page.getByRole("alertdialog").waitFor();
   await message("Survey").locator(".save").waitFor();
 });
+
+test("a conversation that is being tapped stays in the list until it is let go", async (context) => {
+  const { page } = await start(context);
+  await page.locator("nav li").waitFor();
+  const stays = await page.evaluate(async () => {
+    const { showConversations } = await import(new URL("conversations.js", location.href).href);
+    const link = document.querySelector("#conversations a");
+    link?.dispatchEvent(new PointerEvent("pointerdown", { bubbles: true }));
+    showConversations([], "");
+    return link?.isConnected;
+  });
+  assert.ok(stays);
+});

@@ -172,8 +172,14 @@ test("after three weeks away, what waited goes, mail has its date, and what expi
    * @param {string[]} args
    */
   const weeksAgo = (home, ...args) =>
-    execFileSync("faketime", ["-f", "-21d", PROGRAM, "--home", home, ...args], {
-      env: { ...process.env, DONT_FAKE_MONOTONIC: "1" },
+    execFileSync(PROGRAM, ["--home", home, ...args], {
+      // Not by the program `faketime`, which fails if a killed process with its ID has left a semaphore.
+      env: {
+        ...process.env,
+        LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+        FAKETIME: "-21d",
+        DONT_FAKE_MONOTONIC: "1",
+      },
       stdio: "pipe",
     });
   amina.run("send", "Me", "Safe trip", "--wait");

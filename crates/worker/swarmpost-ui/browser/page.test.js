@@ -11,7 +11,8 @@ import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { postAll, refuseNext } from "./posting.js";
-import { IN_APP, UI_ONLY, World, apiOf, hands, launchBrowser, launchWithProfile, run } from "./world.js";
+import "./witness.js";
+import { IN_APP, UI_ONLY, World, apiOf, hands, launchBrowser, launchWithProfile, noteErrors, run } from "./world.js";
 
 const browser = await launchBrowser();
 const world = new World();
@@ -26,7 +27,7 @@ const page = await (lasting ?? browser).newPage();
 await page.setViewportSize({ width: 1100, height: 760 });
 /** @type {string[]} */
 const troubles = [];
-page.on("pageerror", (error) => troubles.push(error.message));
+noteErrors(page, troubles);
 page.on(
   "request",
   (request) => new URL(request.url()).origin === new URL(url).origin || troubles.push(`loaded ${request.url()}`),

@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 
 import { Host } from "./host.js";
-import { BROWSER_FLAGS, behind, browserProgram, hands, run } from "./world.js";
+import { BROWSER_FLAGS, behind, browserProgram, browsers, hands, noteErrors, run } from "./world.js";
 
 export class Phone {
   /** @type {import("node:child_process").ChildProcess | undefined} */
@@ -65,7 +65,9 @@ export class Phone {
       const address = line.match(/ws:\/\/\S+/)?.[0];
       if (!address) continue;
       browser.stderr.resume();
-      return (await chromium.connectOverCDP(address)).contexts()[0];
+      const connected = await chromium.connectOverCDP(address);
+      browsers.push(connected);
+      return connected.contexts()[0];
     }
     throw new Error("the browser did not start");
   }
@@ -73,7 +75,7 @@ export class Phone {
   /** Opens a tab of 360 by 700 pixels, with a touch screen. */
   async open(url = this.host.url) {
     const page = await (this.#tabs ??= await this.#launch()).newPage();
-    page.on("pageerror", (error) => this.errors.push(error.message));
+    noteErrors(page, this.errors);
     const tools = await page.context().newCDPSession(page);
     await page.setViewportSize({ width: 360, height: 700 });
     await tools.send("Emulation.setTouchEmulationEnabled", { enabled: true });

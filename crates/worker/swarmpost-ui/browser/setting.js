@@ -6,7 +6,8 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after } from "node:test";
 
-import { World, hands, launchBrowser } from "./world.js";
+import "./witness.js";
+import { World, hands, launchBrowser, noteErrors } from "./world.js";
 
 export const browser = await launchBrowser();
 export const world = new World();
@@ -28,7 +29,7 @@ export async function start(context) {
   const page = await tabs.newPage();
   /** @type {string[]} */
   const errors = [];
-  page.on("pageerror", (error) => errors.push(error.message));
+  noteErrors(page, errors);
   context.after(() => tabs.close().then(() => assert.deepEqual(errors, [])));
   await page.goto(await world.serve(me.home));
   return { me, amina, page, ...hands(page) };

@@ -3,8 +3,16 @@
 /** Each of the pool's files begins with its name and SQLite's flags. */
 const [HEADER_BYTES, NAME_BYTES, MAIN_DATABASE] = [4096, 512, 0x100];
 
-/** @param {string} path */
-const get = (path) => fetch(`/shuttle/${path}`, { cache: "no-store" });
+/**
+ * A reload fails the request that is waiting, which must not pass for the app's error. After any other failure the
+ * store stays where it is, and `shuttle.js` says so.
+ * @param {string} path
+ * @returns {Promise<Response>}
+ */
+const get = (path) =>
+  fetch(`/shuttle/${path}`, { cache: "no-store" }).catch(
+    (error) => new Promise(() => console.log(`The shuttle has stopped at ${path}: ${error}`)),
+  );
 const pause = () => new Promise((resolve) => setTimeout(resolve, 10));
 
 const home = await (await navigator.storage.getDirectory()).getDirectoryHandle("home", { create: true });

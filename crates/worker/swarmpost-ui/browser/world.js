@@ -221,6 +221,36 @@ export function sendAll(home, messages) {
   execFileSync(PROGRAM, args, { input, stdio: ["pipe", "ignore", "pipe"] });
 }
 
+/**
+ * The files under a folder that hold `text`. Their program may be running, and remove one between listing and reading.
+ * @param {string} folder
+ * @param {string} text
+ * @returns {string[]}
+ */
+export function filesWith(folder, text) {
+  return readdirSync(folder, { withFileTypes: true }).flatMap((entry) => {
+    const path = join(folder, entry.name);
+    try {
+      if (entry.isDirectory()) return filesWith(path, text);
+      return entry.isFile() && readFileSync(path).includes(text) ? [path] : [];
+    } catch (error) {
+      if (Object(error).code === "ENOENT") return [];
+      throw error;
+    }
+  });
+}
+
+/**
+ * Notes each error that a page throws, with its time and place.
+ * @param {import("playwright-core").Page} page
+ * @param {string[]} errors
+ */
+export function noteErrors(page, errors) {
+  page.on("pageerror", ({ message, stack }) =>
+    errors.push(`after ${Math.round(process.uptime())} s: ${message}\n${stack}`),
+  );
+}
+
 /** @param {string} key */
 export const keyBytes = (key) => [...Buffer.from(key, "hex")];
 
@@ -279,11 +309,24 @@ export function onPath(name) {
 
 export const browserProgram = () => process.env.CHROMIUM ?? onPath("chromium");
 
-export function launchBrowser() {
-  return chromium.launch({ executablePath: browserProgram(), args: BROWSER_FLAGS });
+/**
+ * All that this process has started.
+ * @type {{contexts(): import("playwright-core").BrowserContext[]}[]}
+ */
+export const browsers = [];
+
+export async function launchBrowser() {
+  const browser = await chromium.launch({ executablePath: browserProgram(), args: BROWSER_FLAGS });
+  browsers.push(browser);
+  return browser;
 }
 
 /** @param {string} folder */
-export function launchWithProfile(folder) {
-  return chromium.launchPersistentContext(folder, { executablePath: browserProgram(), args: BROWSER_FLAGS });
+export async function launchWithProfile(folder) {
+  const tabs = await chromium.launchPersistentContext(folder, {
+    executablePath: browserProgram(),
+    args: BROWSER_FLAGS,
+  });
+  browsers.push({ contexts: () => [tabs] });
+  return tabs;
 }
