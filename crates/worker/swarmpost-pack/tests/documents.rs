@@ -167,3 +167,21 @@ fn what_is_past_a_limit_is_not_clean() {
     encoder.write_header().unwrap().write_image_data(&[0]).unwrap();
     assert_eq!([1, 65].map(|copies| location(&zipped(&png, copies))), [Absent, Unknown]);
 }
+
+#[test]
+fn the_start_of_a_damaged_stream_is_not_taken_for_all_of_it() {
+    // Each says "test". The damaged one has a stray byte, or its filter's end mark, before more.
+    let streams: [(&str, &[u8], &[u8]); 6] = [
+        ("ASCII85Decode", b"FCfN8~>", b"FCfN8\x7fFCfN8~>"),
+        ("A85", b"FCf\nN8", b"FCfN8~>FCfN8~>"),
+        ("ASCIIHexDecode", b"7465 7374>", b"7465>7374>"),
+        ("RunLengthDecode", b"\x01te\x01st\x80", b"\x01te\x80st\x80"),
+        ("LZWDecode", b"\x80\x1d\x0c\xa7\x33\xa4\x04", b"\x80\x1d\x3f\xe7\x33\xa4\x04"),
+        ("LZW", b"\x80\x1d\x0c\xa7\x33\xa4\x04", b"\x80\x1d\x20\x27\x33\xa4\x04 and then much more"),
+    ];
+    let verdicts = streams.map(|(filter, whole, damaged)| {
+        let keys = format!("/Type/EmbeddedFile/Filter/{filter}");
+        [whole, damaged].map(|stream| location(&pdf_with(&keys, stream, 1)))
+    });
+    assert_eq!(verdicts, [[Absent, Unknown]; 6]);
+}

@@ -7,6 +7,7 @@ use lopdf::content::Content;
 use lopdf::{Dictionary, Object, Stream};
 use memchr::memmem;
 use regex::bytes::Regex;
+use weezl::{BitOrder, LzwStatus, decode::Decoder};
 
 use super::{Budget, PART_BYTES, Part, Visit};
 use crate::metadata::Metadata;
@@ -134,8 +135,45 @@ fn unfiltered(
             return Some(inflated);
         }
     }
+    is_read_through(&bytes, filter, settings, budget).then_some(())?;
     let plain = Stream::new(dictionary, bytes).decompressed_content_with_limit(budget.0).ok();
     // How much work went into a failure is not known.
     budget.spend(plain.as_ref().map_or(usize::MAX, Vec::len))?;
     plain
+}
+
+/// The library stops without a word at a stray byte, a bad code or an early end mark.
+fn is_read_through(mut rest: &[u8], filter: &[u8], settings: Option<&Object>, budget: &mut Budget) -> bool {
+    match filter {
+        b"ASCII85Decode" | b"A85" => {
+            let letters = rest.trim_ascii_end().strip_suffix(b"~>").unwrap_or(rest);
+            return letters
+                .iter()
+                .all(|byte| matches!(byte, b'!'..=b'u' | b'z') || byte.is_ascii_whitespace());
+        }
+        b"ASCIIHexDecode" | b"AHx" => rest = memchr::memchr(b'>', rest).map_or(&[], |end| &rest[end + 1..]),
+        b"RunLengthDecode" | b"RL" => {
+            while let Some(&run) = rest.split_off_first().filter(|run| **run != 128) {
+                let Some(after) = rest.get(if run < 128 { usize::from(run) + 1 } else { 1 }..) else { break };
+                rest = after;
+            }
+        }
+        b"LZWDecode" | b"LZW" => {
+            let early_change =
+                settings.and_then(|it| it.as_dict().ok()?.get(b"EarlyChange").ok()?.as_i64().ok());
+            let decoder = if early_change == Some(0) { Decoder::new } else { Decoder::with_tiff_size_switch };
+            let (mut decoder, mut plain) = (decoder(BitOrder::Msb, 8), [0; 4096]);
+            loop {
+                let step = decoder.decode_bytes(rest, &mut plain);
+                rest = &rest[step.consumed_in..];
+                match (step.status, budget.spend(step.consumed_out)) {
+                    (Err(_), _) | (_, None) => return false,
+                    (Ok(LzwStatus::Ok), _) => {}
+                    (Ok(_), _) => break,
+                }
+            }
+        }
+        _ => return true,
+    }
+    rest.trim_ascii().is_empty()
 }
