@@ -16,7 +16,7 @@ mod worker;
 
 use std::path::PathBuf;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::output::Output;
 
@@ -76,10 +76,18 @@ enum NodeCommand {
     Operator(operator::NodeCommand),
 }
 
+/// `send --file PATH ADDRESS`. Only after the address may `--file` take several words.
+fn with_file_first() -> Option<Cli> {
+    let one_file = |send: clap::Command| send.mut_arg("file", |file| file.num_args(1));
+    let matches = Cli::command().mut_subcommand("send", one_file).try_get_matches().ok()?;
+    let send = matches.subcommand_matches("send")?;
+    (send.index_of("file")? < send.index_of("to")?).then(|| Cli::from_arg_matches(&matches).ok())?
+}
+
 fn main() {
     swarmpost_client::abort_on_other_panics();
     swarmpost_system::speak_utf8();
-    let cli = Cli::parse();
+    let cli = with_file_first().unwrap_or_else(Cli::parse);
     let output = Output::new(cli.json);
     let result = match cli.command.unwrap_or(Command::Worker(worker::Command::Open)) {
         Command::Worker(command) => worker::run(command, cli.home, output),

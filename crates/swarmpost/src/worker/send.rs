@@ -108,11 +108,11 @@ pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
         return super::batch::send_lines(session, send).await;
     }
     // `--file PATH TEXT`.
-    if let (None, [_, last]) = (&send.text, &send.file[..])
-        && last.symlink_metadata().is_err()
+    if let (None, [first, last]) = (&send.text, &send.file[..])
+        && (last == first || last.symlink_metadata().is_err())
         && let Some(text) = last.to_str()
     {
-        session.output.note("The last word after --file names no file, so it is taken as the text.");
+        session.output.note("The last word after --file names no other file, so it is taken as the text.");
         send.text = Some(text.to_owned());
         send.file.pop();
     }

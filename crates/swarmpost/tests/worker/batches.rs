@@ -108,3 +108,14 @@ fn a_folder_that_cannot_be_written_holds_no_text_back() {
     assert_eq!((ran.code, texts(&ran.lines())), (1, vec!["map".into(), "after".into()]), "{ran:?}");
     assert!(contents(&bob.json(&["save", &ran.lines()[0]["row"].to_string()])[0]) == data);
 }
+
+#[test]
+fn a_file_may_come_before_the_address_and_have_its_own_path_as_its_text() {
+    let world = World::running();
+    let (ann, bob, (file, _)) = (world.worker("ann"), world.worker("bob"), world.file("day.csv", 100));
+    ann.ok(&["send", "--wait", "--file", &file, &bob.address]);
+    ann.ok(&["send", "--file", &file, &bob.address, "first", "--wait"]);
+    ann.ok(&["send", "--file", &file, &bob.address, "--wait", "--", &ann.address]);
+    ann.ok(&["send", &bob.address, "--file", &file, &file, "--wait"]);
+    assert_eq!(texts(&bob.json(&["fetch"])), ["", "first", &ann.address, &file]);
+}
