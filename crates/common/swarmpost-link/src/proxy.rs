@@ -127,6 +127,8 @@ async fn tunnel(proxy: Intercept, guard: &str) -> Result<Box<dyn ByteStream>, Wh
         _ if !is_socks => return ask_by_http(stream, guard, proxy.basic_auth()).await,
         // This offers to go without the login too.
         Some((user, password)) => {
+            // SOCKS5 has no empty half of a login. Tor is often given a user alone, to keep circuits apart.
+            let [user, password] = [user, password].map(|half| if half.is_empty() { "-" } else { half });
             Socks5Stream::connect_with_password_and_socket(stream, guard, user, password).await
         }
         None => Socks5Stream::connect_with_socket(stream, guard).await,

@@ -221,8 +221,10 @@ fn answerer(answer: &'static [u8]) -> (SocketAddr, std::sync::mpsc::Receiver<Vec
 fn a_socks_login_is_left_out_where_none_is_wanted_and_a_proxys_refusal_is_told_as_it_came() {
     let (world, (nowhere, _kept)) = (World::running(), closed_address());
     let (mut alice, proxy) = (world.worker("alice"), Proxy::start(nowhere));
-    use_proxy(&mut alice, "ALL_PROXY", format!("socks5://ann:secret@{}", proxy.address));
-    assert!(alice.fetch().is_empty() && !proxy.asked().is_empty());
+    for login in ["ann:secret", "ann", ":secret"] {
+        use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{login}@{}", proxy.address));
+        assert!(alice.fetch().is_empty() && !proxy.asked().is_empty());
+    }
 
     let (refusing, _) = answerer(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
     use_proxy(&mut alice, "ALL_PROXY", format!("http://ann:secret@{refusing}"));
