@@ -5,8 +5,10 @@ use swarmpost_envelope::{
     Account, Content, Destination, DeviceKeys, MailboxKeys, Message, Stamp, open, seal_head,
 };
 use swarmpost_staff::{Code, Details, Entry, Holder, Moves, Registry, Secret};
+use swarmpost_wire::dates::{Dates, Offered};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::lock::{Lock, Move, Ruling};
+use swarmpost_wire::mail::{Page, Tag};
 
 const PAGE: &str = include_str!("../../../../docs/protocol/staff.md");
 
@@ -33,6 +35,12 @@ fn the_published_vectors_hold() {
         .ruled(&mailbox, registrar.signing_key(), Ruling { serial: 7, is_revoked: true });
     assert_eq!(codec::encode(&lock), bytes("lock"));
     assert_eq!(codec::encode(&Code::new(&registrar, &registry, "E1", 0)), bytes("code"));
+
+    let saved_at = [0, 61_000, 60_000].map(|since| WallTime(1_800_000_000_000 + since));
+    let dates = Dates::default().with(&lock, Offered { at: saved_at[2], by: Some(registrar.address().0) });
+    assert_eq!(codec::encode(&dates), bytes("dates"));
+    let page = Page { tag: Tag::dated(saved_at[2], 0x12345), saved_at: saved_at.into(), ..Page::default() };
+    assert_eq!([codec::encode(&page.tag), codec::encode(&page.steps())], [bytes("tag"), bytes("steps")]);
 
     let entry = Entry {
         id: "E1".into(),

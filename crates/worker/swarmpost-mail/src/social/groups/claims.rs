@@ -130,3 +130,29 @@ impl Groups<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::{Random, WallTime, codec};
+    use swarmpost_envelope::{Identity, Message};
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::*;
+    use crate::{Store, social::staff};
+
+    #[test]
+    fn the_published_vector_of_a_claim_holds() {
+        let (me, invite) = (Identity::from_seed([1; 32]), TestNetwork::new(4, 1, 5, 1).invite);
+        let store = Store::in_memory(me.clone(), &invite, &mut Random::seed_from_u64(1)).unwrap();
+        let record = store
+            .write(WallTime(1), |tx| tx.intact(tx.post(&me.address().0, Message::text("hello"), None)?));
+        let hello = sent::hash_of(&record.unwrap().0.unwrap()).unwrap();
+        let moved = codec::encode_versioned(2, &Notice::Staff(staff::Notice::Moved { group: None }));
+        let claim = Notice::Claim(vec![(MessageId([6; 16]), hello), mark(MessageId([7; 16]), &moved)]);
+
+        let hex = data_encoding::HEXLOWER.encode(&codec::encode_versioned(2, &claim));
+        let page = include_str!("../../../../../../docs/protocol/staff.md").replace("\n  ", "");
+        assert!(page.contains(&format!("\nclaim:{hex}\n")), "{hex}");
+    }
+}
