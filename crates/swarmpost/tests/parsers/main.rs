@@ -46,6 +46,10 @@ macro_rules! checks {
 
 checks! {
     neither_end_of_a_link_hears_more_than_the_rules_allow: LinkFrames, 3000;
+    a_chain_of_connections_yields_no_more_than_it_carried_and_ends: Chains, 500;
+    no_parity_mends_a_packet_longer_than_a_datagram: Parities, 2000;
+    only_a_signed_fact_is_trusted_and_any_decisions_come_to_rulings: OperatorFacts, 500;
+    no_call_panics_a_core_or_damages_its_store: CoreCalls, 300;
     no_packet_of_a_browsers_data_channel_panics_a_guard: DataChannels, 1000;
     a_guard_survives_any_order_of_onions_and_frames_and_reaches_only_the_roster: RelayEvents, 1000;
     a_seized_relay_cannot_stop_mail_whatever_it_sends: PeerFrames, 60;

@@ -17,7 +17,7 @@ use super::{Target, script, steps};
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
 
-fn frame(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn frame(value: &impl Serialize) -> Vec<u8> {
     codec::encode(&codec::encode(value))
 }
 

@@ -2,7 +2,10 @@
 //!
 //! Where a checksum, a cipher or a signature guards a parser, the target applies it to the input, as a hostile sender would.
 
+mod calls;
+mod chains;
 mod device;
+mod facts;
 mod linking;
 mod links;
 mod maps;
@@ -16,7 +19,10 @@ mod staff;
 use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 
+pub use calls::CoreCalls;
+pub use chains::{Chains, Parities};
 pub use device::{Envelopes, GroupNotices, Identities};
+pub use facts::OperatorFacts;
 pub use linking::{Backups, Changes};
 pub use links::{DataChannels, LinkFrames};
 pub use maps::{Invites, MapUpdates, NetworkFiles};

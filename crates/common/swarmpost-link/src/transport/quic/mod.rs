@@ -12,7 +12,7 @@ mod first_rates;
 mod flight;
 mod guard;
 mod handshake;
-mod parity;
+pub(crate) mod parity;
 mod port;
 mod round_trip;
 mod settings;

@@ -48,10 +48,12 @@ impl Sum {
 }
 
 impl Parity {
+    /// Has the next packets covered, unless some have been.
     pub fn begin(&mut self) {
         self.packets_left.get_or_insert(COVERED_PACKETS);
     }
 
+    /// Whether any are still to be.
     pub fn is_on(&self) -> bool {
         self.packets_left > Some(0)
     }
