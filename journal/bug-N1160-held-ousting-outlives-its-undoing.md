@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of N1021 (a model), who looked for the same mistake elsewhere.
+**Found by** the developer who fixed N1021 (a model), who looked for the same mistake elsewhere.
 
 **How it showed.** After a loss, an admin queued another's demotion, and then their promotion. The demotion was held, since that admin had not vouched, and stayed held.
 Confirming it did the opposite of what had last been asked.

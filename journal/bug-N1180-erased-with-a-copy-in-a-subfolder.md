@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester (a model), as a lead. The fixer of the device (a model) repeated it on real processes.
+**Found by** a tester (a model), as a lead. A developer working on the device (a model) repeated it on real processes.
 
 **How it showed.** After `save --downloads` into a subfolder of the home's `downloads`, `delete` said `erased` and named nothing, and the file was still there.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester (a model), once. The fixer of the operator's tools (a model) repeated it.
+**Found by** a tester (a model), once. A developer working on the operator's tools (a model) repeated it.
 
 **How it showed.** `node evict` of the directory's leader timed out after the other two had stopped hearing it. `ok-to-stop` then said yes for each of the three, though the directory needed both of the others for the next minute.
 

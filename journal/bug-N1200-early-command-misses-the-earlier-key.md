@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of swarms (a model), reading the code behind a test that had failed once on an overloaded machine: `a_network_from_before_its_key_…`.
+**Found by** a developer working on swarms (a model), reading the code behind a test that had failed once on an overloaded machine: `a_network_from_before_its_key_…`.
 That failure left no output, and 20 more runs passed, so it is not certain that this was its cause.
 
 **How it showed.** After a restore from before `replace-key`, a command such as `node list` or `node declare-lost` waited for the directory, and then said that only the operator's key may do that. A second run worked.

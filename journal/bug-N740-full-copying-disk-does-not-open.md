@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of swarms (a model), on making the tests' full disk refuse every write again. It had been changed to allow overwrites.
+**Found by** a developer working on swarms (a model), on making the tests' full disk refuse every write again. It had been changed to allow overwrites.
 
 **How it showed.** A member was killed, and started on a disk on which every write failed for lack of space, as one can on btrfs or ZFS. It had not read its log a minute later.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of the chat page (a model), while writing tests that end `ui` at each step of a send.
+**Found by** a developer working on the chat page (a model), while writing tests that end `ui` at each step of a send.
 
 **How it showed.** `ui` is killed after it has stored a text, and before the page has its answer. The text goes back into the box with "Swarmpost has stopped", as one that never left does. The next command sends it, so a worker who writes it again has sent it twice.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of the chat page (a model), in the screenshots of the tests for N73.
+**Found by** a developer working on the chat page (a model), in the screenshots of the tests for N73.
 
 **How it showed.** A worker's removal of somebody is held, because they were demoted or removed meanwhile. The page offers "Do it anyway", which can only fail.
 And while a full mailbox refuses an invitation, the bar at the bottom says "1 queued".

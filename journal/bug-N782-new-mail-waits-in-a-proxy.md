@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of the chat page (a model), from a tester's lead that new mail had waited 20 s.
+**Found by** a developer working on the chat page (a model), from a tester's lead that new mail had waited 20 s.
 
 **How it showed.** An HTTP proxy takes all that the guard sends, and passes on 50 kB a second. While an 8 MB file is fetched, each new text takes 30 s to reach the page, three times of three, and the same on 0.3.0. Nothing is lost.
 Where a router holds the same buffer, it takes under 1 s over UDP and 2 s over TCP.

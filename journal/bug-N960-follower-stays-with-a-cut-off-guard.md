@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of links (a model), who was looking for back-offs that outlast the five seconds. It has been seen only in the simulator.
+**Found by** a developer working on links (a model), who was looking for back-offs that outlast the five seconds. It has been seen only in the simulator.
 
 **How it showed.** All of a follower's read guards were cut off from all middles for 30 s or more. Then one that it was not using reached them again. Mail took up to 30 minutes. If its own guard is among those that return, it is prompt.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of links (a model), when a change to a follower's dials moved the schedule of a test of groups. It has been seen only in the simulator.
+**Found by** a developer working on links (a model), when a change to a follower's dials moved the schedule of a test of groups. It has been seen only in the simulator.
 
 **How it showed.** A post waited behind a former admin's fork. A sync refused it again, then read the record that overruled the fork, and ended with the post still called refused. Nothing was lost: the post went a moment later if the device stayed online.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of links (a model), in the figures of `regressions/links/cut_links_outlast_90_s`: a text took 18 s, which that script allows.
+**Found by** a developer working on links (a model), in the figures of `regressions/links/cut_links_outlast_90_s`: a text took 18 s, which that script allows.
 
 **How it showed.** In the simulator, six guards in turn hung during one download over TCP. New mail took 1.7, 3.8, 7.9, 15.4, 21.7 and 21.7 s.
 

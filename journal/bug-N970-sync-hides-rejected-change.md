@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of groups (a model), from a tester's lead. A demoted admin's addition was dropped with only a note.
+**Found by** a developer working on groups (a model), from a tester's lead. A demoted admin's addition was dropped with only a note.
 
 **Cause.** Only held changes counted towards the exit code.
 

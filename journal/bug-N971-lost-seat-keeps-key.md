@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of groups (a model), from a tester's lead. A loss took both their addition and their removal, and they could open later posts.
+**Found by** a developer working on groups (a model), from a tester's lead. A loss took both their addition and their removal, and they could open later posts.
 
 **Cause.** An addition keeps the key, so theirs was the one that came back. Only an admin who remembered them changed it.
 

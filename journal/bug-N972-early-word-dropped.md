@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of groups (a model), from a tester's lead. Posts waited a week more, though every admin had vouched.
+**Found by** a developer working on groups (a model), from a tester's lead. Posts waited a week more, though every admin had vouched.
 
 **Cause.** A restored device read the word before its list had named the group.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of groups (a model), from a tester's lead. It stayed listed, without keys.
+**Found by** a developer working on groups (a model), from a tester's lead. It stayed listed, without keys.
 
 **Cause.** A lost group comes back from the worker's list, which has none that lacks a record.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of links (a model). In one schedule of the simulator, a post stayed refused though its group was in order again.
+**Found by** a developer working on links (a model). In one schedule of the simulator, a post stayed refused though its group was in order again.
 
 **Cause.** A held post counts as settled, and nothing took that back when the record came.
 

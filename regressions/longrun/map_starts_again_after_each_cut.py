@@ -1,6 +1,6 @@
 """A worker with an old map gets their mail over a link that keeps being cut.
 
-Promises: L6, L9, L4. While they were away their swarm moved and 220 relays joined, so the update is 19 kB; the brief's fleet has a
+Promises: L6, L9, L4. While they were away their swarm moved and 220 relays joined, so the update is 19 kB; the full fleet has a
 map of 114 kB. The link brings 2 kB a second and is cut every 10 s. Control: no relays joined. It runs 240 idle nodes.
 """
 
