@@ -42,3 +42,20 @@ fn every_command_that_reads_a_file_or_its_input_refuses_too_much_of_it() {
     assert!(!std::path::Path::new(&new).exists());
     assert_eq!(ann.ok(&["--json", "outbox"]), "");
 }
+
+#[test]
+fn too_large_a_spreadsheet_line_or_set_of_files_is_refused_with_its_limit() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    let [large, huge] = [("large", 21 << 20), ("huge", 176 << 20)].map(|(name, bytes)| {
+        File::create(world.path(name)).unwrap().set_len(bytes).unwrap();
+        world.path(name)
+    });
+    ann.fails(&["staff", "import", "/dev/zero", "--invites", &world.path("invites")], BAD_INPUT, "32 MiB");
+    ann.fails(&[&["send", &ann.address, "--file"][..], &[large.as_str(); 5]].concat(), BAD_INPUT, "100 MiB");
+    let mut lines = Command::new(PROGRAM);
+    lines.arg("--home").arg(&ann.home).args(["send", "--json-lines", "--timeout", "0"]);
+    let output = lines.stdin(File::open(huge).unwrap()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("too long"), "{output:?}");
+    assert_eq!((output.status.code(), ann.ok(&["--json", "outbox"])), (Some(BAD_INPUT), String::new()));
+}

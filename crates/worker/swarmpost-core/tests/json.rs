@@ -76,3 +76,12 @@ fn n1270_what_was_printed_is_not_new_while_nothing_can_be_committed() {
     assert!(read(&mut core, json!("New")).is_err() && core.printed.len() == 1);
     assert_eq!(core.revision(), revision, "callers would ask again without end");
 }
+
+#[test]
+fn the_pages_notes_have_one_limit_together_and_a_refused_one_costs_no_other() {
+    let mut core = with_a_note();
+    let mut set = |name| call(&mut core, "SetPageNote", json!({ "name": name, "text": "a".repeat(1 << 19) }));
+    assert!(set("one").is_ok() && matches!(set("two"), Err(Error::BadCall(_))));
+    let notes = call(&mut core, "GetPageNotes", json!({})).unwrap();
+    assert_eq!(Vec::from_iter(notes.as_object().unwrap().keys()), ["one"]);
+}

@@ -48,6 +48,14 @@ fn each_bad_row_is_named_by_its_line() {
         ("sheet.html,Ann,,\n", "cannot name a file"),
         ("1,Ann,,Hope\n2,Hope,,\n", "line 3: \"Hope\" is also the name of a team"),
         ("", "it lists nobody"),
+        (&format!("{},Ann,,\n", "e".repeat(65)), "64"),
+        (&format!("1,{},,\n", "a".repeat(101)), "100"),
+        (&format!("1,Ann,,{}\n", "t".repeat(49)), "48"),
+        (
+            &format!("1,Ann,,{}\n", String::from_iter((0..101).map(|team| format!("t{team};")))),
+            "in 100 teams",
+        ),
+        (&String::from_iter((0..5001).map(|id| format!("{id},Ann,,t{id}\n"))), "over 5000 teams"),
     ] {
         assert!(problems(rows).contains(said), "{rows:?}: {}", problems(rows));
     }
