@@ -61,7 +61,7 @@ class Outcome:
                 self.complaints.append(notice["message"])
             elif notice["type"] == "bad_line":
                 self.bad_lines.append(notice)
-            else:
+            elif notice["type"] != "need":
                 # The program tells of lost or expired mail only once.
                 log.warning("%s", notice.get("message", notice), extra={"notice": notice})
 

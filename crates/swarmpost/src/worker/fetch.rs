@@ -9,7 +9,7 @@ use swarmpost_client::{Error, Handle, Receive};
 
 use super::link::{self, Patience};
 use super::printer::{self, Printer};
-use super::{session::Session, warnings::Warnings};
+use super::{needs, safety_calls, session::Session, warnings::Warnings};
 use crate::output::Output;
 
 /// A follower looks for something to warn of no more often than this, and at least this often, since files age.
@@ -43,11 +43,11 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     client.set_online(true);
     if fetch.follow {
         let following = follow(&client, session.output, &mut printer, &mut warnings);
-        let ended = link::until_interrupted::<()>(&client, following).await;
+        let ended = safety_calls::stay(&client, following).await;
         printer.finish().await.ok();
         // What is not told now is kept for the next command.
         warnings.tell(&client).ok();
-        return ended.map(drop);
+        return ended;
     }
     // What was queued offline goes on the same link, but only the fetch decides the exit code.
     let mut is_fetched = false;
@@ -55,6 +55,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
         client.fetch().await?;
         is_fetched = true;
         let _ = tokio::time::timeout(super::send::BRIEF_WAIT, client.flush()).await;
+        safety_calls::end_visit(&client).await.ok();
         Ok(())
     };
     let printing = printer.print_while(fetch.patience.run(&client, None, fetching));
@@ -69,6 +70,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     if printed? == 0 && fetched.is_ok() && !session.output.is_json() {
         session.output.note("No new messages.");
     }
+    needs::tell(&client, session.output, |_| true)?;
     fetched
 }
 
@@ -84,7 +86,7 @@ async fn follow(
         let watching = async {
             tokio::select! {
                 ended = stay_fetched(client, output) => ended,
-                ended = keep_warning(client, warnings) => ended,
+                ended = keep_warning(client, output, warnings) => ended,
                 ended = link::shut_out(client) => ended,
             }
         };
@@ -133,10 +135,11 @@ fn warn_of_lost_groups(client: &Handle, output: Output) -> Result<(), Error> {
     Ok(())
 }
 
-async fn keep_warning(client: &Handle, warnings: &mut Warnings) -> Result<(), Error> {
-    let mut changes = client.changes();
+async fn keep_warning(client: &Handle, output: Output, warnings: &mut Warnings) -> Result<(), Error> {
+    let (mut changes, mut told) = (client.changes(), Vec::new());
     loop {
         warnings.tell(client)?;
+        told = needs::tell(client, output, |need| need.roll_call.is_some() && !told.contains(need))?;
         tokio::time::timeout(WARNING_GAP_MAX, changes.changed()).await.ok();
         tokio::time::sleep(WARNING_GAP_MIN).await;
         changes.mark_unchanged();

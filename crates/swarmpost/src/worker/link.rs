@@ -160,6 +160,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (after, rejected) =
         (client.call(ask::GetStatus {})?.progress, client.call(ask::TakeRejections { group: None })?);
     Warnings::new(output).tell(&client)?;
+    super::needs::tell(&client, output, |need| need.roll_call.is_some())?;
 
     // Another command may have reported one meanwhile, to somebody else.
     let (sent, failed) = client.call(ask::Outcomes { rows: unsent })?;

@@ -12,12 +12,14 @@ mod groups;
 mod invites;
 mod link;
 mod linking;
+mod needs;
 mod owed;
 mod page;
 mod people;
 mod people_file;
 mod printer;
 mod repair;
+mod safety_calls;
 mod search;
 mod secrets;
 mod seizure;
@@ -70,6 +72,8 @@ pub enum Command {
     Open,
     /// Show the outbox, the last sync and data used, without connecting
     Status,
+    /// List what needs you: calls for help, open roll calls, unread urgent mail and your refused messages
+    Needs,
     /// List conversations, or show one
     History(people::History),
     /// Find messages by their words, latest first. `-` reads the words from standard input
@@ -88,6 +92,9 @@ pub enum Command {
     /// List your colleagues; as a registrar, enrol and revoke them
     #[command(subcommand)]
     Staff(staff::StaffCommand),
+    /// Ask a group who is safe, or answer
+    #[command(subcommand, after_help = safety_calls::EXAMPLES)]
+    RollCall(safety_calls::SafetyCommand),
     /// List the messages that are not saved yet
     Outbox,
     /// Take a message out of the outbox
@@ -189,11 +196,13 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Ui { port } => page::serve(session, port, false).await,
         Command::Open => page::open(session).await,
         Command::Status => status::status(session),
+        Command::Needs => needs::list(session),
         Command::History(history) => people::history(session, history),
         Command::Search(given) => search::search(session, given),
         Command::MarkRead { who } => linking::mark_read(session, who),
         Command::Contact(command) => people::contact(session, command),
         Command::Group(command) => groups::group(session, command).await,
+        Command::RollCall(command) => safety_calls::run(session, command).await,
         Command::Outbox => send::outbox(session),
         Command::Cancel { row } => send::cancel(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,

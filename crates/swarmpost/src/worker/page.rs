@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use serde_json::json;
 use swarmpost_client::{Home, Receive};
 
-use super::{account, link, session::Session};
+use super::{account, safety_calls, session::Session};
 use crate::exit::Exit;
 
 /// Leads the browser to the page. The link itself would show among a process's arguments, to every user of the machine.
@@ -48,7 +48,7 @@ pub async fn serve(session: &Session, port: u16, opens: bool) -> anyhow::Result<
         });
         Ok(server.serve(client.clone(), &session.folder).await?)
     };
-    link::until_interrupted(&client, serving).await.map(drop)
+    safety_calls::stay(&client, serving).await
 }
 
 fn show(session: &Session, url: &str) -> io::Result<()> {

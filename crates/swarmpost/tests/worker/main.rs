@@ -24,6 +24,7 @@ mod pictures;
 mod printing;
 mod remembering;
 mod resuming;
+mod roll_calls;
 mod routes;
 mod seizure;
 mod sharing;

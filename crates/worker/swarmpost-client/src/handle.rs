@@ -269,6 +269,7 @@ impl Handle {
     ///
     /// Like [`Handle::fetch`], it needs a timeout.
     pub async fn flush(&self) -> Result<()> {
+        self.call(requests::SendReplies { unless_staying: false })?;
         self.call(requests::Retry {})?;
         self.until_true(requests::IsFlushed {}).await
     }
@@ -277,6 +278,7 @@ impl Handle {
     pub async fn sync(&self) -> Result<()> {
         self.call(requests::Retry {})?;
         self.fetch().await?;
+        self.call(requests::SendReplies { unless_staying: false })?;
         self.until_true(requests::IsFlushed {}).await
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::Moment;
+use swarmpost_base::{Moment, WallTime};
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::custody::{CHECKED, requiring};
@@ -39,6 +39,8 @@ pub(crate) struct Keeper {
     /// When the store was last asked what is to be done, unless it has changed since.
     looked_at: Option<Moment>,
     is_hurried: bool,
+    /// When the next reply to a roll call is to leave, by both clocks: one stops in a sleep, and the other can be set.
+    reply_at: Option<(Moment, WallTime)>,
     jobs: BTreeMap<TaskName, Job>,
     /// Rises whenever [`Keeper::is_flushed`] or [`Keeper::is_fetched`] may have changed.
     pub revision: u64,
@@ -102,7 +104,11 @@ impl Keeper {
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.jobs.values().filter_map(Job::due_at).chain(self.beat.timer())
+        self.jobs
+            .values()
+            .filter_map(Job::due_at)
+            .chain(self.beat.timer())
+            .chain(self.reply_at.map(|(at, _)| at))
     }
 
     /// Notices wait while `is_mail_leaving`.
@@ -118,6 +124,10 @@ impl Keeper {
             !self.jobs.get(&TaskName::List).is_some_and(|job| job.is_refused || job.keeps_failing());
         if std::mem::take(&mut self.is_hurried) {
             tx.groups().look_again()?;
+        }
+        if let Some((_, wall)) = self.reply_at.take_if(|(at, wall)| *at <= now || *wall <= tx.wall()) {
+            tx.safety_calls().send_due_by(wall)?;
+            self.wake();
         }
         if self.looked_at.is_none() {
             self.beat.has_peers = tx.devices().has_peers()?;
@@ -138,6 +148,7 @@ impl Keeper {
             tasks
                 .into_iter()
                 .for_each(|(name, urgency)| self.jobs.entry(name).or_default().urgency = urgency);
+            self.reply_at = tx.safety_calls().next_due()?.map(|wall| (now + (wall - tx.wall()), wall));
             (self.looked_at, self.revision) = (Some(now), self.revision + 1);
         }
         if !is_linked {
@@ -147,13 +158,13 @@ impl Keeper {
         for (name, job) in self.jobs.iter().filter(|(_, job)| job.is_open()) {
             // A stream may bring the record before the answer comes.
             job.note_cause(network, now);
-            room[usize::from(is_notice(name))] = room[usize::from(is_notice(name))].saturating_sub(1);
+            room[usize::from(yields(name))] = room[usize::from(yields(name))].saturating_sub(1);
         }
         let is_mail_coming = reader.is_mail_coming();
         for (name, job) in
             self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine)
         {
-            let room = &mut room[usize::from(is_notice(name))];
+            let room = &mut room[usize::from(yields(name))];
             if job.urgency == Urgency::AfterMail
                 && !reader.freshen_one(network, now, &tx.identity().mailbox())
             {
@@ -358,5 +369,10 @@ fn is_sequel(name: TaskName, op: &Op) -> bool {
 
 /// Copies go as notices do: behind mail, put off at random, and with no fetch waiting for them.
 fn is_notice(name: &TaskName) -> bool {
-    matches!(name, TaskName::Notice(_) | TaskName::WriteCopies)
+    matches!(name, TaskName::Notice(_) | TaskName::WriteCopies | TaskName::SafetyReply(_))
+}
+
+/// A reply to a roll call waits for no mail and no other notice, since it may be a call for help.
+fn yields(name: &TaskName) -> bool {
+    is_notice(name) && !matches!(name, TaskName::SafetyReply(_))
 }

@@ -319,6 +319,11 @@ impl Engine {
         self.work.reader.set_receive(&mut self.work.network, receive);
     }
 
+    /// Whether it fetches unasked, and so is likely to be connected for a while.
+    pub fn is_staying(&self) -> bool {
+        self.work.keeper.beat.is_staying
+    }
+
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
         self.hurry();

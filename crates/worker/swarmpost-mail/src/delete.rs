@@ -26,6 +26,7 @@ impl Tx<'_> {
     fn delete_row(&self, row: Row) -> Result<()> {
         match self.listed(row) {
             Ok(Listed { conversation, record, .. }) => {
+                self.safety_calls().note_deleting(row, &record)?;
                 self.remember_before_deleting(row, &conversation, &record)?;
                 if record.to.is_none() {
                     self.remember_deleted(row, &conversation, &record)?;
@@ -68,6 +69,7 @@ impl Tx<'_> {
     /// Forgets a conversation that has no messages left, unless it has a name or a block.
     pub fn forget_if_empty(&self, conversation: &PublicKey) -> Result<()> {
         if self.rows_of(conversation)?.is_empty() {
+            self.safety_calls().forget_all_in(conversation)?;
             social::forget_if_unknown(self, conversation)
         } else {
             Ok(())

@@ -16,7 +16,10 @@ impl Tx<'_> {
             && self.each_unread_urgent(conversation)?.next().transpose()?.is_some())
     }
 
-    fn each_unread_urgent(&self, conversation: &PublicKey) -> Result<impl Iterator<Item = Result<Row>>> {
+    pub(crate) fn each_unread_urgent(
+        &self,
+        conversation: &PublicKey,
+    ) -> Result<impl Iterator<Item = Result<Row>>> {
         let is_strangers =
             social::is_request(self, conversation)? && !self.staff().has_revoked(&Address(*conversation))?;
         let marked =

@@ -6,6 +6,7 @@
 mod book;
 mod code;
 mod entry;
+pub mod export;
 mod moves;
 pub mod sheet;
 

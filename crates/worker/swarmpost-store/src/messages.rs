@@ -246,6 +246,13 @@ impl Messages<'_> {
         self.0.value(sql, [conversation.0])
     }
 
+    /// The conversations for which that holds. The one with the latest is first.
+    pub fn with_unread_urgent(&self) -> Result<Vec<PublicKey>> {
+        let sql = "SELECT conversation FROM messages INDEXED BY messages_urgent WHERE unread AND urgent
+                   GROUP BY conversation ORDER BY max(row) DESC";
+        Ok(self.0.column(sql, [])?.into_iter().map(PublicKey).collect())
+    }
+
     /// The row after all that have been used or set aside.
     pub fn next_row(&self) -> Result<Row> {
         Ok(Row(self.last_row()? + 1))

@@ -277,6 +277,18 @@ impl Outbox<'_> {
         self.0.rows(sql, (mailbox.as_bytes(), !urgent), |found| Ok(found.try_into()?))
     }
 
+    /// For the first `limit` conversations that have refused messages: the first of those, and how many there are.
+    pub fn refused_by_conversation(&self, limit: u32) -> Result<Vec<(PublicKey, Row, u32)>> {
+        let sql = format!(
+            "SELECT conversation, min(row), count(*) FROM outbox WHERE +row > 0 AND {STAGE} = ?
+             GROUP BY conversation ORDER BY 2 LIMIT ?"
+        );
+        self.0.rows(&sql, (Stage::Refused as u8, limit), |found| {
+            let (key, row, count) = found.try_into()?;
+            Ok((PublicKey(key), row, count))
+        })
+    }
+
     /// Each refusal that stands on one of a mailbox's messages with parts.
     pub fn refusals_with_parts(&self, mailbox: &MailboxId) -> Result<Vec<Vec<u8>>> {
         let sql =

@@ -41,6 +41,11 @@ impl People<'_> {
         sealed.into_iter().map(|sealed| self.0.unseal(sealed)).collect()
     }
 
+    /// Removes all of those.
+    pub fn remove_under(&self, prefix: &[u8]) -> Result<()> {
+        self.0.run("DELETE FROM people WHERE key BETWEEN ? AND ?", (prefix, last_under(prefix)))
+    }
+
     /// How many there are.
     pub fn count_under(&self, prefix: &[u8]) -> Result<u64> {
         let sql = "SELECT count(*) FROM people WHERE key BETWEEN ? AND ?";

@@ -119,6 +119,8 @@ import { shell } from "./shell.js";
  * @typedef {object} State
  * @property {Standing} standing
  * @property {Unqueued[]} unqueued
+ * @property {import("./roll-calls.js").RollCall[]} roll_calls
+ * @property {import("./needs.js").Need[]} needs
  * @property {number} change
  * @property {string} address
  * @property {boolean} online

@@ -1,5 +1,6 @@
 // Follows the program's state, and redraws on each change.
 
+import { showBoard } from "./board.js";
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDevices } from "./devices.js";
@@ -7,8 +8,10 @@ import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
 import "./focus.js";
 import { go, openKey, whenMoved } from "./navigation.js";
+import { showNeeds } from "./needs.js";
 import { loadNotes } from "./notes.js";
 import { showOwed } from "./owed.js";
+import { showRollCalls } from "./roll-calls.js";
 import { showHits } from "./search.js";
 import { showTimer } from "./seizure.js";
 import { shell } from "./shell.js";
@@ -36,6 +39,9 @@ const draw = attempt(async () => {
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
   showConversations(conversations, key);
+  showRollCalls(state.roll_calls, open);
+  showBoard(state);
+  showNeeds(state.needs);
   showHits(state.change);
   showElsewhere(conversations.filter((other) => other !== open));
   showStatus(state, trouble);

@@ -20,7 +20,7 @@ fn restored(org: &mut Org, old: Worker) -> Worker {
     founded(org, org.world.engine(old).store().identity().clone(), |tx| tx.groups().note_restored())
 }
 
-fn link(org: &mut Org, old: Worker) -> Option<Worker> {
+pub fn link(org: &mut Org, old: Worker) -> Option<Worker> {
     let waiting = device(&mut org.world);
     let code = org.world.look(waiting, |tx| tx.devices().code());
     org.world.command(old, |tx| tx.devices().link(&code)).ok()?;

@@ -9,13 +9,14 @@ mod news;
 mod page;
 mod people;
 mod reading;
+mod safety_calls;
 mod search;
 mod sending;
 mod staff;
 
 pub use {
-    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*, search::*,
-    sending::*, staff::*,
+    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*,
+    safety_calls::*, search::*, sending::*, staff::*,
 };
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
@@ -39,6 +40,9 @@ pub(crate) const ALL: &[&[crate::request::Named]] = &[
     people::COMMANDS,
     reading::QUERIES,
     reading::COMMANDS,
+    safety_calls::QUERIES,
+    safety_calls::COMMANDS,
+    safety_calls::CONTROLS,
     search::CONTROLS,
     sending::QUERIES,
     sending::COMMANDS,

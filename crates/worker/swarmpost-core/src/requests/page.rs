@@ -6,7 +6,7 @@ use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::Now;
 use swarmpost_envelope::Address;
-use swarmpost_mail::social::{Conversation, Progress, Unqueued};
+use swarmpost_mail::social::{Conversation, Need, Progress, SafetyCall, Unqueued};
 use swarmpost_mail::{Error, Result, Setting, Tx};
 
 use super::{ChangeGroup, MovePosts};
@@ -37,6 +37,10 @@ pub struct Overview {
     pub conversations: Vec<Conversation>,
     /// In the order written.
     pub unqueued: Vec<Addressed>,
+    /// The latest first.
+    pub roll_calls: Vec<SafetyCall>,
+    /// See [`super::ListNeeds`].
+    pub needs: Vec<Need>,
 }
 
 /// A message that has yet to be queued.
@@ -69,6 +73,8 @@ controls!(
                 standing: super::Standing::of(tx)?,
                 progress: tx.progress()?,
                 conversations: tx.conversations()?,
+                roll_calls: tx.safety_calls().list()?,
+                needs: tx.needs()?,
                 unqueued: tx.unqueued()?.into_iter().map(addressed).collect::<Result<_>>()?,
             })
         })

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_mail::social::Line;
+use swarmpost_mail::social::{Line, Need};
 use swarmpost_mail::{Entry, Error, Result, Row, State, Tx};
 
 use crate::request::{commands, queries};
@@ -105,6 +105,11 @@ queries!(
             Ok(Shown { line, unread, ahead, onward: place >= earlier, textless, cut, legible })
         });
         shown.collect()
+    }
+
+    /// Calls for help, open roll calls, unread urgent mail and the worker's refused messages, in that order.
+    fn ListNeeds(tx: &Tx) -> Result<Vec<Need>> {
+        tx.needs()
     }
 
     /// A conversation's urgent unread messages, and the first `limit` of any kind.

@@ -161,4 +161,7 @@ pub enum InputError {
     /// There is nothing to search for, or too much.
     #[error("give at least one word to search for, and at most {0} bytes")]
     SearchWords(usize),
+    /// It concerns a roll call.
+    #[error(transparent)]
+    SafetyCall(super::SafetyCallError),
 }

@@ -12,7 +12,9 @@ mod listing;
 mod locks;
 mod missed;
 mod names;
+mod needs;
 mod progress;
+mod safety_calls;
 mod staff;
 mod table;
 pub mod testing;
@@ -38,7 +40,12 @@ pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, 
 pub use locks::Access;
 pub use missed::Missed;
 pub use names::NAME_CHARACTERS_MAX;
+pub use needs::{Need, NeedKind};
 pub use progress::Progress;
+pub use safety_calls::{
+    Answer, AnswerState, Board, BoardEntry, Headcount, OwnAnswer, Position, Safety, SafetyCall,
+    SafetyCallError, SafetyCalls,
+};
 pub use staff::{
     Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Import, Invitation, Rebuff,
     StaffError,
@@ -134,7 +141,7 @@ pub(crate) fn admit(
     if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
         return Ok(None);
     }
-    let shown = matches!(opened.content, Content::Chat { .. });
+    let shown = matches!(opened.content, Content::Chat { .. }) && !tx.safety_calls().is_needless(opened)?;
     if shown {
         tx.groups().note_author(&group, &opened.from)?;
     }

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Result, Tx};
 
 /// Values of one kind, by subject. Their encoding is a stored format, so another type takes another kind.
-pub(super) struct Table<T>(Kind, PhantomData<T>);
+pub(super) struct Table<T>(Kind, Option<[u8; 16]>, PhantomData<T>);
 
 /// New variants go at the end.
 #[derive(Clone, Copy)]
@@ -31,11 +31,24 @@ pub(super) enum Kind {
     Undated,
     OwedCopy,
     TimerSubject,
+    SafetyCall,
+    UnsentReply,
+    HeardReply,
+    InNeed,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {
     pub const fn new(kind: Kind) -> Self {
-        Self(kind, PhantomData)
+        Self(kind, None, PhantomData)
+    }
+
+    /// The part of it that belongs to one `owner`, as a table of its own.
+    pub fn within(&self, tx: &Tx, owner: &[u8]) -> Self {
+        Self(self.0, Some(blind(tx, owner)), PhantomData)
+    }
+
+    pub fn clear(&self, tx: &Tx) -> Result<()> {
+        Ok(tx.db.people().remove_under(&self.prefix())?)
     }
 
     pub fn get(&self, tx: &Tx, subject: &[u8]) -> Result<Option<T>> {
@@ -52,7 +65,7 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
 
     /// Up to `limit` of them, in no order that means anything.
     pub fn some(&self, tx: &Tx, limit: u32) -> Result<Vec<T>> {
-        Ok(tx.db.people().under(&[self.0 as u8], limit)?)
+        Ok(tx.db.people().under(&self.prefix(), limit)?)
     }
 
     pub fn all(&self, tx: &Tx) -> Result<Vec<T>> {
@@ -64,10 +77,18 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
     }
 
     pub fn count(&self, tx: &Tx) -> Result<u64> {
-        Ok(tx.db.people().count_under(&[self.0 as u8])?)
+        Ok(tx.db.people().count_under(&self.prefix())?)
     }
 
     fn key(&self, tx: &Tx, subject: &[u8]) -> Vec<u8> {
-        [&[self.0 as u8], &tx.identity().derive_secret("swarmpost 5 people", subject)[..16]].concat()
+        [&self.prefix()[..], &blind(tx, subject)].concat()
     }
+
+    fn prefix(&self) -> Vec<u8> {
+        [self.0 as u8].into_iter().chain(self.1.into_iter().flatten()).collect()
+    }
+}
+
+fn blind(tx: &Tx, subject: &[u8]) -> [u8; 16] {
+    *tx.identity().derive_secret("swarmpost 5 people", subject).first_chunk().expect("a secret has 32 bytes")
 }

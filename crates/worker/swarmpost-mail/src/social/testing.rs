@@ -105,6 +105,11 @@ pub fn hear_request(tx: &Tx, from: &Account, id: &str) -> Result<()> {
     tx.staff().hear(keys.address(), super::staff::Notice::Enrol((code, lock).into()))
 }
 
+/// Has a caller hear a reply to the roll call whose order has this `label`, from somebody who has no device.
+pub fn hear_safety_reply(tx: &Tx, from: Address, label: &str, answer: Option<&super::Answer>) -> Result<()> {
+    tx.safety_calls().hear(from, super::safety_calls::Reply::made_up(label, answer, tx.wall())?, true)
+}
+
 /// The mailbox by which the worker's devices keep in step.
 pub fn copies_mailbox(tx: &Tx) -> Result<MailboxId> {
     tx.devices().mailbox()

@@ -222,6 +222,7 @@ impl Devices<'_> {
         for person in tx.locks().latest_keys()?.into_keys() {
             self.carry_moves(person, changes)?;
         }
+        tx.safety_calls().share_all()?.into_iter().for_each(|it| changes.push(&Change::SafetyCall(it)));
         tx.timers().subjects()?.into_iter().try_for_each(|key| self.carry_conversation(key, changes))
     }
 

@@ -11,6 +11,7 @@ use swarmpost_wire::lock::Lock;
 
 use super::{Devices, Tally};
 use crate::social::contacts::About;
+use crate::social::safety_calls::Shared;
 use crate::social::staff::Dated;
 use crate::{MessageRef, Result};
 
@@ -44,6 +45,7 @@ pub(super) enum Change {
     Meant([u8; 16], Meaning),
     /// A sent message was written under this timer, which its device had yet to hear of.
     LateTimer(PublicKey, MessageId, Timer),
+    SafetyCall(Shared),
 }
 
 /// A message, with all that its device knows of it.
@@ -117,6 +119,7 @@ impl Devices<'_> {
             }
             Change::Timer(conversation, timer) => tx.timers().merge(&conversation, timer),
             Change::LateTimer(conversation, id, timer) => self.take_late_timer(&conversation, id, timer),
+            Change::SafetyCall(shared) => tx.safety_calls().take(shared),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

@@ -16,6 +16,7 @@ use swarmpost_wire::mail::{Cursor, Fetch, Item, Op, Page, Refusal, Reply};
 use super::change::{self, Change, Changes};
 use super::pieces::{BATCH_BYTES_MAX, CopyKeys, Unfinished};
 use super::{Devices, Tally};
+use crate::social::safety_calls::{CallKey, Shared};
 use crate::social::table::{Kind, Table};
 use crate::social::{Answered, Task, TaskName};
 use crate::{Error, Result, Row, stored};
@@ -58,6 +59,7 @@ enum Owed {
     /// For one new device.
     History([u8; 8], Row),
     LateTimer(PublicKey, MessageId, Timer),
+    Answer(CallKey),
 }
 
 impl Devices<'_> {
@@ -69,6 +71,11 @@ impl Devices<'_> {
 
     pub(crate) fn note_timer(self, conversation: &PublicKey) -> Result<()> {
         self.owe(self.has_peers()?.then_some(Owed::Timer(*conversation)))
+    }
+
+    /// Hears that the answer to a roll call has been saved.
+    pub(in crate::social) fn note_answer(self, call: CallKey) -> Result<()> {
+        self.owe(self.has_peers()?.then_some(Owed::Answer(call)))
     }
 
     /// Runs `mark`, by which a person has read some of a conversation.
@@ -98,6 +105,7 @@ impl Devices<'_> {
                 owed.push(Owed::Sent(row));
             }
         }
+        owed.extend(tx.safety_calls().answered()?.into_iter().map(Owed::Answer));
         // A conversation with a timer often has no messages left.
         for key in tx.timers().subjects()? {
             owed.extend(tx.timers().in_force(&key)?.map(|_| Owed::Timer(key)));
@@ -117,6 +125,7 @@ impl Devices<'_> {
                 owed.push(Owed::History(device, row));
             }
         }
+        owed.extend(self.0.safety_calls().answered()?.into_iter().map(Owed::Answer));
         self.owe(owed.into_iter().rev())
     }
 
@@ -193,6 +202,12 @@ impl Devices<'_> {
                         .for_each(|it| changes.push(&Change::Timer(key, it)));
                 }
                 Some(Owed::LateTimer(key, id, timer)) => changes.push(&Change::LateTimer(key, id, timer)),
+                Some(Owed::Answer(call)) => {
+                    tx.safety_calls()
+                        .share(call)?
+                        .into_iter()
+                        .for_each(|it| changes.push(&Change::SafetyCall(it)));
+                }
                 Some(Owed::Missed) => changes.push(&Change::Missed),
                 None => {}
             }
@@ -264,6 +279,7 @@ impl Devices<'_> {
             | Change::Read(..)
             | Change::Timer(..)
             | Change::LateTimer(..)
+            | Change::SafetyCall(Shared::Call(_))
             | Change::Missed => true,
             Change::Conversation(..) | Change::Moves(..) => is_history,
             _ => false,

@@ -16,6 +16,7 @@ use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 use super::claims::{Letter, Mark};
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
+use crate::social::safety_calls::Reply;
 use crate::social::{Grant, Membership, is_request, staff};
 
 const VERSION: u8 = 2;
@@ -62,6 +63,8 @@ pub(super) enum Notice {
     Claim(Vec<Mark>),
     /// To a device that waits to be linked.
     Grant(Box<Grant>),
+    /// To whoever has called a roll call.
+    SafetyReply(Reply),
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -171,11 +174,7 @@ impl Groups<'_> {
                 // The worker may be back by then. Their tracker repeats a leave for as long as it is meant.
                 // Nobody waits for a grant by then.
                 is_repeatable = !matches!(*notice, Notice::Leave { .. } | Notice::Grant(_));
-                let content = Content::Group(codec::encode_versioned(VERSION, &notice).into());
-                let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
-                let (to, stamp) =
-                    (Destination::Person(to), Stamp { has_checked_address, ..Stamp::default() });
-                (to.mailbox(), swarmpost_envelope::seal_head(&self.0.keys()?, &to, id, stamp, &content)?)
+                (to.mailbox(), self.seal_notice(to, id, &notice)?)
             }
             Some((_, Outgoing::Answer(Answer(mailbox, id)))) => {
                 (mailbox, Item { id, kind: ItemKind::Head { parts: 0 }, body: vec![0; padded_len(0)].into() })
@@ -186,6 +185,31 @@ impl Groups<'_> {
             is_repeatable,
             ..Task::new(TaskName::Notice(place), mailbox, Op::Send(vec![item]), None)
         }))
+    }
+
+    fn seal_notice(self, to: Address, id: MessageId, notice: &Notice) -> Result<Item> {
+        let content = Content::Group(codec::encode_versioned(VERSION, notice).into());
+        let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
+        let stamp = Stamp { has_checked_address, ..Stamp::default() };
+        Ok(swarmpost_envelope::seal_head(&self.0.keys()?, &Destination::Person(to), id, stamp, &content)?)
+    }
+
+    pub(in crate::social) fn seal_safety_reply(
+        self,
+        to: Address,
+        id: MessageId,
+        reply: Reply,
+    ) -> Result<Item> {
+        self.seal_notice(to, id, &Notice::SafetyReply(reply))
+    }
+
+    pub(in crate::social) fn note_saved_safety_reply(
+        self,
+        to: Address,
+        id: MessageId,
+        reply: Reply,
+    ) -> Result<()> {
+        self.note_saved(to, id, &codec::encode_versioned(VERSION, &Notice::SafetyReply(reply)))
     }
 
     pub(super) fn notice_answered(self, place: i64, refusal: Option<&Refusal>) -> Result<()> {
@@ -294,6 +318,9 @@ impl Groups<'_> {
             }
             // These rest on an invite's code, on the swarm's lock, or on a registrar, whom no sign-out limits.
             Ok(Notice::Staff(_)) => return self.hear(mailbox, from, notice),
+            Ok(Notice::SafetyReply(reply)) if is_endorsed => {
+                return self.0.safety_calls().hear(from, reply, self.0.first_sight(mailbox, id)?);
+            }
             _ if is_endorsed => return self.hear(mailbox, from, notice),
             // No claim may come, if it was the lost device that sent it.
             Ok(Notice::Invite { charter, name, membership, .. }) => {
@@ -319,6 +346,7 @@ impl Groups<'_> {
             Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
             Ok(Notice::Claim(_)) => Ok(()),
             Ok(Notice::Grant(grant)) => self.0.devices().hear_grant(from, &grant),
+            Ok(Notice::SafetyReply(reply)) => self.0.safety_calls().hear(from, reply, true),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

@@ -43,7 +43,7 @@ pub enum OwedKind {
     Keys,
     /// Invitations that are not saved. Until one is, that person does not know of the group.
     Invitations,
-    /// Word of a leave, or answers to invitations.
+    /// Word of a leave, or answers to invitations and roll calls.
     Notices,
     /// Finding the worker's groups, or recording them so that the recovery phrase finds them.
     List,
@@ -154,6 +154,12 @@ impl Tx<'_> {
             let (kind, people) = (OwedKind::Staff, Vec::new());
             all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused });
         }
+        for refusal in if only.is_none() { self.safety_calls().owed()? } else { Vec::new() } {
+            let why = refusal.as_ref().map(|why| format!(" (refused: {why})")).unwrap_or_default();
+            let (text, refused) = (format!("answering a roll call{why}"), refusal.is_some());
+            let (kind, people) = (OwedKind::Notices, Vec::new());
+            all.push(Owed { key: None, group: None, kind, held: false, count: 1, people, text, refused });
+        }
         Ok(all)
     }
 
@@ -162,7 +168,7 @@ impl Tx<'_> {
         let (groups, mut decisions) = (self.groups(), self.groups().all_decisions()?);
         let (mut queued, mut held) =
             (self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?), 0);
-        queued += self.staff().owed()?;
+        queued += self.staff().owed()? + self.safety_calls().owed()?.len() as u64;
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
             held += decisions.remove(&kept.key()).unwrap_or_default().questions.len() as u64;

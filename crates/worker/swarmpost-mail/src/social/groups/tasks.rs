@@ -1,6 +1,6 @@
 //! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
 
-use swarmpost_base::{MailboxId, PublicKey, Random, SigningKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, Random, SigningKey};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
 use swarmpost_group::{Cause, Wish};
@@ -30,6 +30,8 @@ pub enum TaskName {
     ReadCopies,
     /// Telling them the same.
     WriteCopies,
+    /// Sending the answer to a roll call, or its receipt.
+    SafetyReply(MessageId),
 }
 
 /// Who waits for a piece of work.
@@ -148,6 +150,7 @@ impl Groups<'_> {
         }
         tasks.extend(self.0.devices().tend_links(list.is_none())?);
         tasks.extend(self.0.devices().last_read()?);
+        tasks.extend(self.0.safety_calls().tasks()?);
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
@@ -184,6 +187,7 @@ impl Groups<'_> {
             TaskName::Book => self.0.staff().book_task(),
             TaskName::ReadCopies => self.0.devices().read_task(),
             TaskName::WriteCopies => self.0.devices().write_task(),
+            TaskName::SafetyReply(id) => self.0.safety_calls().task(id),
         };
         task?.map(|task| self.resume(task)).transpose()
     }
@@ -301,6 +305,9 @@ impl Groups<'_> {
             }
             (TaskName::List, Op::Fetch(_), Reply::Page(page)) => self.take_list_mark(page.loss)?,
             (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
+            (TaskName::SafetyReply(id), ..) if is_done || is_refused => {
+                self.0.safety_calls().take_outcome(id, refusal.filter(|_| !is_done))?
+            }
             (TaskName::Notice(place), ..) if is_done || is_refused => {
                 self.notice_answered(place, refusal.filter(|_| !is_done))?
             }

@@ -1,6 +1,6 @@
 //! Colleagues' names. They work as contacts' do, but the worker's own choices come first, and a namesake is never guessed at.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
@@ -91,6 +91,15 @@ impl Staff<'_> {
         }
         let person = self.person_at(address)?.filter(|person| person.entry.active() == Some(*address));
         person.map(|person| self.called(&person.entry)).transpose()
+    }
+
+    /// Everybody's entry, under each address that they have had. For many people, it is quicker than asking of each.
+    pub(in crate::social) fn by_address(self) -> Result<BTreeMap<Address, Entry>> {
+        let people = PEOPLE.all(self.0)?;
+        Ok(people
+            .iter()
+            .flat_map(|it| it.entry.addresses().map(|address| (address, it.entry.clone())))
+            .collect())
     }
 
     /// The name that a revoked address had.

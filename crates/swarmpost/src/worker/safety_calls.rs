@@ -1,0 +1,307 @@
+//! `roll-call`: asking a group who is safe, answering, and the board.
+
+use std::{io::Write, path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use swarmpost_client::requests as ask;
+use swarmpost_client::social::{
+    Answer, AnswerState, BoardEntry, LineState, Position, SafetyCall, SafetyCallError,
+};
+use swarmpost_client::{Error, Handle, Receive};
+
+use super::send::{Delivery, doubt_queueing};
+use super::{link, owed, session::Session, words};
+use crate::{exit::Exit, output::Output};
+
+pub const EXAMPLES: &str = "Examples:
+  swarmpost roll-call start all-staff \"Leave Goma by the north road\"
+  swarmpost roll-call safe
+  swarmpost roll-call need-help --note \"Two hurt\" --position -1.68,29.23
+  swarmpost roll-call board --csv board.csv";
+
+/// The longest that replies keep a command from hanging up.
+const PARTING_WAIT: Duration = Duration::from_secs(15);
+const LISTED_FOR_A_PERSON: u32 = 50;
+
+#[derive(Subcommand)]
+pub enum SafetyCommand {
+    /// As an admin, give a group an order that stays on top until each member answers
+    Start {
+        group: String,
+        order: String,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Answer that you are safe
+    Safe(Answering),
+    /// Answer that you need help
+    NeedHelp(Answering),
+    /// List the roll calls that you have made or received
+    List,
+    /// Show who needs help, who is silent, who has the order and who is safe, as of the last fetch
+    Board(Viewing),
+    /// Show the order again to all who have not answered
+    Remind {
+        /// The roll call [default: your latest]
+        number: Option<u32>,
+        /// Other words than the order's
+        #[arg(long)]
+        text: Option<String>,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Delete a roll call from this device, with the answers to it
+    Delete { number: u32 },
+}
+
+#[derive(Args)]
+pub struct Answering {
+    /// The roll call [default: all that wait for your answer, or else the last that you answered]
+    number: Option<u32>,
+    /// A few words for whoever called it
+    #[arg(long, allow_hyphen_values = true)]
+    note: Option<String>,
+    /// Where you are, in degrees
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true, value_parser = parse_position)]
+    position: Option<Position>,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(Args)]
+pub struct Viewing {
+    /// The roll call [default: your latest]
+    number: Option<u32>,
+    /// List only those with these words in their name, ID, office or note
+    #[arg(long, value_name = "WORDS")]
+    find: Option<String>,
+    /// How many to list in each state [default: 50, or all with --json]
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<u32>,
+    /// Write everybody to a new file instead, for a spreadsheet
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["find", "limit"])]
+    csv: Option<PathBuf>,
+}
+
+fn parse_position(text: &str) -> Result<Position, SafetyCallError> {
+    let degrees = |text: &str| text.trim().parse().map_err(|_| SafetyCallError::BadPosition);
+    let (latitude, longitude) = text.split_once(',').ok_or(SafetyCallError::BadPosition)?;
+    Ok(Position { latitude: degrees(latitude)?, longitude: degrees(longitude)? })
+}
+
+pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()> {
+    let (client, output) = (&session.offline()?, session.output);
+    client.set_receive(Receive::Manual);
+    match command {
+        SafetyCommand::Start { group, order, delivery } => {
+            let start = ask::StartSafetyCall { group: ask::Who::Named(group), order };
+            send_order(client, output, client.call(start).map_err(doubt_queueing)?, delivery).await
+        }
+        SafetyCommand::Remind { number, text, delivery } => {
+            let number = own(client, number)?;
+            client.call(ask::RemindSilent { number, text }).map_err(doubt_queueing)?;
+            send_order(client, output, number, delivery).await
+        }
+        SafetyCommand::Safe(given) => answer(client, output, false, given).await,
+        SafetyCommand::NeedHelp(given) => answer(client, output, true, given).await,
+        SafetyCommand::List => {
+            let calls = client.call(ask::ListSafetyCalls {})?;
+            if calls.is_empty() && !output.is_json() {
+                output.note("No roll calls.");
+            }
+            calls.iter().rev().try_for_each(|call| output.result("roll_call", call, describe(call)))
+        }
+        SafetyCommand::Board(viewing) => board(client, output, viewing),
+        SafetyCommand::Delete { number } => {
+            client.call(ask::DeleteSafetyCall { number })?;
+            output.result(
+                "roll_call_deleted",
+                &json!({ "number": number }),
+                format!("Deleted roll call {number}."),
+            )
+        }
+    }
+}
+
+/// Sends the answers and receipts that wait for their random time, since the device is about to hang up.
+pub async fn end_visit(client: &Handle) -> Result<(), Error> {
+    let is_sent = || Ok::<_, Error>((!client.call(ask::HasUnsentReplies {})?).then_some(()));
+    if is_sent()?.is_none() {
+        client.call(ask::SendReplies { unless_staying: false })?;
+        if client.link().is_some() {
+            tokio::time::timeout(PARTING_WAIT, client.until(is_sent)).await.unwrap_or(Ok(()))?;
+        }
+    }
+    Ok(())
+}
+
+/// [`link::until_interrupted`], for a command that stays connected. A second signal cuts [`end_visit`] short.
+pub async fn stay(client: &Handle, work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let ended = link::unless_interrupted(work).await;
+    link::until_interrupted(client, async { Ok(end_visit(client).await?) }).await.ok();
+    ended.map(drop)
+}
+
+fn own(client: &Handle, number: Option<u32>) -> anyhow::Result<u32> {
+    let latest = client.call(ask::ListSafetyCalls {})?.iter().find(|call| call.yours).map(|call| call.number);
+    number.or(latest).ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
+}
+
+async fn send_order(client: &Handle, output: Output, number: u32, delivery: Delivery) -> anyhow::Result<()> {
+    let call = client.call(ask::GetSafetyCall { number })?;
+    let (row, group) = (call.row.ok_or(Error::NoMessage)?, swarmpost_client::social::parse_key(&call.key)?);
+    let wait = async |limit| {
+        let deadline = tokio::time::sleep(limit);
+        client.wait_saved(row, limit).await?;
+        // An order reaches nobody who has not been invited.
+        tokio::select! {
+            flushed = owed::flush(client, &group) => Ok(flushed?),
+            () = deadline => Ok(()),
+        }
+    };
+    delivery.attempt(client, wait).await?;
+    let (call, line) = (client.call(ask::GetSafetyCall { number })?, client.call(ask::GetLine { row })?);
+    let next = match line.state {
+        LineState::Saved => {
+            "`swarmpost fetch` brings the answers, and `swarmpost roll-call board` shows them"
+        }
+        _ => "It stays in the outbox, and is tried whenever you connect",
+    };
+    output.result(
+        "roll_call",
+        &call,
+        format!("Roll call {number}: #{row} {}. {next}.", words::state(&line)),
+    )?;
+    owed::warn_of_invitations(output, &client.call(ask::ListOwed { group: Some(group) })?);
+    verdict(delivery, line.state == LineState::Saved, line.state == LineState::Refused)
+}
+
+async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answering) -> anyhow::Result<()> {
+    let Answering { number, note, position, delivery } = given;
+    let calls = client.call(ask::ListSafetyCalls {})?;
+    let open = Vec::from_iter(calls.iter().filter(|call| call.open).map(|call| call.number));
+    let last = calls.iter().filter_map(|call| Some((call.answer.as_ref()?.answered_at, call.number))).max();
+    let numbers = match (number, last) {
+        (Some(number), _) => vec![number],
+        _ if !open.is_empty() => open,
+        (_, Some((_, number))) => vec![number],
+        _ => {
+            let hint =
+                "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all";
+            return Err(Exit::BadInput.because(format!("no roll call waits for your answer; {hint}")));
+        }
+    };
+    let answer = Answer { needs_help, note: note.unwrap_or_default(), position };
+    numbers
+        .iter()
+        .try_for_each(|&number| client.call(ask::AnswerSafetyCall { number, answer: answer.clone() }))?;
+    let answered = || {
+        Result::<Vec<_>, _>::from_iter(
+            numbers.iter().map(|&number| client.call(ask::GetSafetyCall { number })),
+        )
+    };
+    let any_is =
+        |calls: &[SafetyCall], state| calls.iter().flat_map(|call| &call.answer).any(|it| it.state == state);
+    let wait = async |limit| {
+        client.call(ask::SendReplies { unless_staying: !delivery.wait })?;
+        let tried = client.until(|| Ok((!any_is(&answered()?, AnswerState::Queued)).then_some(())));
+        Ok(tokio::time::timeout(limit, tried).await.unwrap_or(Ok(()))?)
+    };
+    delivery.attempt(client, wait).await?;
+    let calls = answered()?;
+    calls.iter().try_for_each(|call| output.result("roll_call", call, describe(call)))?;
+    let is_saved = calls.iter().flat_map(|call| &call.answer).all(|it| it.state == AnswerState::Saved);
+    verdict(delivery, is_saved, any_is(&calls, AnswerState::Refused))
+}
+
+fn verdict(delivery: Delivery, is_saved: bool, is_refused: bool) -> anyhow::Result<()> {
+    match is_refused {
+        _ if is_saved || !delivery.wait => Ok(()),
+        true => Err(Exit::Refused.because("refused; it is tried again whenever you connect")),
+        false => Err(Exit::Unknown.because("not confirmed in time; it is tried again whenever you connect")),
+    }
+}
+
+fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()> {
+    let number = own(client, viewing.number)?;
+    if let Some(path) = viewing.csv {
+        let (sheet, shown) = (client.call(ask::ExportBoard { number })?, path.display().to_string());
+        let file = swarmpost_system::private().create_new(true).open(&path);
+        let mut file =
+            file.map_err(|error| Exit::BadInput.because(format!("cannot make {shown}: {error}")))?;
+        let written = file.write_all(sheet.as_bytes()).inspect_err(|_| drop(std::fs::remove_file(&path)));
+        written.with_context(|| format!("cannot write {shown}"))?;
+        return output.result("board_file", &json!({ "path": shown }), format!("Wrote {shown}."));
+    }
+    let limit = viewing.limit.unwrap_or(if output.is_json() { u32::MAX } else { LISTED_FOR_A_PERSON });
+    let board = client.call(ask::GetBoard { number, search: viewing.find.unwrap_or_default(), limit })?;
+    let (call, counts) = (&board.call, board.counts);
+    let text = format!(
+        "{}\nNeed help: {}.  Silent: {}.  Have it: {}.  Safe: {}.",
+        describe(call),
+        counts.needs_help,
+        counts.silent,
+        counts.has_it,
+        counts.safe
+    );
+    let fields =
+        json!({ "call": call, "counts": counts, "partial": board.partial, "left_out": board.left_out });
+    output.result("board", &fields, text)?;
+    board
+        .people
+        .iter()
+        .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
+    if board.partial {
+        output.note("This roll call was deleted here, so the board has only those who have replied since.");
+    }
+    if board.left_out > 0 {
+        output.note(format!("{} more are not listed: give --limit, --find or --csv.", board.left_out));
+    }
+    Ok(())
+}
+
+/// People's words are indented, so that none can pass for a heading.
+fn indented(text: &str) -> String {
+    text.lines().map(|line| format!("\n    {line}")).collect()
+}
+
+fn describe(call: &SafetyCall) -> String {
+    let caller = if call.yours { "you" } else { call.from_name.as_ref().unwrap_or(&call.from) };
+    let standing = match (&call.answer, call.state) {
+        (Some(answer), _) => {
+            let fate = match (answer.state, answer.leaves_at, &answer.reason) {
+                (AnswerState::Saved, ..) => "saved".to_owned(),
+                (_, Some(at), _) => format!("it leaves by {}, or with `swarmpost sync`", words::time(at)),
+                (.., Some(reason)) => format!("refused: {reason}"),
+                _ => "NOT SAVED YET: it is tried whenever you connect".to_owned(),
+            };
+            format!("you {}; {fate}", if answer.said.needs_help { "need help" } else { "are safe" })
+        }
+        _ if !call.yours => "not answered".to_owned(),
+        (_, Some(LineState::Saved | LineState::Received) | None) => {
+            format!("{} in need of help", call.in_need)
+        }
+        (_, Some(state)) if state.is_unsent() => "not saved yet; see `swarmpost outbox`".to_owned(),
+        _ => "not sent".to_owned(),
+    };
+    let (group, time) = (call.group.as_deref().unwrap_or("a group"), words::time(call.called_at));
+    let order = indented(call.text.as_deref().unwrap_or("(The order is no longer on this device.)"));
+    format!("Roll call {}  {time}  {caller} in {group}  ({standing}){order}", call.number)
+}
+
+fn describe_person(person: &BoardEntry) -> String {
+    let details = [
+        person.staff_id.clone(),
+        person.office.clone(),
+        person.answered_at.map(words::time),
+        person.position.map(|it| format!("at {},{}", it.latitude, it.longitude)),
+        Some(person.remarks()),
+    ];
+    let details = String::from_iter(
+        details.into_iter().flatten().filter(|it| !it.is_empty()).map(|it| format!("  {it}")),
+    );
+    let name = person.name.as_ref().unwrap_or(&person.address);
+    format!("{:<10}  {name}{details}{}", person.state.words(), indented(&person.note))
+}

@@ -1,0 +1,271 @@
+//! Roll calls.
+
+use std::time::Instant;
+
+use swarmpost_client::Event;
+use swarmpost_client::social::Safety::{self, HasIt, NeedsHelp, Safe, Silent};
+use swarmpost_client::social::testing::{backup_of, hear_request, hear_safety_reply, take_backup};
+use swarmpost_client::social::{Answer, AnswerState, Board, SafetyCall};
+
+use super::devices::link;
+use super::*;
+
+const ORDER: &str = "Leave by the north road";
+const HELP: Answer = Answer { needs_help: true, note: String::new(), position: None };
+
+impl Org {
+    fn call_roll(&mut self) {
+        self.order(|tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER));
+    }
+
+    fn calls(&self, worker: Worker) -> Vec<SafetyCall> {
+        self.world.look(worker, |tx| tx.safety_calls().list())
+    }
+
+    /// What `swarmpost sync` does.
+    fn visit(&mut self, worker: Worker) {
+        self.try_sync(worker);
+        self.world.command(worker, |tx| tx.safety_calls().send_now()).unwrap();
+        self.try_sync(worker);
+    }
+
+    fn give(&mut self, worker: Worker, needs_help: bool) {
+        self.world.command(worker, |tx| tx.safety_calls().answer(1, &Answer { needs_help, ..HELP })).unwrap();
+    }
+
+    fn answer(&mut self, worker: Worker, needs_help: bool) {
+        self.try_sync(worker);
+        self.give(worker, needs_help);
+        self.visit(worker);
+    }
+
+    fn board_on(&mut self, device: Worker) -> Board {
+        self.try_sync(device);
+        self.world.look(device, |tx| tx.safety_calls().board(1, "", 100))
+    }
+
+    /// By each person's initial.
+    fn board(&mut self) -> Vec<(char, Safety)> {
+        initials(self.board_on(self.registrar))
+    }
+
+    /// How many requests a worker has made of the registrar's mailbox.
+    fn replies(&self, worker: Worker) -> usize {
+        let theirs = self.world.address(self.registrar).mailbox();
+        let is_reply = |event: &&Event| matches!(event, Event::Path { mailbox, .. } if *mailbox == theirs);
+        self.world.events(worker).iter().filter(is_reply).count()
+    }
+
+    fn label(&self) -> String {
+        let row = self.calls(self.registrar)[0].row.unwrap();
+        self.world.look(self.registrar, |tx| tx.entry(row)).message.label.unwrap()
+    }
+}
+
+fn initials(board: Board) -> Vec<(char, Safety)> {
+    board.people.into_iter().map(|one| (one.name.unwrap().remove(0), one.state)).collect()
+}
+
+#[test]
+fn a_board_tells_the_silent_from_those_who_have_it_and_a_reminder_spares_those_who_answered() {
+    let (mut org, [amina, bosco, chantal, dede, esther]) = Org::of(80, 2);
+    org.call_roll();
+    org.answer(amina, false);
+    org.visit(bosco);
+    org.answer(esther, true);
+    assert_eq!(org.board(), [('E', NeedsHelp), ('C', Silent), ('D', Silent), ('B', HasIt), ('A', Safe)]);
+    assert_eq!(org.calls(org.registrar)[0].in_need, 1);
+    assert!(org.world.look(org.registrar, |tx| tx.new_messages(9)).is_empty());
+    assert!(org.world.command(amina, |tx| tx.safety_calls().board(1, "", 9)).is_err());
+
+    org.order(|tx| tx.safety_calls().remind(1, None));
+    for (worker, posts, is_open) in [(amina, 1, false), (bosco, 2, true), (chantal, 2, true)] {
+        org.visit(worker);
+        assert_eq!(org.world.look(worker, |tx| tx.rows_of(&tx.look_up(TEAM)?)).len(), posts);
+        let [call] = &org.calls(worker)[..] else { panic!("a reminder is no new call") };
+        assert_eq!((call.open, call.text.as_deref()), (is_open, Some(ORDER)));
+    }
+    org.answer(esther, false);
+    org.answer(amina, true);
+    org.answer(dede, false);
+    org.write(chantal, org.world.address(org.registrar).0, "my screen is broken");
+    assert_eq!(org.board(), [('A', NeedsHelp), ('C', HasIt), ('B', HasIt), ('D', Safe), ('E', Safe)]);
+    assert_eq!(org.calls(org.registrar)[0].in_need, 1);
+}
+
+#[test]
+fn a_call_for_help_leaves_at_once_and_other_replies_are_spread_over_ten_minutes() {
+    let (mut org, all) = Org::of::<6>(81, 1);
+    org.call_roll();
+    let before = all.map(|worker| org.replies(worker));
+    for worker in all {
+        org.world.set_receive(worker, Receive::Push);
+        org.world.set_online(worker, true);
+    }
+    let has_it = |world: &World, worker| !world.look(worker, |tx| tx.safety_calls().list()).is_empty();
+    org.world.wait_for("the order", PATIENCE, |world| all.iter().all(|worker| has_it(world, *worker)));
+    all[..3].iter().for_each(|worker| org.give(*worker, false));
+    org.give(all[0], true);
+    // A clock that is set back a little must not add to the wait.
+    org.world.run(Duration::from_secs(5));
+    org.world.set_device_clock(all[1], WallTime(clock(&org.world).0 - 60_000));
+    assert_eq!(org.calls(all[0])[0].answer.as_ref().unwrap().state, AnswerState::Saved);
+    let sent_by_minute = Vec::from_iter((0..10).map(|_| {
+        org.world.run(Duration::from_mins(1));
+        all.iter().zip(before).filter(|(worker, before)| org.replies(**worker) > *before).count()
+    }));
+    assert!(sent_by_minute[0] < 6 && sent_by_minute[9] == 6, "{sent_by_minute:?}");
+    assert_eq!(
+        Vec::from_iter(org.board().iter().map(|one| one.1)),
+        [NeedsHelp, HasIt, HasIt, HasIt, Safe, Safe]
+    );
+}
+
+#[test]
+fn both_ends_devices_agree_and_a_backup_keeps_a_board_whose_answers_were_dropped() {
+    let (mut org, [laptop, bosco]) = Org::of(82, 1);
+    let (phone, registrar) = (link(&mut org, laptop).unwrap(), org.registrar);
+    org.call_roll();
+    org.visit(phone);
+    org.answer(laptop, true);
+    [laptop, phone].into_iter().for_each(|device| org.visit(device));
+    assert!(!org.calls(phone)[0].open);
+    org.answer(phone, false);
+    org.answer(bosco, true);
+    let tablet = link(&mut org, bosco).unwrap();
+    [bosco, tablet].into_iter().for_each(|device| org.visit(device));
+    assert!(!org.calls(tablet)[0].open);
+    let expected = [('B', NeedsHelp), ('A', Safe)];
+    assert_eq!(org.board(), expected);
+
+    // It reads the answers before it has heard of the group.
+    let second = link(&mut org, registrar).unwrap();
+    assert_eq!(initials(org.board_on(second)), expected);
+
+    let backup = org.world.command(registrar, backup_of).unwrap();
+    org.world.set_online(registrar, true);
+    org.world.with_engine(registrar, |engine, _| engine.drop_fetched());
+    org.world.wait_for("a drop", PATIENCE, |world| world.engine(registrar).is_dropped().unwrap());
+    let restored = org.world.restore_from_phrase(registrar);
+    org.world.command(restored, |tx| take_backup(tx, &backup)).unwrap();
+    assert_eq!(initials(org.board_on(restored)), expected);
+}
+
+#[test]
+fn only_those_who_were_called_are_listed_and_only_an_admin_calls() {
+    let (mut org, [amina, bosco, chantal]) = Org::of(83, 1);
+    let (registrar, team, outsider) = (org.registrar, org.key(amina, TEAM), device(&mut org.world));
+    org.call_roll();
+    org.answer(amina, true);
+    let (label, [her, him, stranger]) =
+        (org.label(), [amina, bosco, outsider].map(|it| org.world.address(it)));
+    org.order(|tx| hear_safety_reply(tx, stranger, &label, Some(&HELP)));
+    org.order(|tx| tx.remove_members(&team, &[her, him]));
+    assert_eq!(org.board(), [('A', NeedsHelp), ('C', Silent)]);
+    let board = org.board_on(registrar);
+    assert_eq!((board.call.in_need, board.people[0].member), (1, false));
+
+    let guessed = format!("roll-call-{}", "7".repeat(32));
+    let stored = |tx: &Tx| Ok(tx.tables().people().count_under(&[])?);
+    let before = org.world.look(registrar, stored);
+    org.world.command(registrar, |tx| hear_safety_reply(tx, stranger, &guessed, Some(&HELP))).unwrap();
+    assert_eq!(org.world.look(registrar, stored), before);
+
+    assert!(org.world.command(chantal, |tx| tx.safety_calls().start(&team, ORDER)).is_err());
+    org.world.command(chantal, |tx| tx.post(&team, Message::text("where are you?"), Some(&guessed))).unwrap();
+    [chantal, registrar].into_iter().for_each(|worker| org.visit(worker));
+    assert!(org.line(registrar, team, "where are you?").is_some() && org.calls(registrar).len() == 1);
+}
+
+#[test]
+fn a_strangers_call_gets_no_receipt_and_is_not_put_on_top() {
+    let (mut org, [amina]) = Org::of(84, 1);
+    let (stranger, her) = (device(&mut org.world), org.world.address(amina));
+    let group = org.world.command(stranger, |tx| tx.create_group("HQ")).unwrap();
+    org.world.command(stranger, |tx| tx.add_members(&group, &[her])).unwrap();
+    org.world.command(stranger, |tx| tx.safety_calls().start(&group, "Where are you?")).unwrap();
+    [stranger, amina, amina].into_iter().for_each(|worker| org.visit(worker));
+    assert!(!org.calls(amina)[0].open);
+    assert_eq!(org.board_on(stranger).people[0].state, Silent);
+}
+
+#[test]
+fn a_call_for_help_outlasts_a_loss_a_timer_and_a_deletion_at_either_end() {
+    let (mut org, [amina, bosco, chantal]) = Org::of(85, 1);
+    org.order(|tx| tx.set_timer(&tx.look_up(TEAM)?, 30));
+    org.call_roll();
+    let swarms = org.world.back_up_swarms();
+    org.answer(amina, true);
+    org.world.restore_swarms(&swarms);
+    org.world.run(Duration::from_mins(1));
+    org.visit(amina);
+    assert_eq!(org.board(), [('A', NeedsHelp), ('B', Silent), ('C', Silent)]);
+    assert_eq!(org.calls(org.registrar)[0].text, None);
+
+    org.order(|tx| tx.safety_calls().delete(1));
+    org.answer(bosco, false);
+    org.settle(&[chantal]);
+    assert!(org.calls(org.registrar).is_empty());
+    org.give(chantal, true);
+    org.world.command(chantal, |tx| tx.delete_conversation(&tx.look_up(TEAM)?)).unwrap();
+    org.visit(chantal);
+    assert!(org.calls(chantal).is_empty());
+    assert_eq!(org.board(), [('C', NeedsHelp)]);
+}
+
+/// `STAFF=60000` times another size.
+#[test]
+fn a_board_counts_everybody_and_lists_as_many_as_asked() {
+    let staff: u32 = std::env::var("STAFF").map_or(300, |count| count.parse().unwrap());
+    let (mut org, [first]) = Org::of(86, 1);
+    let (registrar, mut people) = (org.registrar, vec![org.world.address(first)]);
+    org.sheet
+        .extend((1..staff).map(|place| format!("{place},Firstname Surname{place},Office {},\n", place % 40)));
+    org.import();
+    for place in 1..staff {
+        let person = Identity::of_new_account(org.world.random());
+        org.world
+            .command(registrar, |tx| hear_request(tx, person.account().unwrap(), &place.to_string()))
+            .unwrap();
+        people.push(person.address());
+    }
+    org.world.set_online(registrar, true);
+    let members =
+        |tx: &Tx| tx.look_up("all-staff").map_or(Ok(Vec::new()), |key| tx.members(&key, usize::MAX));
+    while org.world.look(registrar, members).len() <= people.len() {
+        org.world.run(Duration::from_secs(5));
+    }
+    let mut timed = |what: &str, work: &dyn Fn(&Tx) -> Result<(), Error>| {
+        let began = Instant::now();
+        org.world.command(registrar, work).unwrap();
+        println!("{staff} people, {what}: {:?}", began.elapsed());
+    };
+    timed("the call", &|tx| tx.safety_calls().start(&tx.look_up("all-staff")?, ORDER).map(drop));
+    timed("the replies", &|tx| {
+        let label = tx.entry(tx.safety_calls().show(1)?.row.unwrap())?.message.label.unwrap();
+        people.iter().enumerate().try_for_each(|(place, person)| match place % 100 {
+            0 => hear_safety_reply(tx, *person, &label, Some(&HELP)),
+            1..10 => Ok(()),
+            10..30 => hear_safety_reply(tx, *person, &label, None),
+            _ => hear_safety_reply(tx, *person, &label, Some(&Answer::default())),
+        })
+    });
+    timed("what needs me", &|tx| tx.needs().map(|needs| assert_eq!(needs[0].count, staff / 100)));
+    timed("the board", &|tx| {
+        let Board { counts, people, left_out, .. } = tx.safety_calls().board(1, "", 2)?;
+        let counts = [counts.needs_help, counts.silent, counts.has_it, counts.safe];
+        assert_eq!(
+            (counts, people.len(), left_out),
+            ([1, 9, 20, 70].map(|it| it * staff / 100), 8, staff - 8)
+        );
+        Ok(())
+    });
+    timed("a search", &|tx| {
+        let found = tx.safety_calls().board(1, &format!("SURNAME{}", staff - 1), 2)?.people;
+        assert_eq!(Vec::from_iter(found.iter().map(|one| one.state)), [Safe]);
+        Ok(())
+    });
+    timed("the CSV", &|tx| {
+        tx.safety_calls().export(1).map(|it| assert_eq!(it.lines().count(), people.len() + 1))
+    });
+}

@@ -1,0 +1,303 @@
+//! What the caller has heard from each person.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_envelope::Address;
+use swarmpost_staff::export::{Cell, Sheet};
+
+use super::replies::Answers;
+use super::{Call, CallId, Position, Reply, SafetyCall, SafetyCalls};
+use crate::Result;
+use crate::social::contacts::About;
+use crate::social::table::{Kind, Table};
+use crate::social::{GROUP_MEMBERS_MAX, names::fold};
+
+/// Within a call, by person.
+const HEARD: Table<Heard> = Table::new(Kind::HeardReply);
+/// Those of them who need help, so that a list of calls reads no more.
+const IN_NEED: Table<Heard> = Table::new(Kind::InNeed);
+/// How far [`BoardEntry::has_written`] looks: among people with no name, and in each conversation.
+const UNNAMED_MAX: u32 = 1000;
+const MESSAGES_MAX: u32 = 5;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(in crate::social) struct Heard {
+    person: Address,
+    /// Whether they were a member when the order or a reminder was posted.
+    was_called: bool,
+    has_it: bool,
+    answers: Answers,
+}
+
+impl Heard {
+    fn nothing_from(person: Address) -> Self {
+        Self { person, was_called: false, has_it: false, answers: Answers::default() }
+    }
+
+    fn state(&self) -> Safety {
+        match self.answers.in_force() {
+            Some(given) if given.needs_help => Safety::NeedsHelp,
+            Some(_) => Safety::Safe,
+            None if self.has_it => Safety::HasIt,
+            None => Safety::Silent,
+        }
+    }
+}
+
+/// What is known of a person, in the order of a board.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Safety {
+    /// They have said so.
+    NeedsHelp,
+    /// Nothing has come from them.
+    Silent,
+    /// A device of theirs has the order, and they have not answered.
+    HasIt,
+    /// They have said so.
+    Safe,
+}
+
+impl Safety {
+    /// For a person to read.
+    pub fn words(self) -> &'static str {
+        ["needs help", "silent", "has it", "safe"][self as usize]
+    }
+}
+
+/// How many are in each state of [`Safety`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Headcount {
+    pub needs_help: u32,
+    pub silent: u32,
+    pub has_it: u32,
+    pub safe: u32,
+}
+
+/// Who has answered a call. The field names are its JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Board {
+    /// The call.
+    pub call: SafetyCall,
+    /// Of everybody, whoever is listed.
+    pub counts: Headcount,
+    /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
+    pub partial: bool,
+    /// By state, and then by name. Of those who have not answered, any who have written come first.
+    pub people: Vec<BoardEntry>,
+    /// How many more would be listed but for the limit.
+    pub left_out: u32,
+}
+
+/// One person on a board. Escape its texts before showing them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BoardEntry {
+    /// Where they stand.
+    pub state: Safety,
+    /// Theirs.
+    pub address: String,
+    /// Present for a contact or a colleague.
+    pub name: Option<String>,
+    /// From the organisation's spreadsheet.
+    pub staff_id: Option<String>,
+    /// Likewise.
+    pub office: Option<String>,
+    /// By their own clock.
+    pub answered_at: Option<WallTime>,
+    /// It may be empty.
+    pub note: String,
+    /// If they gave one.
+    pub position: Option<Position>,
+    /// Whether they are still in the group. One who is not is listed only if they have answered.
+    pub member: bool,
+    /// Whether they need help by one device, and are safe by another that did not know of it.
+    pub disputed: bool,
+    /// Whether they have not answered, but have sent the caller a message since. Earlier releases can do no more.
+    pub has_written: bool,
+}
+
+impl BoardEntry {
+    /// Its last three fields, for a person to read.
+    pub fn remarks(&self) -> String {
+        let all = [
+            (!self.member, "no longer in the group"),
+            (self.disputed, "another of their devices says safe"),
+            (self.has_written, "has written to you since"),
+        ];
+        Vec::from_iter(all.into_iter().filter_map(|(holds, words)| holds.then_some(words))).join(", and ")
+    }
+}
+
+impl SafetyCalls<'_> {
+    /// The board of one of the worker's own calls. It lists `limit` people in each state, of those who match `search`.
+    pub fn board(self, number: u32, search: &str, limit: u32) -> Result<Board> {
+        let (tx, call, search) = (self.0, self.own(number)?, fold(search));
+        let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
+        let (contacts, writers) = self.correspondents(&call)?;
+        let mut all = self.heard(call.id)?;
+        let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
+        all.extend(unheard.into_iter().map(Heard::nothing_from));
+        all.retain(|it| members.contains(&it.person) || it.was_called && it.answers.in_force().is_some());
+        all.retain(|heard| heard.has_it || !call.is_partial);
+
+        let (mut counts, mut found) = ([0; 4], Vec::new());
+        for heard in &all {
+            let (state, entry) = (heard.state(), staff.get(&heard.person));
+            counts[state as usize] += 1;
+            let name = contacts.get(&heard.person).or(entry.map(|entry| &entry.details.name));
+            if !search.is_empty() {
+                let note = heard.answers.in_force().map(|given| given.answer().note);
+                let texts = [name, entry.map(|it| &it.id), entry.map(|it| &it.details.office), note.as_ref()];
+                let text = fold(&Vec::from_iter(texts.into_iter().flatten().map(String::as_str)).join(" "));
+                let is_address =
+                    search.starts_with("sp1") && tx.address_text(&heard.person)?.starts_with(&search);
+                if !is_address && !search.split(' ').all(|word| text.contains(word)) {
+                    continue;
+                }
+            }
+            let has_written = heard.answers.in_force().is_none() && writers.contains(&heard.person);
+            let place = (state, !has_written, name.is_none(), name.map(|it| it.to_lowercase()), heard.person);
+            found.push((place, heard, name, entry));
+        }
+        found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+
+        let (mut people, states) = (Vec::new(), found.chunk_by(|one, other| one.0.0 == other.0.0));
+        for ((state, is_quiet, ..), heard, name, entry) in
+            states.flat_map(|all| all.iter().take(limit as usize))
+        {
+            let given = heard.answers.in_force();
+            let answer = given.map(|given| given.answer()).unwrap_or_default();
+            people.push(BoardEntry {
+                state: *state,
+                address: tx.address_text(&heard.person)?,
+                name: name.cloned(),
+                staff_id: entry.map(|entry| entry.id.clone()),
+                office: entry.map(|entry| entry.details.office.clone()),
+                answered_at: given.map(|given| given.at),
+                note: answer.note,
+                position: answer.position,
+                member: members.contains(&heard.person),
+                disputed: heard.answers.is_disputed(),
+                has_written: !is_quiet,
+            });
+        }
+        let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
+        let counts = Headcount { needs_help, silent, has_it, safe };
+        Ok(Board { call: self.describe(&call)?, counts, partial: call.is_partial, people, left_out })
+    }
+
+    /// The whole board, as CSV.
+    pub fn export(self, number: u32) -> Result<String> {
+        let headings = "state,name,id,office,answered (UTC),note,latitude,longitude,remarks,address";
+        let mut sheet = Sheet::default();
+        sheet.add(headings.split(',').map(Cell::Text));
+        for one in self.board(number, "", u32::MAX)?.people {
+            let [name, id, office] =
+                [&one.name, &one.staff_id, &one.office].map(|text| Cell::Text(text.as_deref().unwrap_or("")));
+            sheet.add([
+                Cell::Text(one.state.words()),
+                name,
+                id,
+                office,
+                Cell::Time(one.answered_at),
+                Cell::Text(&one.note),
+                Cell::Number(one.position.map(|it| it.latitude)),
+                Cell::Number(one.position.map(|it| it.longitude)),
+                Cell::Text(&one.remarks()),
+                Cell::Text(&one.address),
+            ]);
+        }
+        Ok(sheet.finish())
+    }
+
+    /// Takes a reply, whose signature has been checked. Hearing one twice does no harm.
+    pub(in crate::social) fn hear(
+        self,
+        from: Address,
+        Reply { call: id, given }: Reply,
+        is_new: bool,
+    ) -> Result<()> {
+        let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
+        given.into_iter().for_each(|given| heard.answers.add(given));
+        let needs_help = heard.answers.needs_help();
+        // Whoever has a revoked person's device must not call them safe.
+        if id != self.sealed(id.0) || !needs_help && tx.staff().has_revoked(&from)? {
+            return Ok(());
+        }
+        match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
+            // Its sender has been told that it is saved, and must not wait for somebody who never sees it.
+            Some(call) if needs_help && is_new => self.put(&Call { is_deleted: false, ..call })?,
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        self.merge_heard(id, heard)
+    }
+
+    pub(super) fn note_members(self, call: &Call) -> Result<()> {
+        let called = |person| Heard { was_called: true, ..Heard::nothing_from(person) };
+        self.members(call)?.into_iter().try_for_each(|person| self.merge_heard(call.id, called(person)))
+    }
+
+    pub(super) fn merge_heard(self, id: CallId, news: Heard) -> Result<()> {
+        let (tx, subject, in_need) = (self.0, news.person.as_bytes(), IN_NEED.within(self.0, &id.0));
+        let table = HEARD.within(tx, &id.0);
+        let old = table.get(tx, subject)?.unwrap_or_else(|| Heard::nothing_from(news.person));
+        let mut new = Heard {
+            was_called: old.was_called | news.was_called,
+            has_it: old.has_it | news.has_it,
+            ..old.clone()
+        };
+        news.answers.0.into_iter().for_each(|given| new.answers.add(given));
+        if new == old {
+            return Ok(());
+        } else if new.answers.needs_help() {
+            in_need.put(tx, subject, &new)?;
+        } else if old.answers.needs_help() {
+            in_need.remove(tx, subject)?;
+        }
+        table.put(tx, subject, &new)
+    }
+
+    /// As the board counts them.
+    pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
+        let all = IN_NEED.within(self.0, &call.id.0).all(self.0)?;
+        // A large group's members are slow to list.
+        let members = if all.iter().all(|it| it.was_called) { BTreeSet::new() } else { self.members(call)? };
+        Ok(all.iter().filter(|it| it.was_called || members.contains(&it.person)).count() as u32)
+    }
+
+    pub(super) fn heard(self, id: CallId) -> Result<Vec<Heard>> {
+        HEARD.within(self.0, &id.0).all(self.0)
+    }
+
+    pub(super) fn forget_replies(self, id: CallId) -> Result<()> {
+        self.0.changes.borrow_mut().deleted = true;
+        [HEARD, IN_NEED].iter().try_for_each(|table| table.within(self.0, &id.0).clear(self.0))
+    }
+
+    /// Without the caller. One who can no longer list them is left with those who were called.
+    fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
+        let mut members = self.0.members(&call.group, GROUP_MEMBERS_MAX)?;
+        if members.is_empty() {
+            members.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));
+        }
+        Ok(members.into_iter().filter(|person| *person != call.caller).collect())
+    }
+
+    /// Contacts' names, and who has written to the caller since the call.
+    fn correspondents(self, call: &Call) -> Result<(BTreeMap<Address, String>, BTreeSet<Address>)> {
+        let (db, mut names, mut writers) = (&self.0.db, BTreeMap::new(), BTreeSet::new());
+        for (key, about) in db.display().conversations::<About>(UNNAMED_MAX)? {
+            names.extend(about.name.map(|name| (Address(key), name)));
+            let mut latest =
+                db.messages().before(&key, None, None, MESSAGES_MAX)?.into_iter().map(|it| it.record);
+            if latest.any(|it| it.to.is_none() && it.saved_at.unwrap_or(it.stored_at) >= call.called_at) {
+                writers.insert(Address(key));
+            }
+        }
+        Ok((names, writers))
+    }
+}

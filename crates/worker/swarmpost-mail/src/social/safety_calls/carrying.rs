@@ -1,0 +1,66 @@
+//! Roll calls on their way to another of the worker's devices, or into a backup.
+
+use serde::{Deserialize, Serialize};
+
+use super::board::Heard;
+use super::{CALLS, Call, CallId, CallKey, SafetyCalls};
+use crate::Result;
+
+/// So many fit a backup's frame, even with the longest notes from every device.
+const HEARD_AT_ONCE: usize = 8;
+
+/// New variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub(in crate::social) enum Shared {
+    Call(Box<Call>),
+    Heard(CallId, Vec<Heard>),
+}
+
+impl SafetyCalls<'_> {
+    /// The calls that the worker has answered.
+    pub(in crate::social) fn answered(self) -> Result<Vec<CallKey>> {
+        Ok(self.all()?.iter().filter(|call| call.answers.in_force().is_some()).map(Call::key).collect())
+    }
+
+    /// A call, less any answer that has yet to be saved, which the other device would take for saved.
+    pub(in crate::social) fn share(self, key: CallKey) -> Result<Option<Shared>> {
+        let Some(mut call) = self.get(key)? else { return Ok(None) };
+        let unsent = self.unsent(&call)?.and_then(|unsent| unsent.reply.given);
+        call.answers.0.retain(|given| Some(given) != unsent.as_ref());
+        Ok(Some(Shared::Call(call.into())))
+    }
+
+    /// All that a backup keeps.
+    pub(in crate::social) fn share_all(self) -> Result<Vec<Shared>> {
+        let (mut calls, mut all) = (CALLS.all(self.0)?, Vec::new());
+        calls.sort_by_key(|call| call.number);
+        for call in calls {
+            all.extend(self.share(call.key())?);
+            all.extend(
+                self.heard(call.id)?.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())),
+            );
+        }
+        Ok(all)
+    }
+
+    /// It brings back nothing that this device has deleted.
+    pub(in crate::social) fn take(self, shared: Shared) -> Result<()> {
+        match shared {
+            Shared::Call(theirs) => match self.get(theirs.key())? {
+                Some(own) if own.is_deleted => Ok(()),
+                Some(mut own) => {
+                    theirs.answers.0.into_iter().for_each(|given| own.answers.add(given));
+                    self.put(&own)
+                }
+                None => {
+                    let number = self.new_call(theirs.key(), theirs.group, theirs.called_at)?.number;
+                    self.put(&Call { number, ..*theirs })
+                }
+            },
+            Shared::Heard(id, all) => match self.get((self.0.identity().address(), id))? {
+                Some(call) if call.is_deleted => Ok(()),
+                _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard)),
+            },
+        }
+    }
+}

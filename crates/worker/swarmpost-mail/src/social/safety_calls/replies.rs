@@ -1,0 +1,152 @@
+//! What a member says, and which of their answers is in force.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+
+use super::{CallId, SafetyCallError};
+
+pub(super) const NOTE_BYTES_MAX: usize = 500;
+/// A step is about a metre.
+const STEPS_IN_DEGREE: i32 = 100_000;
+/// Of one person's devices, for one call.
+const DEVICES_MAX: usize = 16;
+
+/// A place, in degrees.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// North of the equator.
+    #[serde(deserialize_with = "any_number")]
+    pub latitude: f64,
+    /// East of Greenwich.
+    #[serde(deserialize_with = "any_number")]
+    pub longitude: f64,
+}
+
+/// JSON writes 29.0 as a whole number, which CBOR does not take for a fraction.
+fn any_number<'a, D: serde::Deserializer<'a>>(from: D) -> Result<f64, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Any {
+        Number(f64),
+    }
+    Any::deserialize(from).map(|Any::Number(number)| number)
+}
+
+/// A person's answer to a roll call. The field names are its JSON.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// Otherwise they are safe.
+    pub needs_help: bool,
+    /// As they wrote it: escape it before showing it. It may be empty.
+    #[serde(default)]
+    pub note: String,
+    /// Present only if they chose to give it.
+    pub position: Option<Position>,
+}
+
+/// A notice to the caller. Without an answer it is a receipt.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::social) struct Reply {
+    pub(super) call: CallId,
+    pub(super) given: Option<Given>,
+}
+
+/// An [`Answer`], as it travels and rests.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Given {
+    pub needs_help: bool,
+    pub at: WallTime,
+    /// For each of its author's devices, the last answer that this one knew of. Two devices' clocks are never compared.
+    turns: BTreeMap<u32, u64>,
+    note: String,
+    position: Option<[i32; 2]>,
+}
+
+impl Given {
+    pub fn check(&self) -> Result<(), SafetyCallError> {
+        let is_within = |steps: i32, degrees: i32| steps.unsigned_abs() <= (degrees * STEPS_IN_DEGREE) as u32;
+        if self.note.len() > NOTE_BYTES_MAX || self.turns.len() > DEVICES_MAX {
+            Err(SafetyCallError::LongNote)
+        } else if self.position.is_none_or(|[north, east]| is_within(north, 90) && is_within(east, 180)) {
+            Ok(())
+        } else {
+            Err(SafetyCallError::BadPosition)
+        }
+    }
+
+    pub fn answer(&self) -> Answer {
+        let degrees =
+            self.position.map(|both| both.map(|steps| f64::from(steps) / f64::from(STEPS_IN_DEGREE)));
+        let position = degrees.map(|[latitude, longitude]| Position { latitude, longitude });
+        Answer { needs_help: self.needs_help, note: self.note.clone(), position }
+    }
+
+    fn replaces(&self, other: &Self) -> bool {
+        self.turns != other.turns
+            && other.turns.iter().all(|(device, turn)| self.turns.get(device) >= Some(turn))
+    }
+}
+
+/// Those of one person's answers that no other has replaced. They come to the same in any order.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Answers(pub Vec<Given>);
+
+impl Answers {
+    /// Where two devices answered apart, a call for help stands.
+    pub fn in_force(&self) -> Option<&Given> {
+        self.0.last()
+    }
+
+    pub fn needs_help(&self) -> bool {
+        self.in_force().is_some_and(|given| given.needs_help)
+    }
+
+    /// Whether another device said "safe" without knowing of that call.
+    pub fn is_disputed(&self) -> bool {
+        self.needs_help() && !self.0[0].needs_help
+    }
+
+    pub fn add(&mut self, new: Given) {
+        if new.check().is_ok() && !self.0.iter().any(|old| *old == new || old.replaces(&new)) {
+            self.0.retain(|old| !new.replaces(old));
+            self.0.insert(self.0.partition_point(|old| *old < new), new);
+            self.0.drain(..self.0.len().saturating_sub(DEVICES_MAX));
+        }
+    }
+
+    /// What replaces them all.
+    pub fn next(&self, answer: &Answer, device: u32, at: WallTime) -> Result<Given, SafetyCallError> {
+        let mut turns = BTreeMap::new();
+        for (device, turn) in self.0.iter().flat_map(|given| &given.turns) {
+            turns.insert(*device, *turn.max(turns.get(device).unwrap_or(turn)));
+        }
+        // The clock counts too, since a device may have been put back to an earlier day, or have deleted the call.
+        let turn = turns.remove(&device).map_or(0, |last| last.saturating_add(1)).max(at.0);
+        while turns.len() >= DEVICES_MAX {
+            turns.pop_first();
+        }
+        turns.insert(device, turn);
+        let steps = |degrees: f64| match degrees.is_finite() {
+            true => (degrees * f64::from(STEPS_IN_DEGREE)).round() as i32,
+            false => i32::MAX,
+        };
+        let position = answer.position.map(|it| [it.latitude, it.longitude].map(steps));
+        let given =
+            Given { needs_help: answer.needs_help, at, turns, note: answer.note.trim().into(), position };
+        given.check().map(|()| given)
+    }
+}
+
+impl Reply {
+    /// See [`crate::social::testing::hear_safety_reply`].
+    pub(in crate::social) fn made_up(
+        label: &str,
+        answer: Option<&Answer>,
+        at: WallTime,
+    ) -> Result<Self, SafetyCallError> {
+        let (call, _) = super::named_by(Some(label)).ok_or(SafetyCallError::BadOrder)?;
+        Ok(Self { call, given: answer.map(|answer| Answers::default().next(answer, 0, at)).transpose()? })
+    }
+}

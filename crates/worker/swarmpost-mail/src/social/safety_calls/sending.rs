@@ -1,0 +1,137 @@
+//! A member's replies on their way out. Only a call for help leaves at once: a prompt reply would show a guard who read the order.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_wire::mail::{Op, Refusal};
+
+use super::replies::Given;
+use super::{Answer, Call, Reply, SafetyCallError, SafetyCalls, subject};
+use crate::Result;
+use crate::social::table::{Kind, Table};
+use crate::social::{Task, TaskName, Urgency};
+
+/// By [`Call::key`]. A later answer takes the place of one that waits.
+const UNSENT: Table<Unsent> = Table::new(Kind::UnsentReply);
+const DELAY_MAX: Duration = Duration::from_mins(10);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unsent {
+    to: Address,
+    id: MessageId,
+    pub reply: Reply,
+    leaves_at: WallTime,
+    pub refusal: Option<Refusal>,
+}
+
+impl Unsent {
+    /// When it leaves, unless it is due. A clock that is set back cannot make it wait longer.
+    pub fn waits_until(&self, now: WallTime) -> Option<WallTime> {
+        Some(self.leaves_at).filter(|at| now < *at && *at <= now + DELAY_MAX)
+    }
+
+    fn subject(&self) -> Vec<u8> {
+        subject((self.to, self.reply.call))
+    }
+}
+
+impl SafetyCalls<'_> {
+    /// Gives the worker's answer, or changes it.
+    pub fn answer(self, number: u32, answer: &Answer) -> Result<()> {
+        let (tx, mut call) = (self.0, self.numbered(number)?);
+        if call.caller == tx.identity().address() {
+            return Err(SafetyCallError::Yours.into());
+        }
+        tx.check_access()?;
+        let given = call.answers.next(answer, tx.device()?, tx.wall())?;
+        call.answers.add(given.clone());
+        self.put(&call)?;
+        self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;
+        self.queue_reply(&call, Some(given))
+    }
+
+    /// Has every reply leave now, since the visit is about to end.
+    pub fn send_now(self) -> Result<()> {
+        self.send_due_by(WallTime(u64::MAX))
+    }
+
+    /// The same for those that were to leave by `time`, whatever the clock now says.
+    pub fn send_due_by(self, time: WallTime) -> Result<()> {
+        let mut waiting = UNSENT.all(self.0)?.into_iter().filter(|it| (1..=time.0).contains(&it.leaves_at.0));
+        waiting.try_for_each(|unsent| self.put_unsent(&Unsent { leaves_at: WallTime(0), ..unsent }))
+    }
+
+    /// Whether any reply has been neither saved nor refused.
+    pub fn has_unsent(self) -> Result<bool> {
+        Ok(UNSENT.all(self.0)?.iter().any(|unsent| unsent.refusal.is_none()))
+    }
+
+    /// When the next reply falls due.
+    pub fn next_due(self) -> Result<Option<WallTime>> {
+        Ok(UNSENT.all(self.0)?.iter().filter_map(|unsent| unsent.waits_until(self.0.wall())).min())
+    }
+
+    /// For each answer that is not saved, why its swarm last refused it. Nobody is told of receipts.
+    pub(in crate::social) fn owed(self) -> Result<Vec<Option<Refusal>>> {
+        Ok(UNSENT
+            .all(self.0)?
+            .into_iter()
+            .filter(|it| it.reply.given.is_some())
+            .map(|it| it.refusal)
+            .collect())
+    }
+
+    pub(in crate::social) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
+        let due = UNSENT.all(self.0)?.into_iter().filter(|it| it.waits_until(self.0.wall()).is_none());
+        let urgency = |it: &Unsent| if it.reply.given.is_some() { Urgency::Plain } else { Urgency::Optional };
+        Ok(due.map(|unsent| (TaskName::SafetyReply(unsent.id), urgency(&unsent))).collect())
+    }
+
+    pub(in crate::social) fn task(self, id: MessageId) -> Result<Option<Task>> {
+        let Some(Unsent { to, reply, .. }) = self.unsent_as(id)? else { return Ok(None) };
+        let op = Op::Send(vec![self.0.groups().seal_safety_reply(to, id, reply)?]);
+        Ok(Some(Task::other(TaskName::SafetyReply(id), to.mailbox(), op, None, 0)))
+    }
+
+    /// Hears that a reply is saved, or why not.
+    pub(in crate::social) fn take_outcome(self, id: MessageId, refusal: Option<&Refusal>) -> Result<()> {
+        let (tx, Some(unsent)) = (self.0, self.unsent_as(id)?) else { return Ok(()) };
+        if refusal.is_some() {
+            return self.put_unsent(&Unsent { refusal: refusal.cloned(), ..unsent });
+        }
+        UNSENT.remove(tx, &unsent.subject())?;
+        if unsent.reply.given.is_none() {
+            return Ok(());
+        }
+        tx.devices().note_answer((unsent.to, unsent.reply.call))?;
+        tx.groups().note_saved_safety_reply(unsent.to, id, unsent.reply)
+    }
+
+    pub(super) fn queue_reply(self, call: &Call, given: Option<Given>) -> Result<()> {
+        let tx = self.0;
+        let leaves_at = match self.unsent(call)? {
+            _ if given.as_ref().is_some_and(|given| given.needs_help) => WallTime(0),
+            Some(_) if given.is_none() => return Ok(()),
+            Some(earlier) => earlier.leaves_at,
+            None => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
+        };
+        let reply = Reply { call: call.id, given };
+        self.put_unsent(&Unsent { to: call.caller, id: tx.random_id(), reply, leaves_at, refusal: None })
+    }
+
+    pub(super) fn unsent(self, call: &Call) -> Result<Option<Unsent>> {
+        UNSENT.get(self.0, &subject(call.key()))
+    }
+
+    fn unsent_as(self, id: MessageId) -> Result<Option<Unsent>> {
+        Ok(UNSENT.all(self.0)?.into_iter().find(|unsent| unsent.id == id))
+    }
+
+    fn put_unsent(self, unsent: &Unsent) -> Result<()> {
+        self.0.changes.borrow_mut().groups = true;
+        UNSENT.put(self.0, &unsent.subject(), unsent)
+    }
+}

@@ -1,0 +1,75 @@
+use data_encoding::HEXLOWER;
+use rand::SeedableRng;
+use swarmpost_base::{MessageId, Random, WallTime, codec};
+use swarmpost_envelope::Identity;
+use swarmpost_map::testing::TestNetwork;
+
+use super::replies::{Answers, Given};
+use super::*;
+use crate::Store;
+
+const NOON: WallTime = WallTime(1_800_000_000_000);
+const GOMA: Option<Position> = Some(Position { latitude: -1.68, longitude: 29.23 });
+
+fn after(known: &[&Given], needs_help: bool, device: u32, at: u64) -> Given {
+    let known = Answers(known.iter().copied().cloned().collect());
+    known.next(&Answer { needs_help, ..Answer::default() }, device, WallTime(at)).unwrap()
+}
+
+/// Whether help is needed, and whether that is disputed. Every order of arrival must agree.
+fn outcome(all: [&Given; 3]) -> (bool, bool) {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]].map(|order| {
+        let mut answers = Answers::default();
+        order.iter().chain(&order).for_each(|place| answers.add(Given::clone(all[*place])));
+        answers
+    });
+    assert!(orders.iter().all(|answers| *answers == orders[0]));
+    (orders[0].needs_help(), orders[0].is_disputed())
+}
+
+#[test]
+fn only_an_answer_that_knew_of_a_call_for_help_ends_it_whatever_the_clocks_say() {
+    let help = after(&[], true, 1, 500);
+    let safe_since = after(&[&help], false, 1, 100);
+    assert_eq!(outcome([&help, &safe_since, &help]), (false, false));
+    assert_eq!(outcome([&help, &safe_since, &after(&[&safe_since], true, 1, 100)]), (true, false));
+
+    let unaware = after(&[], false, 2, 9000);
+    assert_eq!(outcome([&help, &unaware, &after(&[&unaware], false, 2, 9001)]), (true, true));
+    assert_eq!(outcome([&help, &unaware, &after(&[&help, &unaware], false, 2, 1)]), (false, false));
+    // The device was put back to a day before it had answered.
+    assert_eq!(outcome([&help, &safe_since, &after(&[], true, 1, 600)]), (true, false));
+}
+
+#[test]
+fn a_position_or_note_past_the_limits_is_refused() {
+    let give = |note: &str, latitude, longitude| {
+        let (note, position) = (note.into(), Some(Position { latitude, longitude }));
+        Answers::default().next(&Answer { needs_help: true, note, position }, 1, NOON).err()
+    };
+    assert_eq!(give(&"é".repeat(250), -90.0, 180.0), None);
+    assert_eq!(give(&"é".repeat(251), 0.0, 0.0), Some(SafetyCallError::LongNote));
+    for (latitude, longitude) in [(90.1, 0.0), (0.0, -180.1), (f64::NAN, 0.0), (0.0, -1e300)] {
+        assert_eq!(give("", latitude, longitude), Some(SafetyCallError::BadPosition));
+    }
+}
+
+#[test]
+fn a_reply_is_as_published_and_its_size_does_not_show_what_it_says() {
+    let reply = |answer: Option<Answer>| Reply {
+        call: CallId([9; 16]),
+        given: answer.map(|answer| Answers::default().next(&answer, u32::MAX, NOON).unwrap()),
+    };
+    let help = |note: &str| Some(Answer { needs_help: true, note: note.into(), position: GOMA });
+    let published = include_str!("../../../../../../docs/protocol/roll-call.md");
+    let bytes = HEXLOWER.encode(&codec::encode(&reply(help("hurt"))));
+    assert!(published.contains(&bytes), "{bytes}");
+
+    let (invite, me) = (TestNetwork::new(4, 1, 5, 1).invite, Identity::from_seed([1; 32]));
+    let store = Store::in_memory(me.clone(), &invite, &mut Random::seed_from_u64(1)).unwrap();
+    let sizes = [None, Some(Answer::default()), help(""), help(&"x".repeat(50))].map(|answer| {
+        let seal = |tx: &Tx| tx.groups().seal_safety_reply(me.address(), MessageId([1; 16]), reply(answer));
+        store.read(NOON, seal).unwrap().body.len()
+    });
+    assert_eq!(sizes, [256; 4]);
+}

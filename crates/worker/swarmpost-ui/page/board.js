@@ -1,0 +1,145 @@
+// Who has answered one of the worker's own roll calls.
+
+import { call } from "./api.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
+import { nameOr, time } from "./format.js";
+import { save } from "./save.js";
+
+/**
+ * @typedef {object} Person
+ * @property {keyof STATES} state
+ * @property {string} address
+ * @property {string | null} name
+ * @property {string | null} staff_id
+ * @property {string | null} office
+ * @property {number | null} answered_at
+ * @property {string} note
+ * @property {import("./roll-calls.js").Position | null} position
+ * @property {boolean} member
+ * @property {boolean} disputed
+ * @property {boolean} has_written
+ *
+ * @typedef {object} Board
+ * @property {import("./roll-calls.js").RollCall} call
+ * @property {Record<string, number>} counts
+ * @property {boolean} partial
+ * @property {Person[]} people
+ * @property {number} left_out
+ */
+
+const STATES = { needs_help: "Need help", silent: "Silent", has_it: "Have it", safe: "Safe" };
+const PAGE_PEOPLE = 50;
+/** A large board is slow to make, and must leave the core time to take answers in. */
+const REST_FACTOR = 4;
+
+const [dialog, choice, box] = [find("dialog", "board"), find("select", "board-choice"), find("input", "board-search")];
+
+let [number, limit, change] = [0, PAGE_PEOPLE, 0];
+let [isRunning, isStale, wake] = [false, false, () => {}];
+
+/** @param {import("./api.js").State} state */
+export function showBoard(state) {
+  const own = state.roll_calls.filter(({ yours }) => yours);
+  const options = own.map((one) => ({
+    value: String(one.number),
+    text: `${time(one.called_at)} · ${one.group ?? ""}`,
+  }));
+  showAll(choice, options, (option) => make("option", option));
+  choice.value = String(number);
+  if (!choice.value) dialog.close();
+  if (dialog.open && state.change !== change) refresh();
+  change = state.change;
+}
+
+/** @param {number} which */
+export function openBoard(which) {
+  [number, limit, box.value, choice.value] = [which, PAGE_PEOPLE, "", String(which)];
+  for (const id of ["board-counts", "board-people"]) find("ul", id).replaceChildren();
+  for (const id of ["board-order", "board-state"]) find("p", id).textContent = "";
+  if (!dialog.open) dialog.showModal();
+  refreshNow();
+}
+
+function refreshNow() {
+  refresh();
+  wake();
+}
+
+const refresh = attempt(async () => {
+  isStale = true;
+  if (isRunning) return;
+  isRunning = true;
+  try {
+    while (isStale && dialog.open) {
+      isStale = false;
+      const [began, asked] = [performance.now(), [number, box.value, limit].join()];
+      /** @type {Board} */
+      const board = await call("GetBoard", { number, search: box.value, limit });
+      if (board.call.number === number) show(board);
+      if (asked !== [number, box.value, limit].join()) continue;
+      await new Promise((resolve) =>
+        setTimeout((wake = () => resolve(null)), REST_FACTOR * (performance.now() - began)),
+      );
+    }
+  } finally {
+    isRunning = false;
+  }
+});
+
+/** @param {Board} board */
+function show({ call: { text }, counts, partial, people, left_out }) {
+  const deleted = "It was deleted here, so this has only those who have replied since.";
+  find("p", "board-order").textContent = partial ? deleted : text;
+  const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] }));
+  showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
+    make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
+  );
+  const rows = people.flatMap((one, place) => (one.state === people[place - 1]?.state ? [one] : [one.state, one]));
+  showAll(find("ul", "board-people"), rows, (row) =>
+    typeof row === "string" ? make("li", { className: row }, make("h3", {}, STATES[row])) : draw(row),
+  );
+  Object.assign(find("button", "board-more"), {
+    hidden: !left_out,
+    textContent: `Show more (${left_out.toLocaleString()})`,
+  });
+}
+
+/** @param {Person} person */
+function draw({ name, address, staff_id, office, answered_at, note, position, member, disputed, has_written }) {
+  const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
+  const remarks = [
+    !member && "No longer in the group.",
+    disputed && "Another of their devices says safe.",
+    has_written && "Has written to you since.",
+  ];
+  return make(
+    "li",
+    { className: "person" },
+    make("bdi", {}, nameOr(name, address)),
+    make("small", {}, details),
+    !!note && make("p", { dir: "auto" }, note),
+    position && make("p", {}, make("code", {}, `${position.latitude}, ${position.longitude}`)),
+    ...remarks.map((remark) => remark && make("p", { className: "warning" }, remark)),
+  );
+}
+
+box.oninput = refreshNow;
+choice.onchange = () => openBoard(Number(choice.value));
+find("button", "board-more").onclick = () => {
+  limit *= 2;
+  refreshNow();
+};
+find("button", "remind").onclick = attempt(async () => {
+  if (!(await ask("Show the order again to all who have not answered?", "Remind"))) return;
+  await call("RemindSilent", { number, text: find("p", "board-order").textContent ? null : "Are you safe?" });
+  find("p", "board-state").textContent = "The reminder is queued.";
+});
+find("button", "export-board").onclick = attempt(async () => {
+  const name = `roll-call-${number}.csv`;
+  save(new Blob([await call("ExportBoard", { number })], { type: "text/csv" }), name);
+});
+find("button", "delete-board").onclick = attempt(async () => {
+  if (!(await ask("Delete this roll call and its answers from this device? Members are not told.", "Delete"))) return;
+  dialog.close();
+  await call("DeleteSafetyCall", { number });
+});

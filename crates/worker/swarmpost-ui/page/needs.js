@@ -1,0 +1,56 @@
+// What needs the worker, in one list.
+
+import { openBoard } from "./board.js";
+import { find, make, showAll } from "./dom.js";
+import { count } from "./format.js";
+import { go } from "./navigation.js";
+import { aimAt } from "./thread.js";
+
+/**
+ * @typedef {object} Need
+ * @property {"help" | "roll_call" | "refused_answer" | "urgent" | "refused"} kind
+ * @property {string} key
+ * @property {string} name
+ * @property {number} count
+ * @property {number | null} row
+ * @property {string} text
+ * @property {number | null} roll_call
+ */
+
+const [button, dialog, list] = [find("button", "show-needs"), find("dialog", "needs"), find("ul", "needs-list")];
+
+/** @type {Need[]} */
+let needs = [];
+
+/** @param {Need[]} latest */
+export function showNeeds(latest) {
+  needs = latest;
+  button.hidden = needs.length === 0;
+  button.textContent = `What needs me (${needs.length})`;
+  if (button.hidden) dialog.close();
+  showAll(list, dialog.open ? needs : [], draw);
+}
+
+/** @param {Need} need */
+function draw({ kind, key, name, count: many, row, text, roll_call }) {
+  const what = {
+    help: `${many.toLocaleString()} in need of help`,
+    roll_call: "Roll call",
+    refused_answer: "Your answer is refused",
+    urgent: count(many, "urgent message"),
+    refused: count(many, "refused message"),
+  }[kind];
+  const onclick = () => {
+    dialog.close();
+    if (kind === "help" && roll_call) return openBoard(roll_call);
+    if (row !== null) aimAt(key, row);
+    go(key);
+  };
+  const lines = [make("strong", { className: "warning" }, what), make("bdi", {}, name), make("bdi", {}, text)];
+  return make("li", {}, make("button", { type: "button", onclick }, ...lines));
+}
+
+button.onclick = () => {
+  dialog.showModal();
+  showNeeds(needs);
+};
