@@ -360,7 +360,7 @@ test("a catch-up shows its progress", async () => {
   const large = join(world.folder, "large.bin");
   writeFileSync(large, randomBytes(25_000_000));
   for (let count = 0; count < 4; count++) amina.run("send", returning.address, "--file", large, "--wait");
-  const other = await browser.newPage();
+  const other = await (lasting ?? browser).newPage();
   await other.goto(await world.serve(returning.home));
   await other.getByText(/Catching up: .* of files to go/).waitFor();
   await other.locator("#catch-up").waitFor({ state: "hidden", timeout: 120_000 });
