@@ -200,12 +200,19 @@ test("the browser offers to install it, and its notification has no name and no 
   await addContact("Amina", amina.address);
   await page.context().grantPermissions(["notifications"]);
   await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+  // Chromium forgets a notification if they are listed while it is being shown, so that is waited for.
+  await page.evaluate(() => {
+    const show = ServiceWorkerRegistration.prototype.showNotification;
+    ServiceWorkerRegistration.prototype.showNotification = async function (...args) {
+      await show.apply(this, args);
+      Object(window).isShown = true;
+    };
+  });
   amina.run("send", address, "The bridge is down", "--urgent", "--wait");
+  await page.waitForFunction(() => Object(window).isShown);
   const shown = await page.evaluate(async () => {
-    for (const registration = await navigator.serviceWorker.ready; ; await new Promise((go) => setTimeout(go, 100))) {
-      const all = await registration.getNotifications();
-      if (all.length) return all.map(({ title, body }) => `${title}: ${body}`);
-    }
+    const all = await (await navigator.serviceWorker.ready).getNotifications();
+    return all.map(({ title, body }) => `${title}: ${body}`);
   });
   assert.deepEqual(shown, ["Swarmpost: An urgent message has come"]);
 });

@@ -47,6 +47,8 @@ export class Phone {
 
   async #launch() {
     const flags = ["--headless", "--no-first-run", "--disable-background-networking", "--disable-component-update"];
+    // Each start would else draw the address bar's menus, in processes of their own.
+    flags.push("--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup");
     if (process.getuid?.() === 0) flags.push("--no-sandbox");
     flags.push(...BROWSER_FLAGS, `--user-data-dir=${this.profile}`, "about:blank");
     // `wire.py` adds "--port" and the one that it carries.
