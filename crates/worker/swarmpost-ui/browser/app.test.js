@@ -203,8 +203,9 @@ test("the browser offers to install it, and its notification has no name and no 
   // Chromium forgets a notification if they are listed while it is being shown, so that is waited for.
   await page.evaluate(() => {
     const show = ServiceWorkerRegistration.prototype.showNotification;
-    ServiceWorkerRegistration.prototype.showNotification = async function (...args) {
-      await show.apply(this, args);
+    /** @type {typeof show} */
+    ServiceWorkerRegistration.prototype.showNotification = async function (title, options) {
+      await show.call(this, title, options);
       Object(window).isShown = true;
     };
   });
