@@ -20,7 +20,7 @@ Take a fetch that came at or before the moment T at which the question was sent,
 3. That voter is current by the asker's incarnations, so it has forgotten nothing and has no recorded twin. It would have shown the entry.
 
 So that entry is in the asker's log. No change of voters is there past I, so the same holds for the next, and all that was saved before T lies at or before the highest answer.
-The page waits until each entry up to there is applied, or is plainly no business of its reader's. No clock is compared with another. Five teeth guard the steps.
+The page waits until each entry up to there is applied, or is plainly no business of its reader's. No clock is compared with another. Six teeth guard the steps.
 
 A read index also makes the leader send commit notices promptly, and a headcount does not. An earlier prototype filed it among the read indexes, which would have let a later
 "that is the end" skip the look at uncommitted mail. Here it counts as the voters' word, and lapses with the leader as that does.

@@ -191,17 +191,19 @@ fn a_minority_proves_nothing() {
 #[test]
 fn a_voter_with_an_old_disk_proves_nothing() {
     let mut cluster = swarm();
+    // The lowest numbers are asked, and the leader must not be among them.
+    cluster.plan(GROUP, 1..=5, Some(5));
+    cluster.until("the lead to move", secs(30), |cluster| cluster.leader(GROUP) == Some(5));
+    cluster.run(secs(3));
     let backup = cluster.backup(3);
-    cluster.lose(|_, to, _| to > 3);
+    cluster.lose(|_, to, _| to < 3);
     let index = cluster.save();
     cluster.roll_back(3, &backup);
-    cluster.lose(|from, to, _| (from < 3) != (to < 3));
+    cluster.lose(|from, to, _| (from > 3) != (to > 3));
     cluster.start([3]);
-    // Makes it one of the nearest.
-    cluster.kill([2]);
     cluster.run(ms(300));
     let since = cluster.now;
-    assert_no_proof(&mut cluster, 4, index, since);
+    assert_no_proof(&mut cluster, 1, index, since);
 }
 
 #[test]
