@@ -138,7 +138,7 @@ fn warn_of_lost_groups(client: &Handle, output: Output) -> Result<(), Error> {
 async fn keep_warning(client: &Handle, output: Output, warnings: &mut Warnings) -> Result<(), Error> {
     let (mut changes, mut told) = (client.changes(), Vec::new());
     loop {
-        warnings.tell(client)?;
+        warnings.tell_so_far(client)?;
         told = needs::tell(client, output, |need| need.roll_call.is_some() && !told.contains(need))?;
         tokio::time::timeout(WARNING_GAP_MAX, changes.changed()).await.ok();
         tokio::time::sleep(WARNING_GAP_MIN).await;

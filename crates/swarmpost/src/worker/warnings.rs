@@ -6,7 +6,7 @@ use serde_json::json;
 use swarmpost_base::WallTime;
 use swarmpost_client::feed::{Cursor, News, Page, Token, Topic};
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{GroupEventKind, Owed};
+use swarmpost_client::social::{Access, GroupEventKind, Owed};
 use swarmpost_client::{Error, Handle, Loss, Row};
 
 use super::owed;
@@ -43,10 +43,26 @@ impl Warnings {
         self.tell_lasting(client)
     }
 
+    /// The same for a command that will look again. A removal waits for the lock, which may explain it.
+    pub fn tell_so_far(&mut self, client: &Handle) -> Result<(), Error> {
+        if self.has_removal(client)? {
+            let standing = client.call(ask::GetStanding {})?;
+            if !standing.lock_open || standing.awaits_upgrade {
+                return self.tell(client);
+            }
+        }
+        self.tell_news(client, Topic::Warnings)?;
+        self.tell_lasting(client)
+    }
+
+    fn has_removal(&self, client: &Handle) -> Result<bool, Error> {
+        let waiting = self.page(client, Topic::Groups)?.news;
+        Ok(waiting.iter().any(|(_, news)| matches!(news, News::Group { is_removed: true, .. })))
+    }
+
     /// All but the mail that was missed, also by a removal, which is left for a command that fetches.
     pub fn tell_lasting(&mut self, client: &Handle) -> Result<(), Error> {
-        let waiting = self.page(client, Topic::Groups)?.news;
-        if !waiting.iter().any(|(_, news)| matches!(news, News::Group { is_removed: true, .. })) {
+        if !self.has_removal(client)? {
             self.tell_of_groups(client)?;
         }
         self.tell_crowded(client)?;
@@ -120,6 +136,9 @@ impl Warnings {
                 match event.event {
                     // A question is put until it is answered, and not only when it is new.
                     GroupEventKind::Held => {}
+                    // That is no removal of the worker's, and the command ends by saying what it is.
+                    GroupEventKind::YouWereRemoved
+                        if client.call(ask::GetStanding {})?.access != Access::SignedIn => {}
                     GroupEventKind::YouWereRemoved => {
                         self.output.notice("loss", &json!({ "group": event.group, "key": event.key }), text)
                     }

@@ -258,6 +258,13 @@ impl Groups<'_> {
                 self.log(&key, GroupEventKind::YouWereRemoved, None)?;
                 // It says whether the worker left, from another device.
                 self.check_list()?;
+                // And the lock, whether this device has been shut out of everything.
+                if tx.locks().own_lock()?.is_some()
+                    && tx.access()? == super::Access::SignedIn
+                    && !tx.is_lock_open()?
+                {
+                    tx.check_lock()?;
+                }
             }
             (Some(old), Standing::Gone) if old.standing() == Standing::Removed => {
                 self.retract_removal(&key)?
