@@ -50,7 +50,7 @@ class Message:
     id: str
     sender: str
     sender_name: str | None
-    doubt: Literal["revoked", "signed_out"] | None
+    doubt: Literal["revoked", "signed_out", "unchecked"] | None
     to: str | None
     group: str | None
     request: bool

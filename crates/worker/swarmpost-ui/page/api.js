@@ -18,7 +18,7 @@ import { shell } from "./shell.js";
  * @property {boolean} urgent
  * @property {string} from
  * @property {string | null} from_name
- * @property {"revoked" | "signed_out" | null} [doubt] Why it does not bear its sender's name.
+ * @property {"revoked" | "signed_out" | "unchecked" | null} [doubt] Why it does not bear its sender's name.
  * @property {string | null} [doubted_name]
  * @property {number | null} [disappears_after] Seconds from when it is read, or has been sent.
  * @property {string} text

@@ -32,6 +32,7 @@ export function drawMessage(entry, where) {
   const doubts = {
     revoked: `This address is revoked. It was that of ${owner}.`,
     signed_out: `From a device that ${owner} has signed out.`,
+    unchecked: `Checking whether this is from ${owner}…`,
   };
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;

@@ -170,3 +170,27 @@ fn a_swarm_whose_clocks_are_wrong_dates_by_the_fleets() {
         scene.check(Doubt::Revoked);
     }
 }
+
+#[test]
+fn earlier_mail_is_not_called_later_while_its_senders_lock_is_being_read() {
+    for (seed, doubt) in [(45, Doubt::Revoked), (46, Doubt::SignedOut)] {
+        let mut scene = Scene::new(seed);
+        scene.send("before");
+        scene.org.settle(&[scene.zoe]);
+        match doubt {
+            Doubt::Revoked => scene.org.order(|tx| tx.revoke_staff("0")),
+            _ => scene.sign_out(0),
+        }
+        scene.org.try_sync(scene.thief);
+        scene.org.settle(&[]);
+        let (zoe, her) = (scene.zoe, scene.org.world.address(scene.amina).0);
+        scene.org.world.set_online(zoe, true);
+        scene.org.world.with_engine(zoe, |engine, now| engine.fetch(now.moment));
+        for _ in 0..2000 {
+            scene.org.world.run(Duration::from_millis(5));
+            assert_ne!(scene.org.line(zoe, her, "before").unwrap().doubt, Some(doubt));
+        }
+        scene.expect(zoe, "before", None);
+        scene.expect(zoe, "after", Some(doubt));
+    }
+}

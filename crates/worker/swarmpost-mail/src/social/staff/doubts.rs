@@ -32,6 +32,8 @@ pub enum Doubt {
     Revoked,
     /// It was saved after its sender had signed devices out, and from one of those. It may have been written before.
     SignedOut,
+    /// One of those has befallen its sender, and this device is still asking whether the message was saved before.
+    Unchecked,
 }
 
 impl Staff<'_> {
@@ -68,6 +70,13 @@ impl Staff<'_> {
         id: MessageId,
         saved: WallTime,
     ) -> Result<Option<Doubt>> {
+        Ok(match self.doubt_by_known_dates(from, id, saved)? {
+            Some(_) if self.0.locks().is_open(from)? && !self.is_dated(from)? => Some(Doubt::Unchecked),
+            doubt => doubt,
+        })
+    }
+
+    fn doubt_by_known_dates(self, from: &Address, id: MessageId, saved: WallTime) -> Result<Option<Doubt>> {
         let dates = self.dated(from)?.dates;
         if self.has_revoked(from)? && dates.revoked.is_none_or(|since| since <= saved) {
             return Ok(Some(Doubt::Revoked));
