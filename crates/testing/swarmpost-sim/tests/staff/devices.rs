@@ -21,6 +21,11 @@ fn restored(org: &mut Org, old: Worker) -> Worker {
 }
 
 pub fn link(org: &mut Org, old: Worker) -> Option<Worker> {
+    joined(org, old).inspect(|&new| org.settle(&[new]))
+}
+
+/// A linked device that has yet to connect.
+fn joined(org: &mut Org, old: Worker) -> Option<Worker> {
     let waiting = device(&mut org.world);
     let code = org.world.look(waiting, |tx| tx.devices().code());
     org.world.command(old, |tx| tx.devices().link(&code)).ok()?;
@@ -28,9 +33,7 @@ pub fn link(org: &mut Org, old: Worker) -> Option<Worker> {
     org.try_sync(waiting);
     let grant = org.world.look(waiting, |tx| tx.devices().grant())?;
     assert!(grant.identity.account().is_none());
-    let new = founded(org, grant.identity.clone(), |tx| tx.devices().note_linked(&grant));
-    org.settle(&[new]);
-    Some(new)
+    Some(founded(org, grant.identity.clone(), |tx| tx.devices().note_linked(&grant)))
 }
 
 fn texts(org: &Org, device: Worker, conversation: PublicKey) -> Vec<String> {
@@ -185,4 +188,57 @@ fn a_second_device_costs_a_sync_and_a_follower_little() {
         (fetch, sync_bytes, hour)
     });
     assert!(two.0 < one.0 + 300 && two.1 < one.1 + 20_000 && two.2 < one.2 + 150_000);
+}
+
+#[test]
+fn what_a_new_device_writes_before_it_connects_has_its_timer_though_no_other_device_returns() {
+    let (mut org, [laptop, zoe, john, dede]) = Org::of(69, 2);
+    let [me, her, him, them] = [laptop, zoe, john, dede].map(|one| org.world.address(one).0);
+    let friends = claims::found(&mut org, laptop, "friends", zoe);
+    org.world.command(john, |tx| tx.set_timer(&me, 3000)).unwrap();
+    org.write(john, me, "from now on");
+    // Nobody else hears of these.
+    for (key, seconds) in [(her, 1000), (friends, 2000), (them, 4000), (them, 0)] {
+        org.world.command(laptop, |tx| tx.set_timer(&key, seconds)).unwrap();
+    }
+    org.settle(&[laptop, zoe]);
+    let cases = [
+        (her, zoe, me, Some(1000)),
+        (friends, zoe, friends, Some(2000)),
+        (him, john, me, Some(3000)),
+        (them, dede, me, None),
+    ];
+    for text in ["restored", "linked"] {
+        let new = match text {
+            "linked" => joined(&mut org, laptop).unwrap(),
+            _ => restored(&mut org, laptop),
+        };
+        let post = |org: &mut Org, to| org.world.command(new, |tx| tx.post(&to, Message::text(text), None));
+        [her, him, them].into_iter().for_each(|to| _ = post(&mut org, to).unwrap());
+        org.world.set_online(new, true);
+        org.world.wait_for("the group", PATIENCE, |world| {
+            world.look(new, |tx| tx.membership(&friends)) == Some(Membership::Active)
+        });
+        post(&mut org, friends).unwrap();
+        org.try_sync(new);
+        for (to, reader, from, seconds) in cases {
+            org.try_sync(reader);
+            let timer = |(device, key)| org.line(device, key, text).unwrap().disappears_after;
+            assert_eq!([(new, to), (reader, from)].map(timer), [seconds; 2], "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_timer_that_is_set_after_a_new_device_wrote_leaves_that_message_alone() {
+    let (mut org, [laptop, zoe]) = Org::of(70, 1);
+    let (her, phone) = (org.world.address(zoe).0, restored(&mut org, laptop));
+    org.world.command(phone, |tx| tx.post(&her, Message::text("stays"), None)).unwrap();
+    org.world.run(Duration::from_secs(10));
+    org.world.command(laptop, |tx| tx.set_timer(&her, 1000)).unwrap();
+    org.settle(&[laptop]);
+    org.try_sync(phone);
+    org.write(phone, her, "goes");
+    let timers = ["stays", "goes"].map(|text| org.line(phone, her, text).unwrap().disappears_after);
+    assert_eq!(timers, [None, Some(1000)]);
 }

@@ -1,4 +1,4 @@
-//! All that a worker's devices share: their groups, contacts and names.
+//! All that a worker's devices share: their groups, contacts, names and timers.
 //!
 //! It is a set of [`Fact`]s. Two about one subject merge into one, whatever their order and however often each comes.
 
@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
+use swarmpost_envelope::Timer;
 use swarmpost_wire::mail::Era;
 
 pub use blocks::{Came, Decision, Decisions};
@@ -62,6 +63,8 @@ pub enum Fact {
     },
     /// A device that keeps in step with the others.
     Presence(Presence),
+    /// A conversation's timer. A keyed hash stands for the conversation, since a fact outlasts its deletion.
+    Timer([u8; 32], Timer),
 }
 
 /// That a device is in use. Of two for the same device and key, the greater wins.
@@ -94,6 +97,8 @@ pub enum Subject {
     Blocks(PublicKey, MailboxId),
     /// A key and a device.
     Presence(PublicKey, [u8; 8]),
+    /// A conversation's keyed hash.
+    Timer([u8; 32]),
 }
 
 impl Fact {
@@ -108,6 +113,7 @@ impl Fact {
             Self::Block { person, .. } => Subject::Block(*person),
             Self::Blocks { person, mailbox, .. } => Subject::Blocks(*person, *mailbox),
             Self::Presence(it) => Subject::Presence(it.key, it.id),
+            Self::Timer(of, _) => Subject::Timer(*of),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }
@@ -132,6 +138,7 @@ impl Fact {
                 Self::Blocks { person: *person, mailbox: *mailbox, decisions: decisions.merged(theirs) }
             }
             (Self::Presence(own), Self::Presence(theirs)) => Self::Presence(*own.max(theirs)),
+            (Self::Timer(of, own), Self::Timer(_, theirs)) => Self::Timer(*of, *own.max(theirs)),
             _ => self.clone(),
         }
     }

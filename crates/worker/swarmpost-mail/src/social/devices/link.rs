@@ -121,6 +121,7 @@ impl Devices<'_> {
         tx.set_setting(ASKED, &asked)?;
         let (id, now) = (code.device(), tx.wall());
         tx.share([Fact::Presence(Presence { key, id, seen_at: now, added_at: now })])?;
+        tx.timers().list_all()?;
         self.owe_history(id).and_then(|()| self.review())
     }
 

@@ -356,7 +356,13 @@ impl Groups<'_> {
 
     pub(super) fn change_list(self, change: impl FnOnce(&mut ListState)) -> Result<()> {
         let mut state = self.list_state()?;
+        let was_awaited = state.search == Search::List;
         change(&mut state);
+        if was_awaited && state.search != Search::List {
+            self.0.timers().time_early_mail()?;
+            let waiting = self.0.outgoing().mailboxes()?;
+            self.0.changes.borrow_mut().outbox.extend(waiting);
+        }
         self.0.changes.borrow_mut().groups = true;
         Ok(self.0.db.set_setting(STATE, &state)?)
     }

@@ -1,5 +1,7 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
+mod listed;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -42,13 +44,15 @@ impl Tx<'_> {
             self.groups().check_administered(conversation)?;
         }
         self.devices().note_timer(conversation)?;
-        let after = TIMERS.get(self, &conversation.0)?.map_or(0, |old| old.set_at + 1);
-        self.timers().put(conversation, Timer { set_at: after.max(self.wall().0 / 1000), seconds })
+        let after = self.timers().in_force(conversation)?.map_or(0, |old| old.set_at + 1);
+        let timer = Timer { set_at: after.max(self.wall().0 / 1000), seconds };
+        self.timers().put(conversation, timer)?;
+        self.timers().list(conversation, timer)
     }
 
     /// The seconds after which a conversation's new messages disappear.
     pub fn timer(&self, conversation: &PublicKey) -> Result<Option<u32>> {
-        Ok(TIMERS.get(self, &conversation.0)?.map(|timer| timer.seconds).filter(|seconds| *seconds > 0))
+        Ok(self.timers().in_force(conversation)?.map(|timer| timer.seconds).filter(|seconds| *seconds > 0))
     }
 
     /// When [`Tx::erase_expired`] may next have work.
@@ -95,12 +99,19 @@ impl Timers<'_> {
     pub(crate) fn to_send(self, row: Row, record: &Record) -> Result<Option<Timer>> {
         match self.timed(row, record.id)? {
             Some(timed) => Ok(Some(timed.timer)),
-            None => Ok(TIMERS.get(self.0, &record.mailbox.0.0)?.filter(|timer| timer.seconds == 0)),
+            None => Ok(self.in_force(&record.mailbox.0)?.filter(|timer| timer.seconds == 0)),
         }
     }
 
     pub(crate) fn note_queued(self, row: Row, conversation: &PublicKey, id: MessageId) -> Result<()> {
-        let timer = TIMERS.get(self.0, &conversation.0)?.filter(|timer| timer.seconds > 0);
+        let known = self.in_force(conversation)?;
+        known.map_or(Ok(()), |timer| self.list(conversation, timer))?;
+        self.note_if_early(row, id, known)?;
+        self.give(row, id, known)
+    }
+
+    fn give(self, row: Row, id: MessageId, timer: Option<Timer>) -> Result<()> {
+        let timer = timer.filter(|timer| timer.seconds > 0);
         timer.map_or(Ok(()), |timer| self.add(Timed { row, id, timer, ends_at: None }))
     }
 
@@ -112,12 +123,13 @@ impl Timers<'_> {
         record: &Record,
         brought: Option<Timer>,
     ) -> Result<()> {
-        let (tx, mut known) = (self.0, TIMERS.get(self.0, &conversation.0)?);
+        let (tx, mut known) = (self.0, self.in_force(conversation)?);
         if let Some(timer) = brought.filter(|_| brought > known)
             && timer.set_at <= tx.wall().0 / 1000 + AHEAD_SECONDS_MAX
             && self.may_set(conversation, record)?
         {
             self.put(conversation, timer)?;
+            self.list_unless_request(conversation, timer)?;
             known = brought;
         }
         let in_force = known.filter(|timer| timer.set_at < record.written_at.0 / 1000);
@@ -128,7 +140,7 @@ impl Timers<'_> {
     }
 
     pub(super) fn in_force(self, conversation: &PublicKey) -> Result<Option<Timer>> {
-        TIMERS.get(self.0, &conversation.0)
+        Ok(TIMERS.get(self.0, &conversation.0)?.max(self.listed(conversation)?))
     }
 
     /// Every conversation, and every other address that has a timer.
