@@ -12,3 +12,6 @@ removed key nothing.
 
 **Test.** `standing::a_removed_member_is_told_that_they_may_have_missed_posts`, which was written with the fix. The script
 `known/k10_removed_member_loses_posts` fails without it.
+
+**Later.** A revocation or a sign-out also puts a device out of its groups, and it told of a loss for each. The commands now leave that to the error with which they end.
+A group's swarm may answer before the mailbox's, so a removal has the lock read, and a follower waits for that before it speaks. The script is `groups/shut_out_device_cries_loss`.

@@ -43,7 +43,7 @@ Coarser times would bring the wrong answer back for as long as their step.
 - Mail that a swarm loses, and that is stored again after the revocation, counts as later.
 - A node's clock that jumps is believed until its next report is answered, which is 5 s while the directory runs.
 - A ruling that waits over 30 s for a link goes by the registrar's clock, though never later than its arrival.
-- Between reading the book and reading the lock, a page marks all that sender's mail as from a revoked address. A browser test still expected the mark on earlier mail, and passed whenever a redraw fell in that gap. It now checks a message from each side of the revocation.
+- Between reading the book and reading the lock, a device cannot know which side a message is on. It used to say `revoked`, or `signed_out`, and now says `unchecked`. Keeping the name meanwhile would lend it to a thief for as long as the lock's swarm is down.
 - Notices still go by claims, so a lost device's invitation is a request.
 
 **Tests.** `swarmpost-sim/tests/staff/earlier.rs`, and `regressions/groups/earlier_mail_loses_its_name.py`.

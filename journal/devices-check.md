@@ -37,7 +37,19 @@ The first two are fixed (`first_send_of_new_device_has_no_timer.py`). Timers' ad
 - Timers in the grant do nothing for a restored device.
 - A new device that applied timers backwards by itself could hear of one before hearing that it had been turned off, and delete mail that was meant to stay.
 
-Left: the timer starts only once an older device has synced, and not if it was changed meanwhile, or set in the message's own second. The letter has gone without it, so a recipient who never heard of the timer keeps the message. Posts have no copies, so an untimed one stays on the device that wrote it.
+That timer started only once an older device had synced. The letter had gone without it, so a recipient who never heard of the timer kept the message, and posts have no copies.
+
+## Timers on the list
+
+So timers are now facts on the worker's list. A new device sends nothing until it has read that, and then gives what it has queued the timers that were set before it was written.
+The list has only the latest setting, which answers the second objection above. One mechanism serves links, the phrase and backups, with no older device online.
+
+- **Waiting, or sending regardless when the list's swarm is down.** A letter cannot be called back, so it waits. A new device's first send now needs that swarm, and takes one more round trip.
+- **The subject is a keyed hash.** Facts are never removed, and an address would outlast the deletion of its conversation. The timer now does outlast it.
+- **A stranger's timer is not listed** until the worker writes back, or strangers could fill the list.
+- **An older device's late timers stay,** for a timer that was set offline and had not reached the list.
+
+The tests are `staff::devices::what_a_new_device_writes_…` and the one after it. Of the smaller finds, the manual now states the last two. The first is meant: a timer runs from reading, on each device.
 
 ## What held
 
