@@ -32,6 +32,7 @@ One file for each decision: the problem, the options that were tried with their 
 ## The device
 
 - [Searching sealed mail](search.md)
+- [The roll call](roll-call.md)
 - [A worker's program for other systems](other-systems.md)
 - [Python: a wheel around the program](python.md)
 - [The worker's store](client-store.md)

@@ -37,7 +37,7 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 | [Several devices](several-devices.md) | Whether copies link a sender to a mailbox is reasoned, not measured: give `curious` workers with two devices. A sent file reaches other devices only as a preview. One device cannot be signed out alone. A second device takes an idle hour from 44 to 104 kB. A restored device cannot send while its own swarm is down |
 | Groups | One leave holds the posts of a group of over 200 while all admins are away. K40's entry has a design for a new key without an admin |
 | The device | K23, whose entry has a design. A 25 MB upload in a private window is untested |
-| Reading | The first [search](search.md) of a million messages takes 24 s, since nothing indexes when idle. Not begun: delivery receipts, the roll call, replies and corrections, "what needs me", positions, voice notes, the data budget and languages |
+| Reading | The first [search](search.md) of a million messages takes 24 s, since nothing indexes when idle. [The roll call](roll-call.md#what-is-left) has no trial in `curious`, and a call for help waits behind the caller's backlog. Not begun: delivery receipts, replies and corrections, mentions, positions in messages, voice notes, the data budget and languages |
 
 About 4,500 more of the nodes' seeds and 1,000 of the groups' have passed, before headcounts. A core runs about 175 and 50 a minute: `cargo run -p swarmpost-sim --example seeds -- [groups] FIRST END`.
 Sweep with `SWARMPOST_SEED_SHIFT` and `STAFF_SEEDS` too: 35 of the staff's seeds showed two bugs in two minutes.

@@ -253,6 +253,14 @@ impl Messages<'_> {
         Ok(self.0.column(sql, [])?.into_iter().map(PublicKey).collect())
     }
 
+    /// Each conversation's last received message, if that is in this row or a later one.
+    pub fn last_received_in_each(&self, from: Row) -> Result<Vec<Row>> {
+        self.0.column(
+            "SELECT max(row) FROM messages NOT INDEXED WHERE row >= ? AND NOT outgoing GROUP BY conversation",
+            [from],
+        )
+    }
+
     /// The row after all that have been used or set aside.
     pub fn next_row(&self) -> Result<Row> {
         Ok(Row(self.last_row()? + 1))

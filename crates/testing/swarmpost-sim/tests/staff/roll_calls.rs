@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use swarmpost_client::Event;
 use swarmpost_client::social::Safety::{self, HasIt, NeedsHelp, Safe, Silent};
-use swarmpost_client::social::testing::{backup_of, hear_request, hear_safety_reply, take_backup};
+use swarmpost_client::social::testing::{add_unlisted_contact, backup_of, safety_reply, take_backup};
 use swarmpost_client::social::{Answer, AnswerState, Board, SafetyCall};
 
 use super::devices::link;
@@ -54,6 +54,23 @@ impl Org {
         let theirs = self.world.address(self.registrar).mailbox();
         let is_reply = |event: &&Event| matches!(event, Event::Path { mailbox, .. } if *mailbox == theirs);
         self.world.events(worker).iter().filter(is_reply).count()
+    }
+
+    /// Has the registrar's swarm save replies from people who have no device.
+    fn put_replies<'a>(
+        &mut self,
+        label: &str,
+        all: impl IntoIterator<Item = (&'a Identity, Option<Answer>)>,
+    ) {
+        let mailbox = self.world.address(self.registrar).mailbox();
+        let items: Vec<_> = self.world.look(self.registrar, |tx| {
+            all.into_iter().map(|(from, answer)| safety_reply(tx, from, label, answer.as_ref())).collect()
+        });
+        for some in items.chunks(256) {
+            let leader = self.world.leader(self.world.network().map.shard_of(&mailbox)).unwrap();
+            let exchange = self.world.ask(leader, Request { mailbox, op: Op::Send(some.into()) }, None);
+            assert!(matches!(self.world.finish(exchange).pop(), Some(Reply::Sent { rest: None, .. })));
+        }
     }
 
     fn label(&self) -> String {
@@ -154,12 +171,11 @@ fn both_ends_devices_agree_and_a_backup_keeps_a_board_whose_answers_were_dropped
 #[test]
 fn only_those_who_were_called_are_listed_and_only_an_admin_calls() {
     let (mut org, [amina, bosco, chantal]) = Org::of(83, 1);
-    let (registrar, team, outsider) = (org.registrar, org.key(amina, TEAM), device(&mut org.world));
+    let (registrar, team, outsider) = (org.registrar, org.key(amina, TEAM), Identity::from_seed([7; 32]));
     org.call_roll();
     org.answer(amina, true);
-    let (label, [her, him, stranger]) =
-        (org.label(), [amina, bosco, outsider].map(|it| org.world.address(it)));
-    org.order(|tx| hear_safety_reply(tx, stranger, &label, Some(&HELP)));
+    let (label, [her, him]) = (org.label(), [amina, bosco].map(|it| org.world.address(it)));
+    org.put_replies(&label, [(&outsider, Some(HELP))]);
     org.order(|tx| tx.remove_members(&team, &[her, him]));
     assert_eq!(org.board(), [('A', NeedsHelp), ('C', Silent)]);
     let board = org.board_on(registrar);
@@ -168,7 +184,8 @@ fn only_those_who_were_called_are_listed_and_only_an_admin_calls() {
     let guessed = format!("roll-call-{}", "7".repeat(32));
     let stored = |tx: &Tx| Ok(tx.tables().people().count_under(&[])?);
     let before = org.world.look(registrar, stored);
-    org.world.command(registrar, |tx| hear_safety_reply(tx, stranger, &guessed, Some(&HELP))).unwrap();
+    org.put_replies(&guessed, [(&outsider, Some(HELP))]);
+    org.try_sync(registrar);
     assert_eq!(org.world.look(registrar, stored), before);
 
     assert!(org.world.command(chantal, |tx| tx.safety_calls().start(&team, ORDER)).is_err());
@@ -217,39 +234,42 @@ fn a_call_for_help_outlasts_a_loss_a_timer_and_a_deletion_at_either_end() {
 #[test]
 fn a_board_counts_everybody_and_lists_as_many_as_asked() {
     let staff: u32 = std::env::var("STAFF").map_or(300, |count| count.parse().unwrap());
-    let (mut org, [first]) = Org::of(86, 1);
-    let (registrar, mut people) = (org.registrar, vec![org.world.address(first)]);
-    org.sheet
-        .extend((1..staff).map(|place| format!("{place},Firstname Surname{place},Office {},\n", place % 40)));
-    org.import();
-    for place in 1..staff {
-        let person = Identity::of_new_account(org.world.random());
-        org.world
-            .command(registrar, |tx| hear_request(tx, person.account().unwrap(), &place.to_string()))
-            .unwrap();
-        people.push(person.address());
-    }
+    let (mut org, [_]) = Org::of(86, 1);
+    let registrar = org.registrar;
+    let people =
+        Vec::from_iter((1..=staff).map(|place| (place, Identity::of_new_account(org.world.random()))));
+    let addresses = Vec::from_iter(people.iter().map(|(_, person)| person.address()));
+    let group = org.world.command(registrar, |tx| tx.create_announcement_group("everybody")).unwrap();
+    org.world.command(registrar, |tx| tx.add_members(&group, &addresses)).unwrap();
     org.world.set_online(registrar, true);
-    let members =
-        |tx: &Tx| tx.look_up("all-staff").map_or(Ok(Vec::new()), |key| tx.members(&key, usize::MAX));
-    while org.world.look(registrar, members).len() <= people.len() {
-        org.world.run(Duration::from_secs(5));
+    while !org.world.engine(registrar).is_flushed().unwrap() {
+        org.world.run(Duration::from_secs(1));
+        // Nobody would read the invitations.
+        org.world.command(registrar, |tx| Ok(tx.tables().execute("DELETE FROM notices", [])?)).unwrap();
     }
-    let mut timed = |what: &str, work: &dyn Fn(&Tx) -> Result<(), Error>| {
+    let began = Instant::now();
+    org.order(|tx| tx.safety_calls().start(&group, ORDER));
+    println!("{staff} people, the call: {:?}", began.elapsed());
+    let answer = |place| {
+        (!(10..30).contains(&(place % 100))).then_some(Answer { needs_help: place % 100 == 0, ..HELP })
+    };
+    let replying = people.iter().filter(|(place, _)| !(1..10).contains(&(place % 100)));
+    org.put_replies(&org.label(), replying.map(|(place, person)| (person, answer(*place))));
+    let began = Instant::now();
+    org.settle(&[]);
+    println!("{staff} people, fetching the replies: {:?}", began.elapsed());
+    let name = |tx: &Tx| {
+        people.iter().try_for_each(|(id, it)| {
+            add_unlisted_contact(tx, format!("Firstname Surname{id}"), &it.address())
+        })
+    };
+    org.world.command(registrar, name).unwrap();
+
+    let timed = |what: &str, work: &dyn Fn(&Tx) -> Result<(), Error>| {
         let began = Instant::now();
-        org.world.command(registrar, work).unwrap();
+        org.world.look(registrar, work);
         println!("{staff} people, {what}: {:?}", began.elapsed());
     };
-    timed("the call", &|tx| tx.safety_calls().start(&tx.look_up("all-staff")?, ORDER).map(drop));
-    timed("the replies", &|tx| {
-        let label = tx.entry(tx.safety_calls().show(1)?.row.unwrap())?.message.label.unwrap();
-        people.iter().enumerate().try_for_each(|(place, person)| match place % 100 {
-            0 => hear_safety_reply(tx, *person, &label, Some(&HELP)),
-            1..10 => Ok(()),
-            10..30 => hear_safety_reply(tx, *person, &label, None),
-            _ => hear_safety_reply(tx, *person, &label, Some(&Answer::default())),
-        })
-    });
     timed("what needs me", &|tx| tx.needs().map(|needs| assert_eq!(needs[0].count, staff / 100)));
     timed("the board", &|tx| {
         let Board { counts, people, left_out, .. } = tx.safety_calls().board(1, "", 2)?;

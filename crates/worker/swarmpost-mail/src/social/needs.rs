@@ -101,7 +101,9 @@ impl Tx<'_> {
     }
 
     fn need(&self, kind: NeedKind, key: PublicKey, row: Row, count: u32) -> Result<Need> {
-        let message = self.entry(row)?.message;
+        // A damaged message must not hide the rest of the list.
+        let message =
+            self.intact(row)?.map(|_| self.entry(row)).transpose()?.map(|it| it.message).unwrap_or_default();
         let text = start_of(&message.file_name.filter(|_| message.text.is_empty()).unwrap_or(message.text));
         let name = self.name_of(&Address(key))?.map_or_else(|| self.address_text(&Address(key)), Ok)?;
         Ok(Need { kind, key: HEXLOWER.encode(&key.0), name, count, row: Some(row), text, roll_call: None })

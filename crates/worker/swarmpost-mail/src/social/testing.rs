@@ -105,9 +105,17 @@ pub fn hear_request(tx: &Tx, from: &Account, id: &str) -> Result<()> {
     tx.staff().hear(keys.address(), super::staff::Notice::Enrol((code, lock).into()))
 }
 
-/// Has a caller hear a reply to the roll call whose order has this `label`, from somebody who has no device.
-pub fn hear_safety_reply(tx: &Tx, from: Address, label: &str, answer: Option<&super::Answer>) -> Result<()> {
-    tx.safety_calls().hear(from, super::safety_calls::Reply::made_up(label, answer, tx.wall())?, true)
+/// Anybody's reply to the roll call of `caller` whose order has this `label`.
+pub fn safety_reply(
+    caller: &Tx,
+    from: &Identity,
+    label: &str,
+    answer: Option<&super::Answer>,
+) -> Result<Item> {
+    let notice = (2u8, 9u8, super::safety_calls::Reply::made_up(label, answer, caller.wall())?);
+    let content = swarmpost_envelope::Content::Group(swarmpost_base::codec::encode(&notice).into());
+    let to = Destination::Person(caller.identity().address());
+    Ok(swarmpost_envelope::seal_head(from, &to, caller.random_id(), Stamp::default(), &content)?)
 }
 
 /// The mailbox by which the worker's devices keep in step.

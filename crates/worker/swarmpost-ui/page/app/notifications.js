@@ -9,11 +9,15 @@ const button = find("button", "notify");
  * @type {Map<string, {row: number, unread: number}> | undefined}
  */
 let known;
+/** How many had asked for help in the worker’s roll calls. */
+let inNeed = 0;
 
 const registration = () => navigator.serviceWorker?.getRegistration();
 
 /** @param {import("../api.js").State} state */
-export async function notify({ conversations }) {
+export async function notify({ conversations, roll_calls }) {
+  const wereInNeed = inNeed;
+  inNeed = roll_calls.reduce((sum, { in_need }) => sum + in_need, 0);
   const before = known;
   known = new Map(conversations.map(({ key, last, unread }) => [key, { row: last?.row ?? 0, unread }]));
   const news = conversations.filter(({ key, last, unread, blocked }) => {
@@ -21,8 +25,10 @@ export async function notify({ conversations }) {
     // The count stops at a hundred.
     return !blocked && (unread > old.unread || (unread > 0 && last?.state === "received" && last.row > old.row));
   });
-  if (!before || news.length === 0 || !document.hidden || globalThis.Notification?.permission !== "granted") return;
-  const body = news.some(({ urgent }) => urgent) ? "An urgent message has come" : "New messages have come";
+  const isUrgent = inNeed > wereInNeed || news.some(({ urgent }) => urgent);
+  if (news.length === 0 && !isUrgent) return;
+  if (!before || !document.hidden || globalThis.Notification?.permission !== "granted") return;
+  const body = isUrgent ? "An urgent message has come" : "New messages have come";
   // One with the same tag replaces it without another sound.
   await (await registration())?.showNotification("Swarmpost", { body, tag: body, icon: "app/icon-192.png" });
 }

@@ -6,21 +6,21 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::Address;
 use swarmpost_staff::export::{Cell, Sheet};
+use swarmpost_store::{Among, Record};
 
 use super::replies::Answers;
 use super::{Call, CallId, Position, Reply, SafetyCall, SafetyCalls};
-use crate::Result;
 use crate::social::contacts::About;
 use crate::social::table::{Kind, Table};
 use crate::social::{GROUP_MEMBERS_MAX, names::fold};
+use crate::{Result, Row};
 
 /// Within a call, by person.
 const HEARD: Table<Heard> = Table::new(Kind::HeardReply);
 /// Those of them who need help, so that a list of calls reads no more.
 const IN_NEED: Table<Heard> = Table::new(Kind::InNeed);
-/// How far [`BoardEntry::has_written`] looks: among people with no name, and in each conversation.
-const UNNAMED_MAX: u32 = 1000;
-const MESSAGES_MAX: u32 = 5;
+/// [`BoardEntry::has_written`] looks at least this far back, since the order may be gone, or have come after the mail.
+const RECENT_ROWS: i64 = 10_000;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(in crate::social) struct Heard {
@@ -136,7 +136,7 @@ impl SafetyCalls<'_> {
     pub fn board(self, number: u32, search: &str, limit: u32) -> Result<Board> {
         let (tx, call, search) = (self.0, self.own(number)?, fold(search));
         let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
-        let (contacts, writers) = self.correspondents(&call)?;
+        let (contacts, writers) = (self.contacts()?, self.writers(&call)?);
         let mut all = self.heard(call.id)?;
         let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
         all.extend(unheard.into_iter().map(Heard::nothing_from));
@@ -287,17 +287,25 @@ impl SafetyCalls<'_> {
         Ok(members.into_iter().filter(|person| *person != call.caller).collect())
     }
 
-    /// Contacts' names, and who has written to the caller since the call.
-    fn correspondents(self, call: &Call) -> Result<(BTreeMap<Address, String>, BTreeSet<Address>)> {
-        let (db, mut names, mut writers) = (&self.0.db, BTreeMap::new(), BTreeSet::new());
-        for (key, about) in db.display().conversations::<About>(UNNAMED_MAX)? {
-            names.extend(about.name.map(|name| (Address(key), name)));
-            let mut latest =
-                db.messages().before(&key, None, None, MESSAGES_MAX)?.into_iter().map(|it| it.record);
-            if latest.any(|it| it.to.is_none() && it.saved_at.unwrap_or(it.stored_at) >= call.called_at) {
-                writers.insert(Address(key));
-            }
+    fn contacts(self) -> Result<BTreeMap<Address, String>> {
+        let named = self.0.db.conversations().list::<About>(Among::Named)?.into_iter();
+        Ok(named.filter_map(|(key, about)| Some((Address(key), about.name?))).collect())
+    }
+
+    /// Who has written to the caller since the call.
+    fn writers(self, call: &Call) -> Result<BTreeSet<Address>> {
+        let (messages, mut writers) = (self.0.db.messages(), BTreeSet::new());
+        let from = self.rows(call)?.into_iter().fold(Row(messages.next_row()?.0 - RECENT_ROWS), Row::min);
+        for row in messages.last_received_in_each(from)? {
+            let is_since = |it: &Record| it.saved_at.unwrap_or(it.stored_at) >= call.called_at;
+            writers.extend(
+                self.0
+                    .intact(row)?
+                    .filter(|it| it.mailbox == call.caller.mailbox())
+                    .filter(is_since)
+                    .map(|it| Address(it.from)),
+            );
         }
-        Ok((names, writers))
+        Ok(writers)
     }
 }

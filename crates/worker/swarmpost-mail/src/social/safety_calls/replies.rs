@@ -140,7 +140,7 @@ impl Answers {
 }
 
 impl Reply {
-    /// See [`crate::social::testing::hear_safety_reply`].
+    /// See [`crate::social::testing::safety_reply`].
     pub(in crate::social) fn made_up(
         label: &str,
         answer: Option<&Answer>,

@@ -1,0 +1,96 @@
+// A roll call from both ends, and the list of what needs the worker, on a phone's screen.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { newWorker, start } from "./setting.js";
+
+const ORDER = "Leave Goma by the north road before 14:00. The bridge at Sake is closed.";
+const PHONE = { width: 360, height: 640 };
+
+test("an order stays on top until it is answered, and the answer can be changed", async (context) => {
+  const { amina, page, button, open, screenshot } = await start(context);
+  await page.setViewportSize(PHONE);
+  await page.context().grantPermissions(["geolocation"]);
+  await page.context().setGeolocation({ latitude: -1.68, longitude: 29 });
+  const top = (/** @type {string} */ hasText) => page.locator("#roll-calls", { hasText });
+  const heard = () => (amina.run("sync"), amina.run("roll-call", "board")[1]);
+  amina.run("group", "create", "Clinic", "Me", "--wait");
+  amina.run("roll-call", "start", "Clinic", ORDER, "--wait");
+  amina.run("send", "Me", "Bring the radio", "--urgent", "--wait");
+  await button("What needs me (2)").waitFor();
+  await screenshot("roll-call-list");
+  await button("What needs me (2)").click();
+  await screenshot("needs");
+  await page.locator("#needs-list button", { hasText: "1 urgent message" }).click();
+  await page.locator("#messages .sought", { hasText: "Bring the radio" }).waitFor();
+  await top(ORDER).waitFor();
+  await screenshot("roll-call-thread");
+
+  await button("I need help").click();
+  await top("You need help. That is saved").waitFor();
+  assert.equal(heard().state, "needs_help");
+  await screenshot("roll-call-asked");
+
+  await button("Change or add").click();
+  await page.locator("#answer-safe").check();
+  await page.locator("#answer-note").fill("At the church");
+  await button("Use my position").click();
+  await page.waitForFunction(() => Object(document.getElementById("answer-position")).value);
+  await screenshot("roll-call-answer");
+  await button("Answer").click();
+  await page.locator("#answering").waitFor({ state: "hidden" });
+  await top("You need help").waitFor({ state: "hidden" });
+  await screenshot("roll-call-waiting");
+  // The phone is put away, which ends the answer's wait.
+  await page.evaluate(() => {
+    Object.defineProperty(document, "hidden", { value: true, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    Reflect.deleteProperty(document, "hidden");
+    document.dispatchEvent(new Event("visibilitychange"));
+  });
+  await page.locator("#roll-calls").waitFor({ state: "hidden" });
+  const { state, note, position } = heard();
+  assert.deepEqual([state, note, position], ["safe", "At the church", { latitude: -1.68, longitude: 29 }]);
+  await page.locator("#back").click();
+  await open("Clinic");
+  await top("You are safe. That is saved").waitFor();
+});
+
+test("an admin calls the roll, reminds the silent and exports the board", async (context) => {
+  const { me, amina, page, answer, button, message, open, screenshot } = await start(context);
+  await page.setViewportSize(PHONE);
+  const [bosco, chantal, dede] = [newWorker(), newWorker(), newWorker()];
+  me.run("group", "create", "Clinic", "Amina", bosco.address, chantal.address, dede.address, "--wait");
+  await open("Clinic");
+  await button("Details").click();
+  await button("Start a roll call").click();
+  await page.locator("#order").fill(ORDER);
+  await screenshot("roll-call-start");
+  await button("Call the roll").click();
+  await page.locator("#roll-calls", { hasText: "No call for help so far" }).waitFor();
+  for (const member of [bosco, chantal]) member.run("contact", "add", "Me", me.address);
+  for (const member of [amina, bosco, chantal]) member.run("sync");
+  amina.run("roll-call", "need-help", "--note", "=<b>Two</b> hurt, قرب الجسر", "--position", "-1.68,29.23", "--wait");
+  await page.locator("#roll-calls", { hasText: "1 in need of help" }).waitFor();
+  await screenshot("roll-call-own");
+  await button("Board").click();
+  await page.locator("#board-counts", { hasText: "2 Have it" }).waitFor();
+  bosco.run("roll-call", "safe", "--wait");
+  await page.locator("#board-counts", { hasText: "1 Safe" }).waitFor();
+  assert.deepEqual(await page.locator("#board h3").allInnerTexts(), ["Need help", "Silent", "Have it", "Safe"]);
+  await screenshot("roll-call-board");
+  await page.locator("#board-search").fill("amina");
+  await page.locator("#board .person").nth(1).waitFor({ state: "detached" });
+  assert.match(await page.locator("#board .person").innerText(), /Amina[^]*<b>Two<\/b> hurt[^]*-1\.68, 29\.23/);
+
+  const [download] = await Promise.all([page.waitForEvent("download"), button("Export CSV").click()]);
+  assert.match(readFileSync(await download.path(), "utf8"), /^\ufeff"state".*\r\n"needs help","Amina",.*"'=<b>Two/);
+  await button("Remind the silent").click();
+  await answer("Remind");
+  await message(ORDER).nth(1).waitFor();
+  await button("Delete this roll call").click();
+  await answer("Delete");
+  await page.locator("#roll-calls").waitFor({ state: "hidden" });
+});
