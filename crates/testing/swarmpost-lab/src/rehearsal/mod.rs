@@ -3,6 +3,7 @@
 //! No figure depends on how busy the machine is, and a seed replays. The fleet is small, CPU takes no time, and nobody
 //! else is there, so a gain must still be confirmed by a run.
 
+mod progress;
 mod stage;
 mod watch;
 
@@ -45,6 +46,9 @@ pub struct Arguments {
     /// Each worker has a second device, and wakes by a `fetch`, which waits for its list
     #[arg(long)]
     sibling: bool,
+    /// Also print what share of the waiting mail has come, for each half second of the first minute
+    #[arg(long)]
+    progress: bool,
     /// How many networks run at once
     #[arg(long, default_value = "4")]
     jobs: NonZero<usize>,
@@ -55,6 +59,8 @@ pub fn main(arguments: Arguments) -> Result<bool> {
     let folder =
         scenario.traffic.corpus.as_ref().map(|folder| arguments.file.with_file_name("").join(folder));
     let corpus = Corpus::load(folder.as_deref(), &scenario)?.prepare(&scenario)?;
+    // CPU takes no time here, so this changes no figure.
+    swarmpost_pack::testing::remember_pictures();
     let waking =
         scenario.workers.iter().filter(|class| class.wake_at.is_some()).map(|class| class.name.clone());
     for name in if arguments.classes.is_empty() { waking.collect() } else { arguments.classes.clone() } {
@@ -75,6 +81,9 @@ pub fn main(arguments: Arguments) -> Result<bool> {
             jobs.into_iter().try_for_each(|job| job.join().expect("a panic aborts"))
         })?;
         println!("{}, {name}\n{}", scenario.name, lock(&all));
+        if arguments.progress {
+            println!("{}", lock(&all).progress);
+        }
     }
     Ok(true)
 }

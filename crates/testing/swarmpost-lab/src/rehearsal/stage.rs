@@ -21,7 +21,7 @@ use super::{
 use crate::{
     corpus::Corpus,
     plan::{Mailbox, Plan, PlannedSend, Strike},
-    scenario::{self, FaultAction, Target},
+    scenario::{self, Body, FaultAction, Target},
 };
 
 const STORAGE_NODES: usize = 10;
@@ -138,10 +138,12 @@ impl<'a> Stage<'a> {
         let mut backlog = Vec::from_iter(texts.map(|send| (own, send)).chain(posts));
         backlog.shuffle(&mut self.fate);
         let (mut waiting, mut urgent, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
+        let mut photos = BTreeSet::new();
         for batch in backlog.chunks(BATCH_MESSAGES) {
             for (to, send) in batch {
                 let (id, size) = self.write(self.writer, *to, send)?;
                 waiting.insert(id);
+                photos.extend(matches!(send.body, Body::Photo | Body::Original).then_some(id));
                 let figure = if *to == own { Figure::UrgentText } else { Figure::UrgentPost };
                 urgent.extend(send.is_urgent.then_some((id, figure)));
                 bytes += size;
@@ -157,7 +159,10 @@ impl<'a> Stage<'a> {
             Event::Outcome { id, mailbox: to, state: State::Saved, .. } if *to == mailbox => Some(*id),
             _ => None,
         });
-        Ok((Backlog { own: saved.filter(|id| waiting.contains(id)).collect(), all: waiting, urgent }, bytes))
+        Ok((
+            Backlog { own: saved.filter(|id| waiting.contains(id)).collect(), all: waiting, photos, urgent },
+            bytes,
+        ))
     }
 
     pub fn play(mut self) -> Result<Figures> {

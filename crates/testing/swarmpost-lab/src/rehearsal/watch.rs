@@ -10,6 +10,8 @@ use swarmpost_base::MessageId;
 use swarmpost_client::{Event, State};
 use swarmpost_sim::{Worker, World};
 
+use super::progress::Progress;
+
 const LONE_SEND_GAP: Duration = Duration::from_secs(8);
 const NEWEST: usize = 50;
 /// Larger messages do not count in the waits.
@@ -41,13 +43,17 @@ pub enum Figure {
 
 /// Each sample with its seed and worker. What had not happened by the end is infinite.
 #[derive(Default)]
-pub struct Figures(BTreeMap<Figure, Vec<(f64, u64, Worker)>>);
+pub struct Figures {
+    samples: BTreeMap<Figure, Vec<(f64, u64, Worker)>>,
+    pub progress: Progress,
+}
 
 /// What waits for each worker.
 pub struct Backlog {
     /// In its own mailbox, in order.
     pub own: Vec<MessageId>,
     pub all: BTreeSet<MessageId>,
+    pub photos: BTreeSet<MessageId>,
     pub urgent: Vec<(MessageId, Figure)>,
 }
 
@@ -58,6 +64,7 @@ pub struct Watch {
     floor: f64,
     newest: BTreeSet<MessageId>,
     waiting: BTreeSet<MessageId>,
+    photos: BTreeSet<MessageId>,
     /// With how many of its events have been looked at.
     writer: (Worker, usize),
     /// When each was acknowledged, once it has been.
@@ -73,6 +80,7 @@ struct Reader {
     caught_up: Option<Duration>,
     shown: BTreeMap<MessageId, Duration>,
     legible: BTreeMap<MessageId, Duration>,
+    whole: BTreeMap<MessageId, Duration>,
     undelivered: usize,
     /// When each unacknowledged send was written.
     sends: BTreeMap<MessageId, (Duration, Figure)>,
@@ -88,10 +96,10 @@ impl Watch {
         floor: f64,
         lone_sends: u32,
     ) -> Self {
-        let Backlog { own, all: waiting, urgent } = backlog;
+        let Backlog { own, all: waiting, photos, urgent } = backlog;
         let newest = own.iter().rev().take(NEWEST).copied().collect();
         let (writer, (live, readers, figures)) = ((writer, world.events(writer).len()), Default::default());
-        Self { urgent, lone_sends, seed, floor, newest, waiting, writer, live, readers, figures }
+        Self { urgent, lone_sends, seed, floor, newest, waiting, photos, writer, live, readers, figures }
     }
 
     pub fn note_wake(&mut self, place: usize, worker: Worker, woke: Duration) {
@@ -105,6 +113,7 @@ impl Watch {
                 caught_up: None,
                 shown,
                 legible: BTreeMap::new(),
+                whole: BTreeMap::new(),
                 undelivered,
                 sends,
                 lone_sends: 0,
@@ -162,6 +171,7 @@ impl Watch {
                     Event::Shown { id, .. } | Event::Delivered { id, .. } => {
                         reader.shown.entry(*id).or_insert(now);
                         let is_whole = matches!(event, Event::Delivered { .. });
+                        reader.whole.extend(is_whole.then_some((*id, now)));
                         reader.undelivered -= usize::from(is_whole && self.waiting.contains(id));
                     }
                     Event::Outcome { id, state: State::Saved, .. }
@@ -192,10 +202,17 @@ impl Watch {
     pub fn finish(mut self, world: &mut World) -> Figures {
         let mut figures = std::mem::take(&mut self.figures);
         for reader in self.readers.values() {
-            let waits = |ids: &BTreeSet<_>| {
-                Vec::from_iter(ids.iter().map(|id| wait(reader.woke, reader.shown.get(id).copied())))
+            let waits_until = |times: &BTreeMap<_, _>, ids: &BTreeSet<_>| {
+                Vec::from_iter(ids.iter().map(|id| wait(reader.woke, times.get(id).copied())))
             };
-            let legible = self.waiting.iter().map(|id| wait(reader.woke, reader.legible.get(id).copied()));
+            let waits = |ids: &BTreeSet<_>| waits_until(&reader.shown, ids);
+            figures.progress.0.push([
+                waits(&self.newest),
+                waits(&self.waiting),
+                waits_until(&reader.legible, &self.photos),
+                waits_until(&reader.whole, &self.photos),
+            ]);
+            let legible = waits_until(&reader.legible, &self.waiting).into_iter();
             let everything = wait(reader.woke, reader.caught_up);
             let samples = [
                 (Figure::FirstShown, waits(&self.waiting).into_iter().fold(f64::INFINITY, f64::min)),
@@ -236,11 +253,14 @@ fn wait(from: Duration, until: Option<Duration>) -> f64 {
 
 impl Figures {
     pub fn add(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(figure, samples)| self.0.entry(figure).or_default().extend(samples));
+        for (figure, samples) in other.samples {
+            self.samples.entry(figure).or_default().extend(samples);
+        }
+        self.progress.0.extend(other.progress.0);
     }
 
     fn note(&mut self, figure: Figure, value: f64, seed: u64, worker: Worker) {
-        self.0.entry(figure).or_default().push((value, seed, worker));
+        self.samples.entry(figure).or_default().push((value, seed, worker));
     }
 
     fn note_traffic(&mut self, world: &mut World, seed: u64, worker: Worker) {
@@ -255,7 +275,7 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:16}{:>7}{:>10}{:>10}{:>10}{:>10}", "", "count", "median", "p90", "p99", "worst")?;
-        for (figure, samples) in &self.0 {
+        for (figure, samples) in &self.samples {
             let mut samples = samples.clone();
             samples.sort_by(|one, other| {
                 one.0.total_cmp(&other.0).then((one.1, one.2).cmp(&(other.1, other.2)))
