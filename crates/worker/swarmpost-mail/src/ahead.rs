@@ -134,7 +134,9 @@ impl Incoming<'_> {
         let known = ahead.reserve(name, cursor, next)?;
         let (passed_over, filled) =
             (page.after.saturating_sub(known), known.clamp(page.after, next) - page.after);
-        mailbox.waiting = mailbox.waiting.saturating_add(passed_over).saturating_sub(filled);
+        // What an earlier read in order said was left is among those passed over.
+        let waiting = if known > cursor { mailbox.waiting } else { 0 };
+        mailbox.waiting = waiting.saturating_add(passed_over).saturating_sub(filled);
         tx.db.mailboxes().put(&mailbox)?;
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(tx, page, self.1)?);
         let awaited = &Awaited { any: true, is_crowded: tx.is_crowded()?, ..Awaited::default() };
@@ -163,6 +165,18 @@ impl Incoming<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// How many items are still to come once the cursor has passed a page. One of a backlog knows only of its own slice.
+    pub(crate) fn waiting_after(&self, mailbox: &Mailbox, page: &Page) -> Result<u64> {
+        let cursor = mailbox.cursor.number;
+        Ok(match self.0.db.ahead().next::<Kept>(&mailbox.name, cursor)? {
+            Some((held, _)) if self.1 == Source::Backlog => {
+                let fetched = page.next().min(held.after).saturating_sub(cursor);
+                mailbox.waiting.saturating_sub(fetched).max(held.after.saturating_sub(page.next()))
+            }
+            _ => page.remaining,
+        })
     }
 
     /// The epochs in which rows were set aside, if no page vouches for those any more.

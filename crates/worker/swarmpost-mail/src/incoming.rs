@@ -137,8 +137,8 @@ impl Incoming<'_> {
         let digests = self.take_items(&mut mailbox, page, &awaited)?;
         let is_end = page.end && page.next() >= mailbox.cursor.number;
         if page.next() >= mailbox.cursor.number {
-            (mailbox.cursor, mailbox.waiting) =
-                (Place { number: page.next(), tag: page.tag.0 }, page.remaining);
+            mailbox.waiting = self.waiting_after(&mailbox, page)?;
+            mailbox.cursor = Place { number: page.next(), tag: page.tag.0 };
         }
         if is_end {
             // A history that has gone back gives the later numbers to new mail.

@@ -162,3 +162,17 @@ fn a_pollers_backlog_does_not_wait_for_its_quiet_groups() {
     // Their requests take 9 s on the way up.
     assert_always_within([beside].into_iter(), alone + 3 * SECOND);
 }
+
+#[test]
+fn the_count_of_what_is_left_takes_in_every_slice() {
+    let mut it = Absence::new(11, Profile::EDGE, 600, &[]);
+    let newest = it.write(it.own, 53);
+    it.wake();
+    it.time_to_show(&newest);
+    wait(&mut it.world, "everything", MINUTE, |world| {
+        let left = world.look(it.alice, |tx| tx.summary()).waiting as usize;
+        let unseen = 653 - shown(world, it.alice).len();
+        assert!(left == unseen || unseen == 0, "{left} are said to be left, and {unseen} are");
+        left + unseen == 0
+    });
+}
