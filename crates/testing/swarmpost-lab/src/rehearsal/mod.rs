@@ -3,6 +3,7 @@
 //! No figure depends on how busy the machine is, and a seed replays. The fleet is small, CPU takes no time, and nobody
 //! else is there, so a gain must still be confirmed by a run.
 
+mod limits;
 mod progress;
 mod stage;
 mod watch;
@@ -22,6 +23,9 @@ pub struct Arguments {
     file: PathBuf,
     /// The classes to rehearse. Without any, each that has a `wake_at`
     classes: Vec<String>,
+    /// Take real bodies from this folder instead of the file's `corpus`
+    #[arg(long, value_name = "DIR")]
+    corpus: Option<PathBuf>,
     /// One network for each seed from A up to, but not including, B
     #[arg(long, value_name = "A..B", value_parser = crate::seed_range, default_value = "0..4")]
     seeds: Range<u64>,
@@ -58,7 +62,8 @@ pub fn main(arguments: Arguments) -> Result<bool> {
     let scenario = Scenario::parse(&read_text(&arguments.file)?)?;
     let folder =
         scenario.traffic.corpus.as_ref().map(|folder| arguments.file.with_file_name("").join(folder));
-    let corpus = Corpus::load(folder.as_deref(), &scenario)?.prepare(&scenario)?;
+    let corpus =
+        Corpus::load(arguments.corpus.as_deref().or(folder.as_deref()), &scenario)?.prepare(&scenario)?;
     // CPU takes no time here, so this changes no figure.
     swarmpost_pack::testing::remember_pictures();
     let waking =

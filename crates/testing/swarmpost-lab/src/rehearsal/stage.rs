@@ -1,6 +1,10 @@
 //! One simulated network: a mailbox and its groups, the backlog, and all that happens once their readers wake.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use rand::{
@@ -15,7 +19,7 @@ use swarmpost_sim::{Layout, Worker, World};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 
 use super::{
-    Arguments,
+    Arguments, limits,
     watch::{Backlog, Figure, Figures, Watch},
 };
 use crate::{
@@ -24,6 +28,7 @@ use crate::{
     scenario::{self, Body, FaultAction, Target},
 };
 
+const NEWEST: usize = 50;
 const STORAGE_NODES: usize = 10;
 const SHARDS: u32 = 4;
 const RELAYS_MAX: usize = 24;
@@ -138,11 +143,15 @@ impl<'a> Stage<'a> {
         let mut backlog = Vec::from_iter(texts.map(|send| (own, send)).chain(posts));
         backlog.shuffle(&mut self.fate);
         let (mut waiting, mut urgent, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
-        let mut photos = BTreeSet::new();
+        let (mut photos, mut sealed) = (BTreeSet::new(), BTreeMap::new());
         for batch in backlog.chunks(BATCH_MESSAGES) {
             for (to, send) in batch {
                 let (id, size) = self.write(self.writer, *to, send)?;
                 waiting.insert(id);
+                sealed.insert(
+                    id,
+                    limits::sealed_bytes(&self.corpus.message(send, &send.tag[0].to_string())?.1)?,
+                );
                 photos.extend(matches!(send.body, Body::Photo | Body::Original).then_some(id));
                 let figure = if *to == own { Figure::UrgentText } else { Figure::UrgentPost };
                 urgent.extend(send.is_urgent.then_some((id, figure)));
@@ -159,10 +168,21 @@ impl<'a> Stage<'a> {
             Event::Outcome { id, mailbox: to, state: State::Saved, .. } if *to == mailbox => Some(*id),
             _ => None,
         });
-        Ok((
-            Backlog { own: saved.filter(|id| waiting.contains(id)).collect(), all: waiting, photos, urgent },
-            bytes,
-        ))
+        let own = Vec::from_iter(saved.filter(|id| waiting.contains(id)));
+        let newest = BTreeSet::from_iter(own.into_iter().rev().take(NEWEST));
+        let limit = |ids: &BTreeSet<MessageId>, stage: usize| {
+            limits::seconds(
+                &plan.population.class(self.model).link,
+                ids.iter().map(|id| sealed[id][stage]).sum(),
+            )
+        };
+        let limits = [
+            (Figure::Newest50Limit, limit(&newest, 0)),
+            (Figure::OverviewLimit, limit(&waiting, 0)),
+            (Figure::LegibleLimit, limit(&waiting, 1)),
+            (Figure::EverythingLimit, limit(&waiting, 2)),
+        ];
+        Ok((Backlog { newest, all: waiting, photos, urgent, limits }, bytes))
     }
 
     pub fn play(mut self) -> Result<Figures> {

@@ -13,7 +13,6 @@ use swarmpost_sim::{Worker, World};
 use super::progress::Progress;
 
 const LONE_SEND_GAP: Duration = Duration::from_secs(8);
-const NEWEST: usize = 50;
 /// Larger messages do not count in the waits.
 const SMALL_BYTES_MAX: usize = 1000;
 
@@ -39,6 +38,10 @@ pub enum Figure {
     KilobytesUp,
     Onions,
     Dials,
+    Newest50Limit,
+    OverviewLimit,
+    LegibleLimit,
+    EverythingLimit,
 }
 
 /// Each sample with its seed and worker. What had not happened by the end is infinite.
@@ -50,14 +53,16 @@ pub struct Figures {
 
 /// What waits for each worker.
 pub struct Backlog {
-    /// In its own mailbox, in order.
-    pub own: Vec<MessageId>,
+    /// Of its own mailbox.
+    pub newest: BTreeSet<MessageId>,
     pub all: BTreeSet<MessageId>,
     pub photos: BTreeSet<MessageId>,
     pub urgent: Vec<(MessageId, Figure)>,
+    pub limits: [(Figure, f64); 4],
 }
 
 pub struct Watch {
+    limits: [(Figure, f64); 4],
     urgent: Vec<(MessageId, Figure)>,
     lone_sends: u32,
     seed: u64,
@@ -96,10 +101,22 @@ impl Watch {
         floor: f64,
         lone_sends: u32,
     ) -> Self {
-        let Backlog { own, all: waiting, photos, urgent } = backlog;
-        let newest = own.iter().rev().take(NEWEST).copied().collect();
+        let Backlog { newest, all: waiting, photos, urgent, limits } = backlog;
         let (writer, (live, readers, figures)) = ((writer, world.events(writer).len()), Default::default());
-        Self { urgent, lone_sends, seed, floor, newest, waiting, photos, writer, live, readers, figures }
+        Self {
+            limits,
+            urgent,
+            lone_sends,
+            seed,
+            floor,
+            newest,
+            waiting,
+            photos,
+            writer,
+            live,
+            readers,
+            figures,
+        }
     }
 
     pub fn note_wake(&mut self, place: usize, worker: Worker, woke: Duration) {
@@ -232,6 +249,7 @@ impl Watch {
                 .map(|(id, figure)| (*figure, wait(reader.woke, reader.shown.get(id).copied())));
             for (figure, value) in samples
                 .into_iter()
+                .chain(self.limits)
                 .chain(live)
                 .chain(unsent)
                 .chain(urgent)
