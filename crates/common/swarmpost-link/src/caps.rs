@@ -11,7 +11,7 @@ const BYTES_MIN: u64 = 8000;
 /// A first guess is no lower, since each errs low, and small pieces are mostly handshakes.
 const FIRST_BYTES_MIN: u64 = 13_000;
 /// Two deaths are alike if one's bytes are within this many times the other's.
-const LIKENESS: u64 = 3;
+pub const LIKENESS: u64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Caps {

@@ -7,6 +7,7 @@ use swarmpost_wire::link::Rates;
 use tokio::time::Instant;
 
 use crate::caps::Caps;
+use crate::crawl::Crawl;
 use crate::patience::Patience;
 
 /// Smaller packets come from a sender that has run out of data, and say nothing of the link.
@@ -46,9 +47,10 @@ pub struct Gauge {
     /// When a UDP packet last came.
     pub udp_heard_at: Option<Instant>,
     pub caps: Caps,
+    pub crawl: Crawl,
     pub patience: Patience,
     /// That of the last handshake which had the link to itself.
-    idle_rtt: Option<Duration>,
+    pub idle_rtt: Option<Duration>,
     /// What a connection has measured, or its handshake has shown.
     told: Rates,
     /// When the last handshake ended, and the rate up that it showed.

@@ -4,6 +4,7 @@
 //! moves frames and does not know what they mean, and it depends on no node's crate.
 
 mod caps;
+mod crawl;
 mod dialer;
 mod gauge;
 mod guard_tls;

@@ -38,6 +38,8 @@ pub struct Readings {
     pub failed_at: Option<Instant>,
     /// Whether its end has been put down to a cap.
     pub was_cut: bool,
+    /// Until its guard has, a silence may only mean that the handshake's last packet was lost.
+    pub has_spoken: bool,
     /// Since it was last heard.
     pub unanswered_probes: u32,
     /// Whether its guard has answered a knock meanwhile.
@@ -90,6 +92,7 @@ impl Meter {
                 is_tcp: false,
                 failed_at: None,
                 was_cut: false,
+                has_spoken: false,
                 unanswered_probes: 0,
                 is_guard_there: false,
                 sent_when_heard: 0,
@@ -144,7 +147,9 @@ impl AsyncUdpSocket for Metered<Arc<dyn AsyncUdpSocket>> {
     ) -> Poll<io::Result<usize>> {
         let count = ready!(self.0.poll_recv(cx, buffers, meta))?;
         self.1.received(meta[..count].iter().map(|meta| wire_bytes(meta.addr, meta.len, meta.stride)).sum());
-        lock(&self.1.device).udp_heard_at = Some(Instant::now());
+        let (mut device, now) = (lock(&self.1.device), Instant::now());
+        device.udp_heard_at = Some(now);
+        device.crawl.note_arrivals(now, meta[..count].iter().map(|meta| meta.len / FULL_PACKET_BYTES).sum());
         Poll::Ready(Ok(count))
     }
 

@@ -10,6 +10,7 @@ use swarmpost_map::Contact;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
+use crate::lock;
 use crate::transport::Strain;
 use crate::transport::chain::{FILLER_BYTES_MAX, Opening};
 use crate::ways::Dial;
@@ -26,6 +27,8 @@ const JITTER: Duration = Duration::from_millis(120);
 const QUEUELESS: Duration = Duration::from_millis(900);
 const NEARBY_PART: u32 = 8;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(8);
+/// A handshake that takes longer, beside two round trips, is most likely losing its packets to QUIC's policer.
+const ONE_LOSS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -49,8 +52,9 @@ pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
     };
     // Something nearby may have answered the first packet, as on a satellite link.
     let way = |shared: Duration| if rtt < shared / NEARBY_PART { shared } else { rtt + JITTER / 2 };
+    let policed_wait = HANDSHAKE_WAIT.min(2 * rtt + ONE_LOSS);
     let wait =
-        strain.shared_rtt.map_or(HANDSHAKE_WAIT, |shared| way(shared) + time_to_win(2 * HANDSHAKE_BYTES));
+        strain.shared_rtt.map_or(policed_wait, |shared| way(shared) + time_to_win(2 * HANDSHAKE_BYTES));
     let Ok(Ok(mut stream)) = timeout(wait, dial.secure(stream, Some(guard.key))).await else {
         return Outcome::Lost;
     };
@@ -64,6 +68,8 @@ pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
     }
     // The first packet may have been sent twice, or answered nearby.
     let rtt = rtt.clamp(handshake / 2, handshake);
+    // Both may have waited in a queue that the filler no longer meets.
+    let rtt = rtt.min(lock(&dial.meter.device).idle_rtt.unwrap_or(rtt) + JITTER / 2);
     let bytes = if is_policed { strain.rate.saturating_mul(2) } else { strain.rate / 2 };
     let bytes = bytes.clamp(FILLER_BYTES_MIN, FILLER_BYTES_MAX);
     let (up_bytes, down_bytes) = if strain.is_upload { (bytes, 1) } else { (0, bytes) };

@@ -13,6 +13,7 @@ use swarmpost_wire::link::{Hello, LinkId, Obstacle, Target};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use crate::caps::LIKENESS;
 use crate::knock::knock;
 use crate::lock;
 use crate::meter::{Meter, Readings};
@@ -25,6 +26,8 @@ use crate::ways::{Connected, Dial, obstacle};
 const CHANCE: Duration = Duration::from_millis(500);
 /// One unanswered probe may only have been lost.
 const PROBES_BEFORE_KNOCK: u32 = 2;
+/// If the handshake was slow only for a lost packet, the rest of its repeat has come by then.
+const SETTLING: Duration = Duration::from_millis(600);
 
 type Errand<T> = Option<Pin<Box<dyn Future<Output = T> + Send>>>;
 
@@ -85,7 +88,9 @@ impl Running {
         let (meter, (strained, mut strains)) = (trial.meter.clone(), mpsc::channel(1));
         let (mut knocking, mut racing): (Errand<bool>, Errand<(Strain, Outcome)>) = (None, None);
         trial.asked_at = Some(Instant::now());
-        session.wire.mux.share(meter.device.clone(), strained);
+        session.wire.mux.share(meter.device.clone(), strained.clone());
+        let first_rtt = session.wire.mux.rtt();
+        let mut settling: Errand<()> = Some(Box::pin(tokio::time::sleep(SETTLING)));
         loop {
             lock(&meter.link).rtt = Some(session.wire.mux.rtt());
             let has_spoken =
@@ -93,6 +98,7 @@ impl Running {
             if trial.since.take_if(|_| has_spoken).is_some() {
                 lock(&trial.udp).note_word_over_quic();
             }
+            lock(&meter.link).has_spoken |= has_spoken;
             if has_spoken || news.iter().any(|event| matches!(event, GuardEvent::Echo)) {
                 trial.asked_at = None;
             }
@@ -114,6 +120,9 @@ impl Running {
                     session.obey(command);
                 }
                 is_there = finish(&mut knocking) => lock(&meter.link).note_knock(is_there),
+                () = finish(&mut settling) => {
+                    lock(&meter.device).crawl.strain(first_rtt).and_then(|strain| strained.try_send(strain).ok());
+                }
                 Some(strain) = strains.recv() => {
                     if let Some((guard, strain)) = by_quic.zip(lock(&trial.udp).note_strain(strain)) {
                         let racing_tcp = race(self.dial.aside(), guard, strain);
@@ -132,8 +141,9 @@ impl Running {
     fn note_probe(&self, by_quic: Option<Contact>) -> Errand<bool> {
         let mut link = lock(&self.dial.meter.link);
         link.unanswered_probes += 1;
-        let guard =
-            by_quic.filter(|_| link.unanswered_probes == PROBES_BEFORE_KNOCK && link.was_in_transfer())?;
+        let guard = by_quic.filter(|_| {
+            link.unanswered_probes == PROBES_BEFORE_KNOCK && link.has_spoken && link.was_in_transfer()
+        })?;
         let (Dial { sockets, meter, .. }, packet) = (self.dial.aside(), lock(&self.dial.random).random());
         Some(Box::pin(knock(sockets, meter, guard.into(), Some(packet))))
     }
@@ -153,7 +163,8 @@ pub fn note_end(meter: &Meter, udp: &Mutex<UdpRecord>) {
     let (mut udp, caps) = (lock(udp), &mut lock(&meter.device).caps);
     // TCP hands over nothing behind a lost packet, so a cut connection may seem to have carried none.
     let is_suspect = link.is_tcp && link.unanswered_probes > 1 && caps.tcp_bytes(now).is_none();
-    let Some(bytes) = link.bytes_before_death().or(caps.udp_bytes(now).filter(|_| is_suspect)) else {
+    let udps = caps.udp_bytes(now).filter(|cap| is_suspect && link.received < LIKENESS * cap);
+    let Some(bytes) = link.bytes_before_death().or(udps) else {
         return;
     };
     tracing::debug!(bytes, tcp = link.is_tcp, "a link has died in mid-transfer");

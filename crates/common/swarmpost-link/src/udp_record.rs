@@ -22,9 +22,11 @@ const RACE_RATE_STEPS: [f64; 2] = [8000.0, 1500.0];
 /// The gaps before the next race: after one that cost only a few packets, after one that TCP lost though it had a queue
 /// of its own, and after one against a policer. Each doubles.
 const RACE_GAPS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(2), Duration::from_secs(60)];
-/// TCP may beat a policer only because that has just let go, so UDP must be seen to be dropped still.
+/// TCP may win only because a policer has just let go, or a link has recovered from a fall. So UDP must be seen to be
+/// dropped still, or to be hardly faster.
 const CONFIRMATIONS: u32 = 2;
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+const HARDLY_FASTER: f64 = 1.25;
 const RATES_KEPT: usize = 8;
 /// A path that drops packets takes a while to show its rate.
 const DROPPING_MIN: Duration = Duration::from_secs(3);
@@ -59,14 +61,22 @@ pub struct UdpRecord {
     lost_races: [u32; 3],
     /// Those of the last strains. An earlier race may itself have lowered some.
     rates: VecDeque<u32>,
-    /// When TCP beat a policer, and how often UDP has been dropped since.
-    won: Option<(Instant, u32)>,
+    /// The best of all, from which the link may have fallen.
+    best_rate: u32,
+    won: Option<Win>,
     /// Changes when the links over QUIC are to make way.
     pub leaving: watch::Sender<()>,
     /// The worker's own choice.
     pub is_tcp_only: bool,
     /// What has been found since this was last taken.
     pub seen: Interference,
+}
+
+/// One that is yet to be confirmed.
+struct Win {
+    at: Instant,
+    beaten_rate: u32,
+    confirmations: u32,
 }
 
 impl UdpRecord {
@@ -110,9 +120,13 @@ impl UdpRecord {
         // The first may count a policer's burst.
         self.rates.truncate(if strain.lasted < DROPPING_MIN { 0 } else { RATES_KEPT - 1 });
         self.rates.push_front(strain.rate);
-        if let Some((_, times)) = self.won.as_mut().filter(|(at, _)| at.elapsed() < CONFIRMED_WITHIN) {
-            *times += u32::from(strain.shared_rtt.is_none());
-            if *times == CONFIRMATIONS {
+        if strain.lasted >= DROPPING_MIN {
+            self.best_rate = self.best_rate.max(strain.rate);
+        }
+        if let Some(win) = self.won.as_mut().filter(|win| win.at.elapsed() < CONFIRMED_WITHIN) {
+            let is_as_slow = f64::from(strain.rate) <= HARDLY_FASTER * f64::from(win.beaten_rate);
+            win.confirmations += u32::from(strain.shared_rtt.is_none() || is_as_slow);
+            if win.confirmations == CONFIRMATIONS {
                 self.turn_to_tcp(strain);
             }
             return None;
@@ -135,7 +149,9 @@ impl UdpRecord {
         self.race_at = Some(Instant::now() + gap.min(SHUNNED_FOR));
         self.lost_races[cost] += 1;
         match outcome {
-            Outcome::Won if strain.shared_rtt.is_none() => self.won = Some((Instant::now(), 0)),
+            Outcome::Won if strain.shared_rtt.is_none() || strain.rate < self.best_rate / 2 => {
+                self.won = Some(Win { at: Instant::now(), beaten_rate: strain.rate, confirmations: 0 });
+            }
             Outcome::Won => self.turn_to_tcp(strain),
             Outcome::Lost if strain.shared_rtt.is_none() => self.seen.policed_rate = Some(strain.rate),
             _ => {}

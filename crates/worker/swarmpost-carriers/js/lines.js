@@ -4,7 +4,8 @@
 /** @typedef {(what: string, stream?: number, bytes?: Uint8Array) => void} Tell */
 
 const NOTHING = new Uint8Array();
-const PROBE = Uint8Array.of(0);
+/** Begins a probe or its answer. A number follows, since the guard repeats each answer on its packets of data. */
+const PROBE = 0;
 /** The guard allows more streams with its welcome and as others end, and Chromium does not wait for that by itself. */
 const STREAM_RETRY_MS = 20;
 
@@ -151,6 +152,7 @@ class Session {
   #transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
   #probes;
+  #lastProbe = 0;
   /** @type {Map<number, Promise<Stream | undefined>>} */
   #streams = new Map();
   /** @type {Promise<unknown>} */
@@ -184,7 +186,12 @@ class Session {
     );
     this.#probes = (datagrams.writable ?? datagrams.createWritable()).getWriter();
     this.#tell("up");
-    const told = (/** @type {Uint8Array} */ bytes) => this.#tell(bytes[0] === PROBE[0] ? "echo" : "heard");
+    let lastAnswer = 0;
+    const told = (/** @type {Uint8Array} */ [kind, number = 0]) => {
+      const isEcho = kind === PROBE && (number === 0 || number !== lastAnswer);
+      if (isEcho) lastAnswer = number;
+      this.#tell(isEcho ? "echo" : "heard");
+    };
     readAll(datagrams.readable.getReader(), told).catch(() => {});
     await transport.closed;
   }
@@ -241,7 +248,8 @@ class Session {
   }
 
   probe() {
-    this.#probes?.write(PROBE).catch(() => {});
+    this.#lastProbe = (this.#lastProbe % 255) + 1;
+    this.#probes?.write(Uint8Array.of(PROBE, this.#lastProbe)).catch(() => {});
   }
 
   close() {

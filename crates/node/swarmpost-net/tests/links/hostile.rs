@@ -46,6 +46,15 @@ async fn a_sharp_fall_in_rate_multiplies_neither_the_bytes_nor_the_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_policer_is_noticed_as_soon_whatever_had_just_got_through() {
+    for seed in 0..15 {
+        let (bytes, _) =
+            upload(MOBILE, LinkSpec { up_kbit: 32.0, queue: NO_QUEUE, ..MOBILE }, 12, seed).await;
+        assert!(bytes < 1.55, "seed {seed}: {bytes:.2} times the bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn heavy_loss_that_is_random_is_not_taken_for_a_policer() {
     for (loss, limit) in [(0.15, 1.45), (0.25, 1.85), (0.35, 2.6)] {
         let profile = LinkSpec { loss, ..MOBILE };

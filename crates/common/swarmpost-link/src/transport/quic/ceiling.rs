@@ -16,13 +16,15 @@ const GAP_MAX: Duration = Duration::from_secs(1);
 const HEAVY_LOSS: f64 = 0.22;
 /// No supported link loses so much by chance, span after span.
 const CERTAIN_LOSS: f64 = 0.33;
-/// One span is enough if it loses this many packets, and so many times what arrives.
+/// A flood sets the ceiling at once, if it loses this many packets, and so many times what arrives.
 /// An outage can take as many, but all in a row, so the longest row does not count towards the second.
 const FLOOD_PACKETS: u64 = 48;
 const FLOOD_TIMES: u64 = 2;
 /// Bytes a second. Any slower, and a link would seem to have stopped.
 const RATE_MIN: f64 = 1000.0;
-/// Nor does it lose this much more than arrives.
+/// At that rate nothing can fall, so random loss would never be found out. The ceiling goes after so many spans there.
+const FLOOR_SPANS_MAX: u32 = 3;
+/// Chance does not lose this much more than arrives.
 const HEAVY_BYTES: u64 = 10_000;
 const LIGHT_LOSS: f64 = 0.07;
 /// Heavy spans in a row that set a ceiling. It doubles each time that the loss proves to be random.
@@ -35,6 +37,8 @@ const FALL: f64 = 0.8;
 /// If the ceiling has cut the loss, another flow behind the same policer is the likelier cause of any lesser fall.
 const DEEP_FALL: f64 = 0.3;
 const SAME_LOSS: f64 = 0.15;
+/// In a thin link's short spans the loss never seems the same. A ceiling that has sunk to this share goes all the same.
+const SUNK: f64 = 0.65;
 /// No link that loses more at random is of any use.
 const RANDOM_LOSS_MAX: f64 = 0.62;
 
@@ -45,9 +49,16 @@ pub struct Ceiling {
     /// The least loss of those.
     least_loss: f64,
     false_alarms: u32,
+    /// Whether a flood has ever set one.
+    has_flooded: bool,
+    /// Spans of this ceiling in which less than the least rate arrived.
+    floor_spans: u32,
+    /// The most that has arrived under it.
+    peak: f64,
     /// Packets that left before this were paced otherwise, or met an outage.
     counts_from: Option<Instant>,
     span: Option<Span>,
+    flood: Option<Flood>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +75,14 @@ struct Held {
 struct Span {
     start: Instant,
     last: Instant,
+    arrived_bytes: u64,
+    lost_bytes: u64,
+}
+
+/// From a loss on, for as long as most is lost. A span would also count what a policer's burst had let through.
+#[derive(Clone, Copy, Default)]
+struct Flood {
+    start: Option<Instant>,
     arrived_bytes: u64,
     lost_bytes: u64,
     rows: Rows,
@@ -102,6 +121,11 @@ impl Ceiling {
         self.held.is_some_and(|held| held.light_spans == 0) && self.least_loss > CERTAIN_LOSS
     }
 
+    /// Whether there is one that has met no loss lately, and so may be all that holds the sender back.
+    pub fn is_rising(&self) -> bool {
+        self.held.is_some_and(|held| held.loss < LIGHT_LOSS)
+    }
+
     /// Whether far more is lost than chance would lose, or would be without the ceiling.
     pub fn is_losing_heavily(&self) -> bool {
         let is_span_heavy = |span: Span| span.lost_bytes > span.arrived_bytes + HEAVY_BYTES;
@@ -113,13 +137,39 @@ impl Ceiling {
         if let Some(span) = self.span.as_mut().filter(|_| Some(sent) >= self.counts_from) {
             span.arrived_bytes += arrived_bytes;
             span.lost_bytes += lost_bytes;
-            span.rows.note_fate(sent, lost_bytes);
         }
+        if Some(sent) < self.counts_from {
+            return;
+        }
+        if lost_bytes > 0 {
+            self.flood.get_or_insert_default();
+        }
+        if let Some(flood) = &mut self.flood {
+            flood.arrived_bytes += arrived_bytes;
+            flood.lost_bytes += lost_bytes;
+            flood.rows.note_fate(sent, lost_bytes);
+        }
+        self.flood.take_if(|flood| flood.arrived_bytes > flood.lost_bytes);
+    }
+
+    /// After each report of loss, since by the next acknowledgment all of it would have been sent again.
+    pub fn end_losses(&mut self, now: Instant, sent: Instant, packet_bytes: u64) {
+        let Some(start) = self.flood.as_mut().map(|flood| *flood.start.get_or_insert(now)) else { return };
+        let is_proved = |flood: &mut Flood| {
+            let arrived = flood.arrived_bytes.max(ARRIVED_PACKETS_MIN * packet_bytes);
+            sent > start
+                && flood.lost_bytes >= FLOOD_PACKETS * packet_bytes
+                && flood.lost_bytes - flood.rows.longest_bytes > FLOOD_TIMES * arrived
+        };
+        let Some(Flood { arrived_bytes, lost_bytes, .. }) = self.flood.take_if(is_proved) else { return };
+        let rate = arrived_bytes.max(packet_bytes) as f64 / (now - start).as_secs_f64();
+        self.end_span(rate.max(RATE_MIN), lost_bytes as f64 / (arrived_bytes + lost_bytes) as f64, true);
+        (self.span, self.counts_from) = (None, Some(now));
     }
 
     /// After each batch of acknowledgments, of which the newest is for a packet that left at `sent`.
     pub fn end_acknowledgments(&mut self, now: Instant, sent: Instant, rtt: Duration, packet_bytes: u64) {
-        let fresh = Span { start: now, last: now, arrived_bytes: 0, lost_bytes: 0, rows: Rows::default() };
+        let fresh = Span { start: now, last: now, arrived_bytes: 0, lost_bytes: 0 };
         if Some(sent) < self.counts_from {
             return;
         }
@@ -127,30 +177,33 @@ impl Ceiling {
         let packet_time =
             Duration::from_secs_f64(packet_bytes as f64 / self.held.map_or(f64::MAX, |it| it.rate));
         if now - std::mem::replace(&mut span.last, now) > GAP_MAX + 2 * (rtt + packet_time) {
-            (self.span, self.counts_from) = (None, Some(now));
+            (self.span, self.flood, self.counts_from) = (None, None, Some(now));
             return;
         }
         let (time, arrived, lost) = (now - span.start, span.arrived_bytes, span.lost_bytes);
         let is_short = self.held.is_some_and(|held| time >= LONG_SPAN || held.light_spans > 0 && lost == 0);
         let packets = if is_short { SPAN_PACKETS / 3 } else { SPAN_PACKETS };
-        let is_flood = lost >= FLOOD_PACKETS * packet_bytes
-            && lost - span.rows.longest_bytes > FLOOD_TIMES * arrived.max(ARRIVED_PACKETS_MIN * packet_bytes);
         let shows_rate =
             arrived + lost >= packets * packet_bytes && arrived >= ARRIVED_PACKETS_MIN * packet_bytes;
-        if time < rtt || !shows_rate && !is_flood {
+        if time < rtt || !shows_rate {
             return;
         }
         let before = self.rate();
         let rate = (arrived.max(packet_bytes) as f64 / time.as_secs_f64()).max(RATE_MIN);
-        self.end_span(rate, lost as f64 / (arrived + lost) as f64, is_flood);
+        self.end_span(rate, lost as f64 / (arrived + lost) as f64, false);
         self.span = Some(fresh);
         if self.rate() < FALL * before {
-            (self.span, self.counts_from) = (None, Some(now));
+            (self.span, self.flood, self.counts_from) = (None, None, Some(now));
         }
     }
 
     fn end_span(&mut self, rate: f64, loss: f64, is_flood: bool) {
         let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
+        self.has_flooded |= is_flood;
+        self.floor_spans = self.held.map_or(0, |_| self.floor_spans + u32::from(rate <= RATE_MIN));
+        self.peak = self.held.map_or(rate, |_| self.peak.max(rate));
+        let may_be_chance = !self.has_flooded && self.least_loss < RANDOM_LOSS_MAX;
+        let has_sunk = self.floor_spans >= FLOOR_SPANS_MAX || may_be_chance && rate < SUNK * self.peak;
         let last_gain = GAINS.len() - 1;
         self.held = match self.held {
             None => {
@@ -159,7 +212,9 @@ impl Ceiling {
                 let needed = HEAVY_SPANS_MAX.min(HEAVY_SPANS << self.false_alarms.min(8));
                 // If the next span has no loss, a milder start was most likely an accident.
                 let light_spans = if self.least_loss < 2.0 * HEAVY_LOSS { last_gain - 1 } else { 0 };
-                (self.heavy_spans >= needed || is_flood).then_some(Held { light_spans, ..lowered })
+                let was_lifted_wrongly = self.has_flooded && loss > RANDOM_LOSS_MAX;
+                (self.heavy_spans >= needed || is_flood || was_lifted_wrongly)
+                    .then_some(Held { light_spans, ..lowered })
             }
             // Something else holds the sender back: the link's queue, or too little to send.
             Some(held) if loss < LIGHT_LOSS && rate < FALL * FALL * held.rate => {
@@ -169,9 +224,13 @@ impl Ceiling {
                 let light_spans = last_gain.min(held.light_spans + 1);
                 Some(Held { rate: GAINS[light_spans] * held.rate, light_spans, ..lowered })
             }
-            Some(held) if (loss - held.loss).abs() >= SAME_LOSS || loss > RANDOM_LOSS_MAX => Some(lowered),
+            Some(held) if (loss - held.loss).abs() >= SAME_LOSS && !has_sunk || loss > RANDOM_LOSS_MAX => {
+                Some(lowered)
+            }
             Some(held)
-                if rate < held.best * if loss > self.least_loss - SAME_LOSS { FALL } else { DEEP_FALL } =>
+                if has_sunk
+                    || rate
+                        < held.best * if loss > self.least_loss - SAME_LOSS { FALL } else { DEEP_FALL } =>
             {
                 self.false_alarms += 1;
                 None
@@ -180,6 +239,24 @@ impl Ceiling {
         };
         if self.held.is_some() {
             self.heavy_spans = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn random_loss_in_short_spans_does_not_hold_a_ceiling_down() {
+        for (first_rate, is_flood) in [(2500.0, false), (RATE_MIN, true)] {
+            let mut ceiling = Ceiling::default();
+            (0..HEAVY_SPANS).for_each(|_| ceiling.end_span(first_rate, 0.4, is_flood));
+            let is_lifted = [0.125, 0.375].into_iter().cycle().take(5).any(|loss| {
+                ceiling.end_span((ceiling.rate() * (1.0 - loss)).max(RATE_MIN), loss, false);
+                ceiling.rate().is_infinite()
+            });
+            assert!(is_lifted, "from {first_rate}: {}", ceiling.rate());
         }
     }
 }

@@ -1,5 +1,7 @@
 //! One QUIC connection: its packets in, its timers, and its packets out.
 
+mod probes;
+
 use std::cell::RefCell;
 use std::io;
 use std::pin::Pin;
@@ -14,6 +16,7 @@ use swarmpost_base::codec;
 use swarmpost_wire::link::{KEEP_ALIVE_GAP, Obstacle, PULSE_GAP};
 use tokio::sync::mpsc;
 
+use self::probes::Probes;
 use super::copier::Copier;
 use super::handshake::Handshake;
 use super::parity::{self, Parity};
@@ -25,7 +28,6 @@ use crate::gauge::Gauge;
 use crate::lock;
 use crate::transport::{End, Mux, MuxEvent, Outbox, Strain};
 
-const PROBE: Bytes = Bytes::from_static(&[0]);
 /// A datagram beside QUIC, which says only that its sender is still there. Nothing acknowledges it, so it costs a quarter
 /// of a keep-alive. It is the start of a long header, so that no QUIC stack takes it for a packet of the connection.
 const PULSE: &[u8] = &[0xc0];
@@ -61,8 +63,10 @@ pub struct QuicMux {
     streams: Streams,
     blocked: Option<Blocked>,
     timer: Timer,
-    probed_at: Option<Instant>,
+    probes: Probes,
     data_sent_at: Option<Instant>,
+    /// Until a new address has answered, each acknowledgment is a full packet and draws another. So they are gathered.
+    gathers_until: Option<Instant>,
     /// `None` while no onion is open.
     pulse_at: Option<Instant>,
     /// Whether a browser has sent data since anything last went that it can see.
@@ -96,8 +100,9 @@ impl QuicMux {
             streams: Streams::new(end),
             gauge: None,
             strains: None,
-            probed_at: None,
+            probes: Probes::default(),
             data_sent_at: None,
+            gathers_until: None,
             blocked: None,
             timer: Timer::new(),
             pulse_at: None,
@@ -112,7 +117,11 @@ impl QuicMux {
     }
 
     fn take_in(&mut self, cx: &mut Context<'_>, now: Instant, events: &mut Vec<MuxEvent>) -> io::Result<()> {
+        let address = self.connection.remote_address();
         self.source.feed(cx, &*self.socket, &mut self.connection)?;
+        if self.connection.remote_address() != address {
+            self.test_new_path(now);
+        }
         self.connection.handle_timeout(now);
         while let Some(event) = self.connection.poll() {
             match event {
@@ -128,6 +137,17 @@ impl QuicMux {
             }
         }
         Ok(())
+    }
+
+    /// Sends the challenges to a worker's old address and its new one. quinn keeps the old path's timer for loss, and
+    /// asserts that something is in flight on the new path when that falls.
+    fn test_new_path(&mut self, now: Instant) {
+        for _ in 0..2 {
+            let (mut bytes, date) = (Vec::new(), self.flight.state().slack.date(now));
+            let Some(transmit) = self.connection.poll_transmit(date, 1, &mut bytes) else { return };
+            self.flight.state().note_sent(now, transmit.size, false);
+            port::send(&*self.socket, &transmit, &bytes).ok();
+        }
     }
 
     /// Sends all that may leave now, and returns when more may.
@@ -152,13 +172,20 @@ impl QuicMux {
             while let Some(copy) = self.copier.take_due(now) {
                 port::send_beside(&*self.socket, &self.connection, &copy);
             }
-            let (paced, owes_resends) = {
+            if self.gathers_until > Some(now) {
+                return Ok(self.gathers_until);
+            }
+            let (paced, owes_resends, repeat) = {
                 let flight = self.flight.state();
-                (flight.paced_packets(now), flight.owes_resends)
+                (
+                    flight.paced_packets(now),
+                    flight.owes_resends,
+                    self.probes.repeat(flight.acknowledged_through),
+                )
             };
             let packets = match paced {
                 // quinn would fill all but the last of several, and leave parity no room for its header.
-                Ok(_) if self.parity.is_on() => 1,
+                Ok(_) if self.parity.is_on() || repeat.is_some() => 1,
                 Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
                 Err(until) => return Ok(Some(until)),
             };
@@ -166,6 +193,9 @@ impl QuicMux {
                 self.gauge.as_ref().and_then(|(gauge, _)| lock(gauge).holds_data_until(now.into()));
             let room = [packets, if held_until.is_some() { 0 } else { packets }];
             let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
+            if let Some(probe) = repeat.clone().filter(|_| written.has_data || owes_resends) {
+                self.connection.datagrams().send(probe, true).ok();
+            }
             let before = self.connection.stats().frame_tx;
             bytes.clear();
             let date = self.flight.state().slack.date(now);
@@ -178,8 +208,14 @@ impl QuicMux {
             };
             let after = self.connection.stats().frame_tx;
             let has_data = after.stream > before.stream;
+            if repeat.is_some() && !has_data {
+                self.flight.state().owes_resends = false;
+            }
             if self.is_only_probing(now) && is_ping(&before, &after) {
                 continue;
+            }
+            if !has_data && after.path_challenge > before.path_challenge {
+                self.gathers_until = Some(now + self.rtt() / 3);
             }
             self.data_sent_at = self.data_sent_at.max(has_data.then_some(now));
             let mut flight = self.flight.state();
@@ -259,7 +295,7 @@ impl QuicMux {
     fn is_only_probing(&self, now: Instant) -> bool {
         let acknowledged = self.flight.state().acknowledged_through;
         // An owner who has heard a pulse meanwhile sends no more, and then the keep-alives must go.
-        let probed_at = self.probed_at.filter(|&at| now < at + KEEP_ALIVE_GAP);
+        let probed_at = self.probes.sent_at.filter(|&at| now < at + KEEP_ALIVE_GAP);
         probed_at > acknowledged && self.data_sent_at <= acknowledged
     }
 
@@ -311,6 +347,8 @@ fn is_ping(before: &FrameStats, after: &FrameStats) -> bool {
     let telling = |frames: &FrameStats| {
         frames.stream
             + frames.datagram
+            + frames.path_challenge
+            + frames.path_response
             + frames.reset_stream
             + frames.stop_sending
             + frames.max_data
@@ -342,7 +380,7 @@ impl Mux for QuicMux {
                     }
                     Err(_) => match self.strains.as_ref().zip(codec::decode(&datagram).ok()) {
                         Some((strains, strain)) => drop(strains.try_send(strain)),
-                        None => events.push(MuxEvent::Probe),
+                        None => events.extend(self.probes.hear(&datagram).then_some(MuxEvent::Probe)),
                     },
                 }
             }
@@ -389,9 +427,8 @@ impl Mux for QuicMux {
     }
 
     fn probe(&mut self) {
-        self.probed_at = Some(now());
+        let probe = self.probes.next(now(), self.end, self.streams.is_browser());
         self.flight.state().make_way_for_probe(now());
-        let probe = if self.streams.is_browser() { web_transport::PROBE } else { PROBE };
         self.connection.datagrams().send(probe, true).ok();
     }
 

@@ -263,6 +263,7 @@ impl RateController {
             best_rate: self.rate(),
             has_more,
             has_ceiling: self.ceiling.is_certain(),
+            is_ceiling_rising: self.ceiling.is_rising(),
             is_queueing,
         };
         self.straining.end_acknowledgments(now, rtt, sender);
@@ -280,6 +281,7 @@ impl RateController {
     pub fn note_lost(&mut self, now: Instant, sent: Instant, bytes: u64, is_persistent: bool) {
         self.round.lost_bytes += bytes;
         self.ceiling.note_fate(sent, 0, bytes);
+        self.ceiling.end_losses(now, sent, self.packet_bytes);
         self.straining.note_fate(0, bytes);
         if is_persistent {
             let (ceiling, straining) =

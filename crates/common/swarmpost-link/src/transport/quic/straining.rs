@@ -32,6 +32,7 @@ pub struct Sender {
     pub best_rate: f64,
     pub has_more: bool,
     pub has_ceiling: bool,
+    pub is_ceiling_rising: bool,
     pub is_queueing: bool,
 }
 
@@ -52,7 +53,8 @@ impl Straining {
 
     /// After each batch of acknowledgments, of which the newest took `rtt`.
     pub fn end_acknowledgments(&mut self, now: Instant, rtt: Duration, sender: Sender) {
-        let Sender { packet_bytes, best_rate, has_more, has_ceiling, is_queueing } = sender;
+        let Sender { packet_bytes, best_rate, has_more, has_ceiling, is_ceiling_rising, is_queueing } =
+            sender;
         self.rtts = [rtt, self.rtts[0], self.rtts[1]];
         let rtt = rtt.min(self.rtts[1]).min(self.rtts[2]);
         let since = std::mem::replace(&mut self.busy_at, has_more.then_some(now));
@@ -71,7 +73,7 @@ impl Straining {
             return;
         }
         self.lasted += time;
-        if !is_dropping || lost_bytes > 0 {
+        if lost_bytes > 0 || is_queueing || !is_dropping && !is_ceiling_rising {
             let shared_rtt = rtt.saturating_sub(Duration::from_secs_f64(packet_bytes as f64 / rate));
             let shared_rtt = (!is_dropping).then(|| shared_rtt.mul_f64(SHARED_PART));
             self.news = Some(Strain { is_upload: false, rate: rate as u32, lasted: self.lasted, shared_rtt });

@@ -36,6 +36,7 @@ struct Stream {
 /// What one [`Streams::write`] did.
 #[derive(Default)]
 pub struct Written {
+    pub has_data: bool,
     /// Whether data was left waiting for want of room.
     pub is_full: bool,
     /// Whether any of it is worth sending twice.
@@ -178,7 +179,7 @@ impl Streams {
                 {
                     bytes.advance(taken.bytes);
                     (left, used) = (left - taken.bytes, used + taken.bytes);
-                    written.twice |= twice;
+                    (written.has_data, written.twice) = (true, written.twice || twice);
                 }
                 written.is_full = left == 0 && !bytes.is_empty();
             });

@@ -13,7 +13,7 @@ pub const ONE_WAY_STREAMS: u32 = 3;
 /// Begins each of the session's streams: the signal 0x41, and session 0.
 pub const STREAM_HEADER: &[u8] = &[0x40, 0x41, 0];
 /// Each datagram begins with the session's number.
-pub const PROBE: Bytes = Bytes::from_static(&[0, 0]);
+pub const PROBE: &[u8] = &[0, 0];
 /// A page sees no packet that is not part of the session, so a pulse is a datagram too.
 pub const PULSE: Bytes = Bytes::from_static(&[0, 1]);
 /// Nor does it see acknowledgments, so pulses come this often while an upload moves.

@@ -105,6 +105,12 @@ fn udp_that_works_badly_is_left_for_tcp() {
 }
 
 #[test]
+fn udp_that_barely_moves_is_found_out_by_its_handshake() {
+    let runs = returns("8 kbit/s", LinkSpec { udp_kbit: 8.0, ..CELL }, true, [0, 300_000]);
+    assert_spread(runs.iter().map(|run| run.took.as_secs_f64()), 22.0, &[]);
+}
+
+#[test]
 fn a_link_that_is_only_slow_stays_with_quic() {
     let policed = LinkSpec { queue: Some(Span::fixed(0.0)), ..CELL };
     for (name, link) in [("edge", Profile::EDGE.into()), ("geo", Profile::GEO.into()), ("policed", policed)] {
@@ -137,11 +143,7 @@ fn files_cross_a_network_that_cuts_every_flow() {
     }
     // See journal/limits-and-luck.md.
     assert_spread(runs.iter().map(|(run, _)| run.took.as_secs_f64()), 35.5, &[(90.0, 0)]);
-    assert_spread(
-        runs.iter().map(|(run, limit)| run.bytes as f64 / f64::from(*limit)),
-        0.665,
-        &[(1.0, 1), (1.25, 0)],
-    );
+    assert_spread(runs.iter().map(|(run, limit)| run.bytes as f64 / f64::from(*limit)), 0.665, &[(1.0, 0)]);
 }
 
 #[test]
