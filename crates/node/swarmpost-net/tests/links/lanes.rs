@@ -7,12 +7,15 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rand::SeedableRng;
+use swarmpost_base::Random;
 use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
 use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
 use swarmpost_link::transport::quic::Port;
 use swarmpost_link::{Connecting, Dialer, GuardEvent, Sockets, SystemSockets};
 use swarmpost_map::Contact;
 use swarmpost_net::WorkerLinks;
+use swarmpost_radio::{MemoryNetwork, Power};
 use swarmpost_service::Event;
 use tokio::sync::mpsc;
 
@@ -23,8 +26,13 @@ use crate::{key, next};
 const WORKERS: usize = 600;
 
 /// Workers behind a NAT that can give them all new ports.
-#[derive(Default)]
-struct Nat(Mutex<Vec<(SocketAddr, Arc<Mapping>)>>);
+struct Nat(Mutex<Vec<(SocketAddr, Arc<Mapping>)>>, Box<dyn Sockets>);
+
+impl Default for Nat {
+    fn default() -> Self {
+        Self(Mutex::default(), Box::new(SystemSockets::default()))
+    }
+}
 
 #[derive(Debug)]
 struct Mapping(Mutex<Arc<dyn AsyncUdpSocket>>);
@@ -32,14 +40,14 @@ struct Mapping(Mutex<Arc<dyn AsyncUdpSocket>>);
 impl Nat {
     fn rebind(&self) {
         for (guard, mapping) in self.0.lock().unwrap().iter() {
-            *mapping.0.lock().unwrap() = SystemSockets::default().packet_socket(*guard).unwrap();
+            *mapping.0.lock().unwrap() = self.1.packet_socket(*guard).unwrap();
         }
     }
 }
 
 impl Sockets for Nat {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        let mapping = Arc::new(Mapping(Mutex::new(SystemSockets::default().packet_socket(guard)?)));
+        let mapping = Arc::new(Mapping(Mutex::new(self.1.packet_socket(guard)?)));
         self.0.lock().unwrap().push((guard, mapping.clone()));
         Ok(mapping)
     }
@@ -121,4 +129,32 @@ async fn newcomers_wait_outside_while_the_relay_is_behind_and_are_served_when_it
     drop(place);
     let _endings = guard::serve(links, events);
     all_are_answered(&mut workers).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_stalls_just_as_a_worker_moves_finishes_its_download() {
+    for steps in 0..8 {
+        let (network, (sender, events)) = (MemoryNetwork::default(), mpsc::channel(64));
+        let host = network.host();
+        let guard = Contact { key: key(1).public(), address: ([127, 0, 0, 1], 1).into() };
+        let port = Port::new(&key(1), host.listen(guard.address).0, Random::seed_from_u64(1)).unwrap();
+        let _endings = guard::serve(WorkerLinks::on_port(port, 0, sender), events);
+        let nat = Arc::new(Nat(Mutex::default(), Box::new(network.host())));
+        let mut worker =
+            Worker::dial(&Dialer::with_random(nat.clone(), Random::seed_from_u64(2)), guard, PASS);
+        all_are_answered(std::slice::from_mut(&mut worker)).await;
+        host.set_power(Power::Paused);
+        let download = worker.ask(128, 500_000, true);
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        // The first packets go to the old port.
+        nat.rebind();
+        host.set_power(Power::Running);
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        worker.ask(128, 1, false);
+        for _ in 0..steps {
+            tokio::task::yield_now().await;
+        }
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(worker.answer(download).await, 500_000);
+    }
 }

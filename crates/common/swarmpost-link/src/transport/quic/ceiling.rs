@@ -200,8 +200,12 @@ impl Ceiling {
     fn end_span(&mut self, rate: f64, loss: f64, is_flood: bool) {
         let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
         self.has_flooded |= is_flood;
-        self.floor_spans = self.held.map_or(0, |_| self.floor_spans + u32::from(rate <= RATE_MIN));
-        self.peak = self.held.map_or(rate, |_| self.peak.max(rate));
+        (self.floor_spans, self.peak) = match self.held {
+            Some(_) if loss <= RANDOM_LOSS_MAX => {
+                (self.floor_spans + u32::from(rate <= RATE_MIN), self.peak.max(rate))
+            }
+            _ => (0, 0.0),
+        };
         let may_be_chance = !self.has_flooded && self.least_loss < RANDOM_LOSS_MAX;
         let has_sunk = self.floor_spans >= FLOOR_SPANS_MAX || may_be_chance && rate < SUNK * self.peak;
         let last_gain = GAINS.len() - 1;
@@ -252,7 +256,7 @@ mod tests {
         for (first_rate, is_flood) in [(2500.0, false), (RATE_MIN, true)] {
             let mut ceiling = Ceiling::default();
             (0..HEAVY_SPANS).for_each(|_| ceiling.end_span(first_rate, 0.4, is_flood));
-            let is_lifted = [0.125, 0.375].into_iter().cycle().take(5).any(|loss| {
+            let is_lifted = [0.125, 0.375].into_iter().cycle().take(6).any(|loss| {
                 ceiling.end_span((ceiling.rate() * (1.0 - loss)).max(RATE_MIN), loss, false);
                 ceiling.rate().is_infinite()
             });
