@@ -176,7 +176,6 @@ impl Controller for Flight {
         state.stall.note_acknowledged(sent, bytes as usize);
         state.slack.arrived_bytes += bytes;
         if state.acknowledged_through < Some(sent) {
-            state.slack.has_jitter |= state.round_trip.latest > Some((now - sent) * 9 / 8);
             let smoothed = (!state.slack.is_used()).then(|| rtt.get());
             state.round_trip.note_sample(now - sent, smoothed);
         } else if state.acknowledged_through > Some(sent) {
@@ -191,6 +190,9 @@ impl Controller for Flight {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {
         let mut state = self.state();
         (state.bytes, state.asked.0) = (in_flight, 0);
+        if let Some(sent) = state.acknowledged_through {
+            state.slack.note_round_trip(now - sent);
+        }
         state.controller.end_acknowledgments(now, in_flight);
     }
 

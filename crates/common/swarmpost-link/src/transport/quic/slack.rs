@@ -21,16 +21,18 @@ const RAMPS_MAX: usize = 24;
 const TRIAL_SLACK_MAX: Duration = Duration::from_millis(80);
 const TRIAL_LOST_BYTES: u64 = 4000;
 const TRIAL_LOSS_SHARE: u64 = 16;
-/// Loss that begins later is more likely a full queue's or a policer's, and then a longer wait costs bytes.
-const TRIAL_WITHIN_BYTES: u64 = 50_000;
+/// And only if one round trip in so many jitters. Otherwise the loss is real, and a longer wait costs bytes.
+const TRIAL_JITTER_SHARE: u64 = 8;
 
 #[derive(Clone, Default)]
 pub struct Slack {
     late_packets: u32,
     pub arrived_bytes: u64,
     lost_bytes: u64,
-    /// Whether a round trip has been shorter than the one before by more than quinn waits.
-    pub has_jitter: bool,
+    round_trips: u64,
+    /// Those that were shorter than the one before by more than quinn waits.
+    jitters: u64,
+    last_rtt: Duration,
     /// The most that a packet has been late by.
     pub lateness: Duration,
     /// In order. None overlaps the next.
@@ -71,10 +73,15 @@ impl Slack {
         self.allow(now, self.lateness.mul_f64(MARGIN), rtt);
     }
 
+    /// Once for each acknowledgment. Among the packets of one, the later always seem to have taken less.
+    pub fn note_round_trip(&mut self, rtt: Duration) {
+        self.round_trips += 1;
+        self.jitters += u64::from(std::mem::replace(&mut self.last_rtt, rtt) > rtt + rtt / QUINNS_SHARE);
+    }
+
     pub fn note_lost(&mut self, now: Instant, bytes: u64, rtt: Duration) {
         self.lost_bytes += bytes;
-        if self.has_jitter
-            && self.arrived_bytes < TRIAL_WITHIN_BYTES
+        if self.jitters * TRIAL_JITTER_SHARE >= self.round_trips
             && self.lost_bytes >= TRIAL_LOST_BYTES.max(self.arrived_bytes / TRIAL_LOSS_SHARE)
         {
             self.allow(now, TRIAL_SLACK_MAX.min(rtt / 2), rtt);
