@@ -197,17 +197,20 @@ impl Ceiling {
         }
     }
 
+    /// Returns whether random loss has pulled the ceiling down, a little in each span.
+    fn note_sinking(&mut self, rate: f64, loss: f64) -> bool {
+        let may_be_random = self.held.is_some() && loss <= RANDOM_LOSS_MAX;
+        self.floor_spans = if may_be_random { self.floor_spans + u32::from(rate <= RATE_MIN) } else { 0 };
+        // A fall by half in one span is the link's own.
+        self.peak = if rate >= self.rate() / 2.0 { self.peak.max(rate) } else { 0.0 };
+        let is_doubtful = !self.has_flooded && self.least_loss < RANDOM_LOSS_MAX;
+        self.floor_spans >= FLOOR_SPANS_MAX || is_doubtful && rate < SUNK * self.peak
+    }
+
     fn end_span(&mut self, rate: f64, loss: f64, is_flood: bool) {
         let lowered = Held { rate: GAINS[0] * rate, best: rate, loss, light_spans: 0 };
         self.has_flooded |= is_flood;
-        (self.floor_spans, self.peak) = match self.held {
-            Some(_) if loss <= RANDOM_LOSS_MAX => {
-                (self.floor_spans + u32::from(rate <= RATE_MIN), self.peak.max(rate))
-            }
-            _ => (0, 0.0),
-        };
-        let may_be_chance = !self.has_flooded && self.least_loss < RANDOM_LOSS_MAX;
-        let has_sunk = self.floor_spans >= FLOOR_SPANS_MAX || may_be_chance && rate < SUNK * self.peak;
+        let has_sunk = self.note_sinking(rate, loss);
         let last_gain = GAINS.len() - 1;
         self.held = match self.held {
             None => {
