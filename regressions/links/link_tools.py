@@ -91,18 +91,22 @@ def proxy(rate: int = 0) -> dict[str, str]:
                 end.shutdown(socket.SHUT_RDWR)
 
     def trickle(far: socket.socket, near: socket.socket) -> None:
-        held: queue.Queue[bytes] = queue.Queue()
+        held: queue.Queue[tuple[float, bytes]] = queue.Queue()
 
         def take() -> None:
+            due = 0.0
             with suppress(OSError):
                 while data := far.recv(2048):
-                    held.put(data)
-            held.put(b"")
+                    due = max(due, time.monotonic()) + len(data) / rate
+                    held.put((due, data))
+            held.put((due, b""))
 
         threading.Thread(target=take, daemon=True).start()
         with suppress(OSError):
-            while data := held.get():
-                time.sleep(len(data) / rate)
+            while (piece := held.get())[1]:
+                due, data = piece
+                # On a busy machine every sleep is too long, which must not add up.
+                time.sleep(max(0, due - time.monotonic()))
                 near.sendall(data)
             near.shutdown(socket.SHUT_RDWR)
 
