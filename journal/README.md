@@ -67,6 +67,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Signing devices out, and revoking a mailbox](signing-out.md)
 - [Linking devices, keeping them in step, and backups](several-devices.md)
 - [Locks in a half-upgraded swarm, and mail that comes before the book](locks-and-upgrades.md)
+- [Upgrading from 0.4.0, by the changelog](upgrade-check.md)
 - [Disappearing messages, and wiping](disappearing.md)
 - [Blocks that a worker's devices share](shared-blocks.md)
 - [A change that waited assumes nothing](intents.md)
@@ -115,6 +116,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [A storage node's CPU and memory](members-cpu.md)
 - [Serving from a cold, cheap disk](cold-disks.md)
 - [Full depth on a real swarm](full-depth.md)
+- [Depth after the redesigns](depth-of-0.5.0.md)
 
 ## Operating
 
@@ -156,6 +158,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Taking the whole fleet to real machines](fleet.md)
 - [The whole fleet, a second time](whole-fleet.md)
 - [What the code assumes of its libraries and the file system](assumptions.md)
+- [The libraries, parsers and limits that came after 0.4.0](new-libraries.md)
 
 ## Bugs
 

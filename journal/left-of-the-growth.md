@@ -24,7 +24,9 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 | [Overload](overload.md) | A small storm is at 0.96 of 0.4.0, against 0.6. A starved guard misses all three targets, and its slower reading has no test. `overload-greeting.patch` and `waking-spare-link.patch` gain, but break tests of bad links |
 | [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: thin LTO, and a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
 | [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables |
-| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46: `has_jitter` is fed for every packet of an acknowledgment, so it is nearly always true. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted. The chain of flows has no fuzz target |
+| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46: `has_jitter` is fed for every packet of an acknowledgment, so it is nearly always true. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted |
+| [Depth](depth-of-0.5.0.md) | This release's deepest swarm had 3.6 GB a member, of 27. A refill on a shared disk makes the p99 send wait 7.3 times as long, against 1.5. A cold catch-up read four times its bytes. One starved fill had 954 `unknown` sends, untraced |
+| [The upgrade](upgrade-check.md), [libraries](new-libraries.md) | The upgrade has not run under systemd. The advisories' database was never reached. Four small parsers have no fuzz target, and the rest ran for two minutes at most |
 | Sites | A slow site's p99 send wait is three times the usual, against two. The lab's `site-fire` has not been run again. Repair does not yield to mail on the wire. The directory's reserves have run only in the simulator |
 
 ## Phones and people
@@ -33,7 +35,7 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 |---|---|
 | [The web app](web-app.md) and its [carriers](browser-carriers.md) | The first load has grown to 1.6 MB, against 1.5, and CI does not hold it. By WebTransport on `geo`, the newest 50 and the overview take twice the native time; a page gives the engine no link rates. Opening 100,000 messages on a slowed CPU took 6.1 s, against 2. WebRTC has no window, and runs only part of the suite. Never tried: a phone, Safari, IPv6, a frozen tab, a damaged store. The app cannot forget the phrase |
 | [Other systems](other-systems.md), [Python](python.md) | Linux on x86-64 was 16.1 MB, against 15, and nothing bounds it. macOS has never run. No wheel of a cross-built program has been installed. Android is not begun |
-| [Enrolment](enrolment.md), [signing out](signing-out.md) | A restore of every node undoes a lock until its owner, the registrar or one of about 64 colleagues connects. A seized registrar cannot be replaced. Every device holds every name. 60,000 were imported but never enrolled. `Groups::is_handing_over` decodes a whole archive at each wake. The page has no printable sheet. Claims and dates have no test vectors. Not begun: tokens, weekly keys |
+| [Enrolment](enrolment.md), [signing out](signing-out.md) | A restore of every node undoes a lock until its owner, the registrar or one of about 64 colleagues connects. A seized registrar cannot be replaced. Every device holds every name. 60,000 were imported but never enrolled. `Groups::is_handing_over` decodes a whole archive at each wake. The page has no printable sheet. Not begun: tokens, weekly keys |
 | [Several devices](several-devices.md) | Whether copies link a sender to a mailbox is reasoned, not measured: give `curious` workers with two devices. A sent file reaches other devices only as a preview. One device cannot be signed out alone. A second device takes an idle hour from 44 to 104 kB. A restored device cannot send while its own swarm is down |
 | Groups | One leave holds the posts of a group of over 200 while all admins are away. K40's entry has a design for a new key without an admin |
 | The device | K23, whose entry has a design. A 25 MB upload in a private window is untested |
