@@ -3,8 +3,8 @@
 logs=$PWD/target/ci/logs
 read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
 list() { local IFS=,; echo "$*"; }
-# Three cores in eight are kept for the stages that hold the product to a few seconds.
-first_quiet=$((${#cores[@]} * 5 / 8))
+# Half the cores are kept for the stages that hold the product to a few seconds.
+first_quiet=$((${#cores[@]} / 2))
 all_cores=$(list "${cores[@]}")
 busy_cores=$(list "${cores[@]:0:first_quiet ? first_quiet : 1}")
 quiet_cores=$(list "${cores[@]:first_quiet}")
