@@ -147,9 +147,26 @@ test("the tab that is used has the mail, and the other goes on when that closes"
   await second.page.close({ runBeforeUnload: false });
   amina.run("send", "Me", "Both came", "--wait");
   await message("Both came").waitFor();
-  await message("Turn 4.").getByText("Saved").waitFor();
+  for (const text of written) await message(text).getByText("Saved").waitFor();
   amina.run("sync");
   assert.deepEqual(texts(amina.run("history", "Me")).sort(), [...written, "Both came"].sort());
+});
+
+test("mail goes on after the browser's network service has died", async (context) => {
+  const { amina, page, message, write } = await start(context);
+  await write("Before");
+  await message("Before").getByText("Saved").waitFor();
+  const tools = await page.context().browser()?.newBrowserCDPSession();
+  const service = (await tools?.send("SystemInfo.getProcessInfo"))?.processInfo.find(({ type }) =>
+    /network/i.test(type),
+  );
+  assert.ok(service);
+  process.kill(service.id, "SIGKILL");
+  amina.run("send", "Me", "Meanwhile", "--wait");
+  await write("After");
+  await message("After").getByText("Saved").waitFor();
+  await message("Meanwhile").waitFor();
+  assert.deepEqual(texts(amina.run("fetch")), ["Before", "After"]);
 });
 
 test("an update takes over only when it is whole and the app has closed, and keeps what is unsent", async (context) => {

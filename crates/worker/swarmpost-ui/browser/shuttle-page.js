@@ -3,17 +3,21 @@
 /** Each of the pool's files begins with its name and SQLite's flags. */
 const [HEADER_BYTES, NAME_BYTES, MAIN_DATABASE] = [4096, 512, 0x100];
 
-/**
- * A reload fails the request that is waiting, which must not pass for the app's error. After any other failure the
- * store stays where it is, and `shuttle.js` says so.
- * @param {string} path
- * @returns {Promise<Response>}
- */
-const get = (path) =>
-  fetch(`/shuttle/${path}`, { cache: "no-store" }).catch(
-    (error) => new Promise(() => console.log(`The shuttle has stopped at ${path}: ${error}`)),
-  );
 const pause = () => new Promise((resolve) => setTimeout(resolve, 10));
+
+/**
+ * The request that waits is cut by a reload, and by a crash of Chromium's network service, which a guard that stops in
+ * mid-handshake can cause. Neither is the app's error, and each of these requests is safe to repeat.
+ * @param {string} path
+ */
+async function get(path) {
+  for (; ; await pause()) {
+    const answer = await fetch(`/shuttle/${path}`, { cache: "no-store" }).catch(() =>
+      console.log(`shuttle/${path} was cut`),
+    );
+    if (answer) return answer;
+  }
+}
 
 const home = await (await navigator.storage.getDirectory()).getDirectoryHandle("home", { create: true });
 const name = await (await get("name")).text();
