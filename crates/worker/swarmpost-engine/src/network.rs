@@ -29,6 +29,8 @@ const BATCH_BYTES_MIN: usize = 4 * 1024;
 const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
 /// A batch should reach the guard in about this long, which is what a cut link then repeats.
 const BATCH_TIME: Duration = Duration::from_secs(3);
+/// So many onions of text may be short of the guard, or more if the link carries more in a round trip.
+const UNSENT_TEXTS: usize = 20;
 
 pub(crate) struct Network {
     pub invite_stale: bool,
@@ -286,6 +288,15 @@ impl Network {
             .unsent_requests()
             .filter(|request| request.priority == Priority::Part)
             .count()
+    }
+
+    /// Whether the send link has enough text to keep it busy. Urgent mail waits behind all that it has been given.
+    pub(crate) fn is_full_of_text(&self) -> bool {
+        let Some((rate, link)) = self.rates().up.zip(self.slots.link(Duty::Send)) else { return false };
+        let unsent = self.requests[place(Duty::Send)].unsent_requests();
+        let sizes = Vec::from_iter(unsent.filter(|it| it.priority == Priority::Text).map(|it| it.bytes));
+        sizes.len() >= UNSENT_TEXTS
+            && sizes.iter().sum::<usize>() as f64 >= rate as f64 * link.least_rtt.as_secs_f64()
     }
 
     pub(crate) fn emit(&mut self, event: Event) {

@@ -244,6 +244,7 @@ impl Sender {
             false if !is_parts && flying().filter(is_urgent).any(|job| job.retry.failures() == 0) => {
                 return false;
             }
+            false if !is_parts && network.is_full_of_text() => return false,
             _ => flying().count(),
         };
         match is_parts {
