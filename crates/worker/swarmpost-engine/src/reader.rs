@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment};
@@ -36,6 +37,8 @@ const GROUPS_THAT_FILL: usize = 8;
 const THIN_RATE: u64 = 27_500;
 /// Behind more requests, a download's acknowledgments wait so long that it stalls.
 const GROUPS_A_ROUND_TRIP: u32 = 3;
+/// Likewise, each has so much of the way up, and fills under half of that.
+const UP_BYTES_A_GROUP: u64 = 1800;
 
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
@@ -242,10 +245,13 @@ fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Mo
     let link = network.read_link()?;
     // A handshake cannot time a fast link, nor one over TCP.
     let is_thin = network.rates().down.map_or(link.least_rtt >= COPIES_FROM, |rate| rate < THIN_RATE);
+    let sending =
+        Duration::from_millis(network.rates().up.map_or(0, |rate| UP_BYTES_A_GROUP * 1000 / rate.max(1)));
+    let gap = sending.clamp(link.least_rtt / GROUPS_A_ROUND_TRIP, link.least_rtt / 2);
     match () {
         () if receive == Receive::Push || reading.shared || !is_thin => Some(Moment::default()),
         () if reading.awaits_newest(network) => None,
-        () if reading.is_filling_gap() => Some(last_at + link.least_rtt / GROUPS_A_ROUND_TRIP),
+        () if reading.is_filling_gap() => Some(last_at + gap),
         () => Some(Moment::default()),
     }
 }
