@@ -161,7 +161,14 @@ fn a_leave_does_not_wait_for_an_announcement_that_its_author_may_no_longer_send(
     post(&mut world, bob, group, "held");
     world.sync(&[bob]);
     world.command(ann, |tx| tx.remove_admins(&group, &[other])).unwrap();
-    [ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    world.sync(&[ann]);
+    // She is asked first, if she has noticed the loss by the time that change leaves.
+    if !summaries(&world, ann)[0].questions.is_empty() {
+        world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+        world.sync(&[ann]);
+    }
+    world.sync(&[bob]);
+    assert!(!summaries(&world, bob)[0].may_post);
     make(&mut world, bob, LEAVE, group, &[]);
     world.sync(&[ann]);
     assert_eq!(summaries(&world, ann)[0].member_count, 1);
