@@ -231,6 +231,12 @@ fn a_revoked_person_loses_their_mail_groups_and_name_and_senders_keep_theirs() {
         "{sent:?}"
     );
     assert_eq!(zoe.run(&["sync"]).code, code_for(&kept_as_revoked(&zoe, "after")));
+    // A long text's parts go first, so no hop can leave it in doubt.
+    let long =
+        String::from_iter((0..4000_u64).map(|n| format!("{:x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))));
+    let refused = john.run(&["--json", "send", "Amina Yusuf", &long, "--wait", "--timeout", "8"]);
+    assert!(refused.code == 3 && refused.stderr.contains("revoked"), "{}", refused.stderr);
+    assert_eq!(kept_as_revoked(&john, &long)["state"], "refused");
     let line = john.json(&["fetch"]).remove(0);
     let shown = ["from_name", "urgent", "request", "doubt", "doubted_name"].map(|field| line[field].clone());
     assert_eq!(json!(shown), json!([null, false, true, "revoked", "Amina Yusuf"]));
