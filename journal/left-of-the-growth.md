@@ -5,13 +5,11 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 ## First
 
-- If all middles freeze on a quiet network, [the all-clear](one-trip-sends.md) stays, and the next send is `unknown` where it used to stay `queued`. Have guards treat the middles as one swarm in `RollCall::call_quiet_swarms`.
-- A new device's first messages can miss their timer: let the link carry the timers. The page marks a revoked person's earlier mail until it has read their lock.
-- A revoked follower prints a false `loss` notice. [The check of linked devices](devices-check.md) has smaller finds. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
-- [Three tests of bad links are looser than they were](limits-and-luck.md#a-second-reading), and so is `staff::a_revoked_person_…`. Any change that moves the simulator's draws fails `no_guard_is_given_up_…` one time in three, until a throttled worker stops giving up sound guards.
+- [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
+- [Three tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). Any change that moves the simulator's draws fails `no_guard_is_given_up_…` one time in three, until a throttled worker stops giving up sound guards.
 - In the web app, `the page threw no error` once met an unhandled "Failed to fetch", untraced. A guess: the reload just after the tests of photos cuts off a worker that is loading its wasm.
 - `links/sender_after_hang` and `links/file_passes_backlog` each failed once on an overloaded machine, untraced. There, too, `lanes::links_in_every_lane…` met a debug assertion in quinn-proto.
-- `headcounts::a_voter_with_an_old_disk_proves_nothing` and `live::a_second_backlog_…` pass without their safeguards. Three rules of `regressions/record/load/check.py` no longer match the manual.
+- `live::a_second_backlog_…` has two safeguards, and fails only without both. Three rules of `regressions/record/load/check.py` no longer match the manual.
 
 ## The main job
 

@@ -30,6 +30,7 @@ The all-clear needs no cryptography and no change to members, onions or what cou
   A browser cannot choose its names, so its first send on waking may still probe.
 - **Most middles decide.** If any one could, each restart of a middle would set the whole fleet probing.
 - **Middles ping quiet swarms.** Otherwise a frozen swarm on an idle network would never be reported, until some sender's head had met it.
+- **Guards ping quiet middles** likewise, while they give the all-clear: one ping in 4 s, and none while any middle speaks. Without that, a send after all middles had frozen was `unknown` where it should stay `queued`.
 
 ## Figures
 
@@ -73,3 +74,15 @@ Only sending everything twice would go well below it. On `mobile` the slowest 1%
 
 The lab restarts all storage nodes to make their mail cold, which begins a new epoch, and its sleepers had maps from before. 55 of about 90 first sends on waking were refused with `OtherEpoch`, and went again.
 Lost hops make 1.09, and lost probes made 0.04 more. The lab now gives its workers the later map. After a real cold start of a swarm, a returning sender still pays that trip once.
+
+## What the guards' pings shook loose
+
+They move every draw of the simulator's, and three tests that had passed by luck then failed. Figures are over `SWARMPOST_SEED_SHIFT`, with only that row's change.
+
+| test | cause | change | before | after |
+|---|---|---|---|---|
+| `outbox::urgent_mail_leaves_…` | An urgent text waited behind 48 onions that the link had been given | Give it 20, or a round trip's worth | 3.5 to 6.5 s in 16 runs, against 5 | 1.2 to 3.2 s. The other texts end as soon, at a median of 15.7 s for 15.9 |
+| `live::a_pollers_backlog_…` | Three groups a round trip still held up acknowledgments, at 28 kbit/s up | Each has 1,800 bytes of the way up, down to two a round trip | 60 groups add 0.4 to 3.05 s in 8 runs, against 3 | -1.6 to 1.3 s. On such a link a poller's groups are asked for up to half again as late |
+| `undeclared::a_leave_does_not_wait_…` | Its admin is rightly asked to confirm, if she notices the loss first | The set-up answers her | 10 of 12 failed, without the pings | |
+
+A limit of two seconds of the link, by the onions' bytes, changed nothing: 48 small onions fit that, and take over twice as long. 1,200 bytes for a group left up to 2.7 s.

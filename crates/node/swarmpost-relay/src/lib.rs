@@ -170,12 +170,16 @@ impl Relay {
     /// A middle keeps its reach fresh, and a guard passes it on. Returns when to call again.
     fn review_all_clear(&mut self, cx: &mut Context<'_>) -> Moment {
         if cx.network.roster.duty(cx.me) == Some(Duty::Middle) && reach::can_say_all(cx) {
-            return self.roll_call.call_quiet_swarms(cx, &mut self.peers);
+            return self.roll_call.call_quiet_swarms(cx, &mut self.peers, cx.network.map.swarms.values());
         }
         if let Some(is_given) = self.all_clear.review(cx.now.moment) {
             tracing::info!(is_given, "telling workers whether every swarm is in reach");
             cx.out.push(Action::AllClear(is_given));
             self.links.set_all_clear(cx, is_given);
+        }
+        if self.all_clear.is_given() {
+            // Nobody speaks for middles that have all frozen, either.
+            return self.roll_call.call_quiet_swarms(cx, &mut self.peers, [&self.middles_heard]);
         }
         self.all_clear.next_review()
     }

@@ -16,7 +16,7 @@ const ROLL_CALL_TIME: Duration = Duration::from_secs(2);
 const SAMPLE: usize = 96;
 const MISSING_MIN: usize = 10;
 const SAMPLE_WAIT: Duration = Duration::from_millis(750);
-/// A middle pings a swarm that has been silent for this long, and looks for such swarms this often.
+/// A relay pings a swarm that has been silent for this long, and looks for such swarms this often.
 const SWARM_QUIET_AFTER: Duration = Duration::from_secs(3);
 const SWARMS_CHECK_EVERY: Duration = Duration::from_secs(2);
 
@@ -55,11 +55,17 @@ impl RollCall {
 
     /// Pings one member of each swarm that has been silent, and returns when to do so again. Any member that lives says so
     /// if it has no quorum, but nobody speaks for a swarm that has frozen or been cut off whole.
-    pub fn call_quiet_swarms(&mut self, cx: &mut Context<'_>, peers: &mut Peers) -> Moment {
-        let (now, network) = (cx.now.moment, cx.network);
+    pub fn call_quiet_swarms(
+        &mut self,
+        cx: &mut Context<'_>,
+        peers: &mut Peers,
+        swarms: impl IntoIterator<Item: AsRef<[NodeId]>>,
+    ) -> Moment {
+        let now = cx.now.moment;
         if now >= self.next_swarms_check {
             self.next_swarms_check = now + SWARMS_CHECK_EVERY;
-            for members in network.map.swarms.values() {
+            for swarm in swarms {
+                let members = swarm.as_ref();
                 if members.iter().all(|&node| now >= peers.heard_at(node) + SWARM_QUIET_AFTER)
                     && let Some(&node) = members.iter().find(|&&node| peers.is_heard(node))
                 {

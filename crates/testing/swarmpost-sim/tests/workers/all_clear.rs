@@ -127,6 +127,28 @@ fn an_outage_of_one_swarm_in_three_is_a_refusal_however_the_sender_listens() {
 }
 
 #[test]
+fn a_text_stays_queued_once_every_middle_of_a_quiet_network_has_frozen() {
+    for (seed, relays) in [(5, 6), (6, 18)] {
+        let mut world = world(seed, relays, 5);
+        let bob = writer(&mut world);
+        // A follower would have its guard ping the middles.
+        let senders = senders(&mut world, &HABITS[2..]);
+        let middles = Vec::from_iter(world.network().map.relays_with(Duty::Middle).map(|(node, _)| node));
+        middles.iter().for_each(|&node| world.set_paused(node, true));
+        world.run(10 * SECOND);
+        let ids = Vec::from_iter(senders.iter().map(|&(_, alice)| write(&mut world, alice, bob)));
+        world.run(40 * SECOND);
+        for (&(habit, alice), &id) in senders.iter().zip(&ids) {
+            assert_eq!(outcomes(&world, alice, id), [], "{relays} relays, {habit:?}");
+        }
+        middles.iter().for_each(|&node| world.set_paused(node, false));
+        for ((_, alice), id) in senders.into_iter().zip(ids) {
+            wait(&mut world, "the text", MINUTE, |world| is_saved(world, alice, id));
+        }
+    }
+}
+
+#[test]
 #[ignore = "it prints the table in journal/one-trip-sends.md"]
 fn share_of_unknown_by_the_age_of_an_outage() {
     for outage in [Outage::Killed(3), Outage::Killed(5), Outage::PowerCut(3), Outage::Frozen(5)] {
