@@ -83,6 +83,6 @@ They move every draw of the simulator's, and three tests that had passed by luck
 |---|---|---|---|---|
 | `outbox::urgent_mail_leaves_…` | An urgent text waited behind 48 onions that the link had been given | Give it 20, or a round trip's worth | 3.5 to 6.5 s in 16 runs, against 5 | 1.2 to 3.2 s. The other texts end as soon, at a median of 15.7 s for 15.9 |
 | `live::a_pollers_backlog_…` | Three groups a round trip still held up acknowledgments, at 28 kbit/s up | Each has 1,800 bytes of the way up, down to two a round trip | 60 groups add 0.4 to 3.05 s in 8 runs, against 3 | -1.6 to 1.3 s. On such a link a poller's groups are asked for up to half again as late |
-| `undeclared::a_leave_does_not_wait_…` | Its admin is rightly asked to confirm, if she notices the loss first | The set-up answers her | 10 of 12 failed, without the pings | |
+| `undeclared::a_leave_does_not_wait_…` | Its admin is rightly asked to confirm, if she notices the loss first | The set-up answers her. That showed a bug, now fixed: in a disputed group, a leave waited for a post that its author may not send | 10 of 12 failed, without the pings | |
 
 A limit of two seconds of the link, by the onions' bytes, changed nothing: 48 small onions fit that, and take over twice as long. 1,200 bytes for a group left up to 2.7 s.

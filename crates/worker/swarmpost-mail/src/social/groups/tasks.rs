@@ -417,9 +417,9 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
-            || self.unproved_route(kept)?.is_some() && kept.may_post() != Some(false)
-            || kept.tracker.trouble.is_some()
-            || kept.tracker.waits_for_admin();
+            || (self.unproved_route(kept)?.is_some() || kept.tracker.waits_for_admin())
+                && kept.may_post() != Some(false)
+            || kept.tracker.trouble.is_some();
         let is_asked =
             !self.decisions(&queue.0)?.questions.is_empty() || self.question_of_posts(kept)?.is_some();
         let owes_word = self.awaits_own_word(kept)?;
