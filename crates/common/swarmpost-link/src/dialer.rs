@@ -44,7 +44,7 @@ pub struct GuardLink {
 pub struct LinkStatus {
     /// The smoothed round trip, once the link is up.
     pub rtt: Option<Duration>,
-    /// The time since any packet arrived, or since the dial began.
+    /// The time since any packet arrived, or since the dial began. The device's own trial of TCP may excuse some.
     pub silent_for: Duration,
     /// Bytes sent, with IP and UDP headers. TCP's headers and retransmissions cannot be seen, and are left out.
     pub bytes_sent: u64,
@@ -211,7 +211,7 @@ impl GuardLink {
         let readings = *lock(&self.meter.link);
         LinkStatus {
             rtt: readings.rtt,
-            silent_for: readings.heard.elapsed(),
+            silent_for: readings.excused_until.into_iter().fold(readings.heard, Ord::max).elapsed(),
             bytes_sent: readings.sent,
             bytes_received: readings.received,
             is_tcp: readings.is_tcp,

@@ -46,6 +46,8 @@ pub struct Gauge {
     pub downloaded_bytes: u64,
     /// When a UDP packet last came.
     pub udp_heard_at: Option<Instant>,
+    /// Until when filler by TCP shares a policer with an upload.
+    pub filler_until: Option<Instant>,
     pub caps: Caps,
     pub crawl: Crawl,
     pub patience: Patience,

@@ -32,6 +32,8 @@ pub struct Readings {
     pub sent: u64,
     pub received: u64,
     pub heard: Instant,
+    /// Until then a silence is put down to filler by TCP, whose handshake the same guard has just answered.
+    pub excused_until: Option<Instant>,
     pub rtt: Option<Duration>,
     pub is_tcp: bool,
     /// When the link ended by itself.
@@ -88,6 +90,7 @@ impl Meter {
                 sent: 0,
                 received: 0,
                 heard: Instant::now(),
+                excused_until: None,
                 rtt: None,
                 is_tcp: false,
                 failed_at: None,

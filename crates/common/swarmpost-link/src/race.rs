@@ -29,6 +29,8 @@ const NEARBY_PART: u32 = 8;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(8);
 /// A handshake that takes longer, beside two round trips, is most likely losing its packets to QUIC's policer.
 const ONE_LOSS: Duration = Duration::from_secs(2);
+/// What QUIC may need to get a packet through a policer that filler has emptied.
+const RECOVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -38,7 +40,9 @@ pub enum Outcome {
     Won,
 }
 
-pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
+/// `link` is the dial that made the link over QUIC.
+pub async fn race(link: Dial, guard: Contact, strain: Strain) -> Outcome {
+    let dial = link.aside();
     // The guard may say anything.
     let strain = Strain { shared_rtt: strain.shared_rtt.map(|rtt| rtt.min(HANDSHAKE_WAIT)), ..strain };
     let start = Instant::now();
@@ -81,7 +85,12 @@ pub async fn race(dial: Dial, guard: Contact, strain: Strain) -> Outcome {
         stream.read_exact(&mut vec![0; down_bytes as usize]).await?;
         io::Result::Ok(())
     };
-    match timeout(rtt + time_to_win(bytes), exchange).await {
+    let wait = rtt + time_to_win(bytes);
+    if is_policed && strain.is_upload {
+        lock(&link.meter.link).excused_until = Some(Instant::now() + wait.min(ONE_LOSS) + RECOVERY);
+        lock(&link.meter.device).filler_until = Some(Instant::now() + wait.min(ONE_LOSS));
+    }
+    match timeout(wait, exchange).await {
         Ok(Ok(())) => Outcome::Won,
         _ => Outcome::Lost,
     }

@@ -125,7 +125,7 @@ impl Running {
                 }
                 Some(strain) = strains.recv() => {
                     if let Some((guard, strain)) = by_quic.zip(lock(&trial.udp).note_strain(strain)) {
-                        let racing_tcp = race(self.dial.aside(), guard, strain);
+                        let racing_tcp = race(self.dial.clone(), guard, strain);
                         racing = Some(Box::pin(async move { (strain, racing_tcp.await) }));
                     }
                 }

@@ -133,6 +133,13 @@ impl Ceiling {
             || self.span.is_some_and(is_span_heavy)
     }
 
+    /// What leaves before then says nothing of a ceiling that is set, since another flow takes its share.
+    pub fn disregard_until(&mut self, until: Instant) {
+        if self.held.is_some() && self.counts_from < Some(until) {
+            (self.span, self.flood, self.counts_from) = (None, None, Some(until));
+        }
+    }
+
     pub fn note_fate(&mut self, sent: Instant, arrived_bytes: u64, lost_bytes: u64) {
         if let Some(span) = self.span.as_mut().filter(|_| Some(sent) >= self.counts_from) {
             span.arrived_bytes += arrived_bytes;

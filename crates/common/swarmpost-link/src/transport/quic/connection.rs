@@ -395,6 +395,7 @@ impl Mux for QuicMux {
             let (mut gauge, controller) = (lock(gauge), &mut self.flight.state().controller);
             controller
                 .note_download(gauge.downloaded_bytes - std::mem::replace(seen, gauge.downloaded_bytes));
+            gauge.filler_until.into_iter().for_each(|until| controller.ceiling.disregard_until(until.into()));
             controller.measured_rate.take().into_iter().for_each(|rate| gauge.note_upload(rate));
         }
         let rtt = self.flight.state().rtt(self.connection.rtt());

@@ -82,7 +82,7 @@ pub struct RateController {
     /// Whether the last busy round showed a queue.
     is_queueing: bool,
     loss: f64,
-    ceiling: Ceiling,
+    pub ceiling: Ceiling,
     rounds_until_probe: u32,
     round: Round,
     delivered: u64,
