@@ -9,8 +9,9 @@ All of it ran on real processes, at load averages of 80 to 350. No run lost, rep
 
 | check | size | wrong |
 |---|---|---|
-| [`by_the_changelog.py`](upgrade-check/by_the_changelog.py): 30 nodes, three swarms | 1,151 sends, 211 kills | nothing |
+| [`by_the_changelog.py`](upgrade-check/by_the_changelog.py): 30 nodes, three swarms | 1,151 sends and 211 kills; at `b968aefa`, 1,089 and 211 | nothing |
 | `upgrade_under_load --from` 0.1.0, 0.2.0, 0.3.0 and 0.4.0 | 368, 638, 431 and 556 sends; about 100 kills each | nothing |
+| The same, from a build of this release near `581b612f` to `b968aefa` | 580 sends, 90 kills | nothing |
 | Seven archived homes, of all four releases and one locked, killed at every third write, sync or rename of their first opening | 824 kills, each on a fresh copy | nothing: status, history, outbox, groups and `repair` answer as after no kill |
 | One session of commands from 0.4.0's manual, with exit codes and JSON compared field by field: 0.4.0 alone, this release alone, and a worker of 0.4.0 on new nodes | 186 commands | the two below |
 

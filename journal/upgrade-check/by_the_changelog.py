@@ -16,7 +16,8 @@ from local_network import CONTROL, NET, PROGRAM, ROOT, each, need, verdict, with
 
 OLD, SHIM = os.environ.get("SWARMPOST_0_4"), ROOT / "kill_at.so"
 need(OLD, "$SWARMPOST_0_4 names no build")
-built = subprocess.run(["cc", "-shared", "-fPIC", "-o", SHIM, Path(__file__).with_name("kill_at.c"), "-ldl"])
+source = Path(__file__).resolve().parents[2] / "regressions/operator/kill_at.c"
+built = subprocess.run(["cc", "-shared", "-fPIC", "-o", SHIM, source, "-ldl"])
 need(built.returncode == 0, "the shim did not build")
 wrong, kills = {}, Counter()
 
