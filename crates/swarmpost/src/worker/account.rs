@@ -81,7 +81,15 @@ pub fn restore(session: &Session, given: Restore) -> anyhow::Result<()> {
         // Its passphrase stays, and so does a linked device's lack of the phrase.
         session.unlock()?
     } else {
-        let passphrase = first_passphrase(given.passphrase, || secrets.new_passphrase())?;
+        let is_locked = Home::has_passphrase(&session.folder);
+        let passphrase = first_passphrase(given.passphrase || is_locked, || {
+            if is_locked {
+                session
+                    .output
+                    .note("This home stays locked. After the phrase, give its passphrase or a new one.");
+            }
+            secrets.new_passphrase()
+        })?;
         restore_key(session, identity.clone(), invite.or(backed_up).ok_or(Error::NoInvite)?, passphrase)?
     };
     given

@@ -215,6 +215,19 @@ fn a_phrase_replaces_a_damaged_key_and_keeps_the_store() {
 }
 
 #[test]
+fn a_restore_leaves_a_locked_home_locked() {
+    let world = World::stopped();
+    let bob = world.worker("bob");
+    let (phrase, restore) = (bob.ok(&["phrase"]), ["restore", "--invite", &world.invite_file()]);
+    assert_eq!(bob.run_with_input(&["passphrase"], "correct horse\n").code, 0);
+    for (typed, code) in [(phrase.clone(), 2), (format!("{phrase}\nanother horse\n"), 0)] {
+        let ran = bob.run_with_input(&restore, &typed);
+        assert!(ran.code == code && ran.stderr.contains("passphrase"), "{ran:?}");
+        bob.fails(&["history"], 1, "SWARMPOST_PASSPHRASE_FILE");
+    }
+}
+
+#[test]
 fn a_key_of_an_unknown_version_gets_both_remedies_and_is_left_alone() {
     let world = World::stopped();
     let bob = world.worker("bob");
