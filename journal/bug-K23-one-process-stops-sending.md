@@ -29,3 +29,6 @@ Taking the lock alone is not safe. The woken engine would settle attempts that t
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
 `a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.
+
+**A race to succeed the owner.** When an owner ended for its dead proxy, both callers waited the same 250 ms to start the next. Each time the follower won, the command waited 2.8 s more, and the script had no verdict in 6 runs of 27.
+A caller with a proxy now gives way, but only after an owner has stepped down, so that a crash makes a direct link no likelier. The `fetch` took up to 16.8 s in 12 runs before, and at most 2.9 s in 20 after.

@@ -11,7 +11,7 @@ use super::Route;
 use crate::Receive;
 
 /// How long a caller puts up with another's proxy that does not work. It is short enough for a plain `send`.
-const ROUTE_WAIT: Duration = Duration::from_millis(2500);
+pub(super) const ROUTE_WAIT: Duration = Duration::from_millis(2500);
 /// A turn that is not asked for again lapses, since its holder may be suspended.
 const TURN_LASTS: Duration = Duration::from_secs(3);
 

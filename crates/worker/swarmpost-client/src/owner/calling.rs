@@ -5,12 +5,14 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use swarmpost_core::{Value, feed::Mark};
 use tokio::sync::watch;
 
+use super::callers::ROUTE_WAIT;
 use super::dialling::Line;
+use super::ownership::Notice;
 use super::protocol::{self, Order, Purpose};
 use super::serving::TRY_GAP;
 use super::{Route, Wish, detached};
@@ -41,6 +43,8 @@ struct State {
     marks: Vec<Mark>,
     has_left: bool,
     announced: Option<std::fs::File>,
+    /// When an owner last heard `wish`.
+    told_at: Instant,
 }
 
 impl Remote {
@@ -55,6 +59,7 @@ impl Remote {
                 marks: Vec::new(),
                 has_left: false,
                 announced: None,
+                told_at: Instant::now(),
             }),
             changes: watch::Sender::new(()),
             watching: Once::new(),
@@ -107,6 +112,9 @@ impl Remote {
         for _ in 0..DEATHS_MAX {
             let is_new = state.line.is_none();
             let line = state.line.take().map_or_else(|| self.find_owner(state.wish), Ok)?;
+            if is_new || matches!(order, Order::Wish(_)) {
+                state.told_at = Instant::now();
+            }
             match exchange(&line, if is_new { &state.marks } else { &[] }, &order) {
                 Ok(answer) => {
                     match order {
@@ -122,10 +130,24 @@ impl Remote {
                 Err(_) if matches!(order, Order::Wish(Wish { online_since: Some(_), .. })) => {}
                 // The next owner hears of that when this caller needs one.
                 Err(_) if matches!(order, Order::Wish(_)) => return Ok(Value::Null),
-                Err(_) => thread::sleep(HEAD_START),
+                Err(_) => self.give_head_start(state.told_at),
             }
         }
         Err(keeps_ending())
+    }
+
+    /// An owner whose proxy has stopped working ends for a caller that has none. If a caller with the proxy started the
+    /// next, that one would have to wait all over again. One that has only just spoken may itself be why the owner ended.
+    fn give_head_start(&self, told_at: Instant) {
+        let (home, lost_at) = (self.home.path(), Instant::now());
+        thread::sleep(HEAD_START);
+        while lost_at - told_at >= ROUTE_WAIT
+            && lost_at.elapsed() < ROUTE_WAIT
+            && self.route.is_gone_round(home)
+            && Notice::of(home).has_stepped_down(home)
+        {
+            thread::sleep(HEAD_START);
+        }
     }
 
     pub(crate) fn change_wish(&self, change: impl FnOnce(&mut Wish)) -> Result<Value> {

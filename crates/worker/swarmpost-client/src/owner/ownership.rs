@@ -37,6 +37,11 @@ impl Notice {
         process::connect(&home.join(SOCKET_FILE), self.elsewhere, CONNECT_WAIT)
     }
 
+    /// Whether the last owner is known to have ended by choice, and no other has begun. One that is killed leaves its socket.
+    pub(super) fn has_stepped_down(self, home: &Path) -> bool {
+        self.elsewhere.is_none() && !home.join(SOCKET_FILE).exists()
+    }
+
     fn listen(self, home: &Path) -> io::Result<(Self, Listener)> {
         Ok((self, process::listen(&home.join(SOCKET_FILE), self.elsewhere)?))
     }
