@@ -58,7 +58,7 @@ pub enum SafetyCommand {
 
 #[derive(Args)]
 pub struct Answering {
-    /// The roll call [default: all that wait for your answer, or else the last that you answered]
+    /// The roll call [default: all that wait for your answer, or else those that you last answered]
     number: Option<u32>,
     /// A few words for whoever called it
     #[arg(long, allow_hyphen_values = true)]
@@ -182,11 +182,14 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
     let Answering { number, note, position, delivery } = given;
     let calls = client.call(ask::ListSafetyCalls {})?;
     let open = Vec::from_iter(calls.iter().filter(|call| call.open).map(|call| call.number));
-    let last = calls.iter().filter_map(|call| Some((call.answer.as_ref()?.answered_at, call.number))).max();
+    let asked = calls.iter().filter(|call| call.answer.as_ref().is_some_and(|it| it.said.needs_help));
+    let asked = Vec::from_iter(asked.map(|call| call.number));
+    let last = calls.iter().find(|call| call.answer.is_some());
     let numbers = match (number, last) {
         (Some(number), _) => vec![number],
         _ if !open.is_empty() => open,
-        (_, Some((_, number))) => vec![number],
+        _ if !needs_help && !asked.is_empty() => asked,
+        (_, Some(last)) => vec![last.number],
         _ => {
             let hint =
                 "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all";
@@ -197,9 +200,16 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
     numbers
         .iter()
         .try_for_each(|&number| client.call(ask::AnswerSafetyCall { number, answer: answer.clone() }))?;
+    // The answer may have gone to other calls too.
+    let mut changed = client.call(ask::ListSafetyCalls {})?;
+    let answered_at = |call: &SafetyCall| (call.number, call.answer.as_ref().map(|it| it.answered_at));
+    changed.retain(|call| {
+        numbers.contains(&call.number)
+            || call.answer.is_some() && calls.iter().all(|old| answered_at(old) != answered_at(call))
+    });
     let answered = || {
         Result::<Vec<_>, _>::from_iter(
-            numbers.iter().map(|&number| client.call(ask::GetSafetyCall { number })),
+            changed.iter().map(|call| client.call(ask::GetSafetyCall { number: call.number })),
         )
     };
     let any_is =
@@ -246,13 +256,15 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         counts.has_it,
         counts.safe
     );
-    let fields =
-        json!({ "call": call, "counts": counts, "partial": board.partial, "left_out": board.left_out });
+    let fields = json!({ "call": call, "counts": counts, "partial": board.partial, "incomplete": board.incomplete, "left_out": board.left_out });
     output.result("board", &fields, text)?;
     board
         .people
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
+    if board.incomplete {
+        output.note("Answers may be missing: some mail expired, or another of your devices dropped it, before this one fetched it.");
+    }
     if board.partial {
         output.note("This roll call was deleted here, so the board has only those who have replied since.");
     }

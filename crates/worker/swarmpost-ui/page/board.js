@@ -23,6 +23,7 @@ import { save } from "./save.js";
  * @property {import("./roll-calls.js").RollCall} call
  * @property {Record<string, number>} counts
  * @property {boolean} partial
+ * @property {boolean} incomplete
  * @property {Person[]} people
  * @property {number} left_out
  */
@@ -87,9 +88,10 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({ call: { text }, counts, partial, people, left_out }) {
+function show({ call: { text }, counts, partial, incomplete, people, left_out }) {
   const deleted = "It was deleted here, so this has only those who have replied since.";
   find("p", "board-order").textContent = partial ? deleted : text;
+  if (incomplete) find("p", "board-state").textContent = "Answers may be missing: this device has missed some mail.";
   const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] }));
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
     make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
@@ -108,8 +110,8 @@ function show({ call: { text }, counts, partial, people, left_out }) {
 function draw({ name, address, staff_id, office, answered_at, note, position, member, disputed, has_written }) {
   const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
   const remarks = [
-    !member && "No longer in the group.",
-    disputed && "Another of their devices says safe.",
+    !member && "Not in the group.",
+    disputed && "A revoked or uninformed device of theirs says safe.",
     has_written && "Has written to you since.",
   ];
   return make(

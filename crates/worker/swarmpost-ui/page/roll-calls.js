@@ -37,7 +37,7 @@ export function showRollCalls(calls, open) {
   const shown = calls.filter((one) => {
     const isPressing = one.open || one.in_need > 0 || (one.answer && one.answer.state !== "saved");
     const isLatest = () => one === calls.find(({ key, yours }) => key === one.key && yours === one.yours);
-    return isPressing || ((one.key === open?.key || one.answer?.needs_help) && isLatest());
+    return isPressing || one.answer?.needs_help || (one.key === open?.key && isLatest());
   });
   shown.sort((one, other) => Number(other.open) - Number(one.open));
   find("aside", "roll-calls").hidden = shown.length === 0;

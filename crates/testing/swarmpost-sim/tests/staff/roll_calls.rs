@@ -169,17 +169,29 @@ fn both_ends_devices_agree_and_a_backup_keeps_a_board_whose_answers_were_dropped
 }
 
 #[test]
-fn only_those_who_were_called_are_listed_and_only_an_admin_calls() {
+fn an_outsiders_call_for_help_is_marked_and_their_safe_is_not_listed_and_only_an_admin_calls() {
     let (mut org, [amina, bosco, chantal]) = Org::of(83, 1);
     let (registrar, team, outsider) = (org.registrar, org.key(amina, TEAM), Identity::from_seed([7; 32]));
     org.call_roll();
     org.answer(amina, true);
     let (label, [her, him]) = (org.label(), [amina, bosco].map(|it| org.world.address(it)));
-    org.put_replies(&label, [(&outsider, Some(HELP))]);
+    org.put_replies(&label, [(&outsider, Some(Answer::default()))]);
     org.order(|tx| tx.remove_members(&team, &[her, him]));
     assert_eq!(org.board(), [('A', NeedsHelp), ('C', Silent)]);
     let board = org.board_on(registrar);
     assert_eq!((board.call.in_need, board.people[0].member), (1, false));
+    // This device reads the order after the removal.
+    let second = link(&mut org, registrar).unwrap();
+    assert_eq!(initials(org.board_on(second)), [('A', NeedsHelp), ('C', Silent)]);
+    org.put_replies(&label, [(&outsider, Some(HELP))]);
+    org.answer(chantal, true);
+    let people =
+        org.board_on(registrar).people.into_iter().map(|one| (one.state, one.member, one.name.is_some()));
+    assert_eq!(
+        Vec::from_iter(people),
+        [(NeedsHelp, true, true), (NeedsHelp, false, true), (NeedsHelp, false, false)]
+    );
+    org.try_sync(registrar);
 
     let guessed = format!("roll-call-{}", "7".repeat(32));
     let stored = |tx: &Tx| Ok(tx.tables().people().count_under(&[])?);
@@ -228,6 +240,54 @@ fn a_call_for_help_outlasts_a_loss_a_timer_and_a_deletion_at_either_end() {
     org.visit(chantal);
     assert!(org.calls(chantal).is_empty());
     assert_eq!(org.board(), [('C', NeedsHelp)]);
+}
+
+#[test]
+fn a_call_for_help_reaches_each_board_that_says_safe_and_is_taken_back_from_them_together() {
+    let (mut org, [amina]) = Org::of(87, 1);
+    (0..2).for_each(|_| org.call_roll());
+    org.try_sync(amina);
+    for (number, needs_help, in_need) in [(1, false, 0), (2, false, 0), (1, true, 1), (2, false, 0)] {
+        org.world
+            .command(amina, |tx| tx.safety_calls().answer(number, &Answer { needs_help, ..HELP }))
+            .unwrap();
+        [amina, org.registrar].into_iter().for_each(|worker| org.visit(worker));
+        assert_eq!(Vec::from_iter(org.calls(org.registrar).iter().map(|call| call.in_need)), [in_need; 2]);
+    }
+}
+
+#[test]
+fn a_revoked_device_cannot_take_a_call_for_help_back_even_if_it_is_heard_first() {
+    let (mut org, [amina]) = Org::of(88, 1);
+    org.call_roll();
+    org.answer(amina, true);
+    let thief = org.seize(amina);
+    org.answer(thief, false);
+    assert_eq!(org.board(), [('A', Safe)]);
+    org.order(|tx| tx.revoke_staff("0"));
+    let Board { call, people, .. } = org.board_on(org.registrar);
+    assert_eq!((call.in_need, people[0].state, people[0].disputed), (1, NeedsHelp, true));
+}
+
+#[test]
+fn after_a_drop_the_callers_other_devices_hear_of_calls_for_help_and_say_that_answers_may_be_missing() {
+    let (mut org, [amina, bosco]) = Org::of(89, 1);
+    let registrar = org.registrar;
+    let earlier = link(&mut org, registrar).unwrap();
+    org.call_roll();
+    org.answer(amina, true);
+    org.answer(bosco, false);
+    org.try_sync(registrar);
+    org.world.set_online(registrar, true);
+    org.world.with_engine(registrar, |engine, _| engine.drop_fetched());
+    org.world.wait_for("a drop", PATIENCE, |world| world.engine(registrar).is_dropped().unwrap());
+    assert!(!org.board_on(registrar).incomplete);
+    for device in [Some(earlier), None] {
+        let device = device.or_else(|| link(&mut org, registrar)).unwrap();
+        [registrar, device].into_iter().for_each(|device| org.visit(device));
+        let board = org.board_on(device);
+        assert_eq!((board.incomplete, initials(board)), (true, vec![('A', NeedsHelp), ('B', Silent)]));
+    }
 }
 
 /// `STAFF=60000` times another size.

@@ -35,6 +35,8 @@ pub(super) enum Kind {
     UnsentReply,
     HeardReply,
     InNeed,
+    NeedTakenBack,
+    MissedBeforeCall,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -16,7 +16,7 @@ use swarmpost_wire::mail::{Cursor, Fetch, Item, Op, Page, Refusal, Reply};
 use super::change::{self, Change, Changes};
 use super::pieces::{BATCH_BYTES_MAX, CopyKeys, Unfinished};
 use super::{Devices, Tally};
-use crate::social::safety_calls::{CallKey, Shared};
+use crate::social::safety_calls::{CallId, CallKey, Shared};
 use crate::social::table::{Kind, Table};
 use crate::social::{Answered, Task, TaskName};
 use crate::{Error, Result, Row, stored};
@@ -60,6 +60,7 @@ enum Owed {
     History([u8; 8], Row),
     LateTimer(PublicKey, MessageId, Timer),
     Answer(CallKey),
+    Need(CallId, swarmpost_envelope::Address),
 }
 
 impl Devices<'_> {
@@ -76,6 +77,21 @@ impl Devices<'_> {
     /// Hears that the answer to a roll call has been saved.
     pub(in crate::social) fn note_answer(self, call: CallKey) -> Result<()> {
         self.owe(self.has_peers()?.then_some(Owed::Answer(call)))
+    }
+
+    /// Hears that somebody has asked for help in one of the worker's roll calls, or taken that back.
+    pub(in crate::social) fn note_need(
+        self,
+        call: CallId,
+        person: swarmpost_envelope::Address,
+    ) -> Result<()> {
+        self.owe(self.has_peers()?.then_some(Owed::Need(call, person)))
+    }
+
+    fn owed_of_safety_calls(self) -> Result<Vec<Owed>> {
+        let calls = self.0.safety_calls();
+        let needs = calls.askers()?.into_iter().map(|(call, person)| Owed::Need(call, person));
+        Ok(calls.answered()?.into_iter().map(Owed::Answer).chain(needs).collect())
     }
 
     /// Runs `mark`, by which a person has read some of a conversation.
@@ -105,7 +121,7 @@ impl Devices<'_> {
                 owed.push(Owed::Sent(row));
             }
         }
-        owed.extend(tx.safety_calls().answered()?.into_iter().map(Owed::Answer));
+        owed.extend(self.owed_of_safety_calls()?);
         // A conversation with a timer often has no messages left.
         for key in tx.timers().subjects()? {
             owed.extend(tx.timers().in_force(&key)?.map(|_| Owed::Timer(key)));
@@ -125,7 +141,7 @@ impl Devices<'_> {
                 owed.push(Owed::History(device, row));
             }
         }
-        owed.extend(self.0.safety_calls().answered()?.into_iter().map(Owed::Answer));
+        owed.extend(self.owed_of_safety_calls()?);
         self.owe(owed.into_iter().rev())
     }
 
@@ -208,6 +224,9 @@ impl Devices<'_> {
                         .into_iter()
                         .for_each(|it| changes.push(&Change::SafetyCall(it)));
                 }
+                Some(Owed::Need(call, person)) => {
+                    changes.push(&Change::SafetyCall(tx.safety_calls().share_heard(call, person)?))
+                }
                 Some(Owed::Missed) => changes.push(&Change::Missed),
                 None => {}
             }
@@ -279,7 +298,7 @@ impl Devices<'_> {
             | Change::Read(..)
             | Change::Timer(..)
             | Change::LateTimer(..)
-            | Change::SafetyCall(Shared::Call(_))
+            | Change::SafetyCall(Shared::Call(_) | Shared::Heard(..))
             | Change::Missed => true,
             Change::Conversation(..) | Change::Moves(..) => is_history,
             _ => false,

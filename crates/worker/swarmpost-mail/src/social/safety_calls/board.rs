@@ -1,4 +1,4 @@
-//! What the caller has heard from each person.
+//! Who has answered one of the worker's own calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,43 +8,14 @@ use swarmpost_envelope::Address;
 use swarmpost_staff::export::{Cell, Sheet};
 use swarmpost_store::{Among, Record};
 
-use super::replies::Answers;
-use super::{Call, CallId, Position, Reply, SafetyCall, SafetyCalls};
+use super::heard::Heard;
+use super::{Call, Position, SafetyCall, SafetyCalls};
 use crate::social::contacts::About;
-use crate::social::table::{Kind, Table};
 use crate::social::{GROUP_MEMBERS_MAX, names::fold};
 use crate::{Result, Row};
 
-/// Within a call, by person.
-const HEARD: Table<Heard> = Table::new(Kind::HeardReply);
-/// Those of them who need help, so that a list of calls reads no more.
-const IN_NEED: Table<Heard> = Table::new(Kind::InNeed);
 /// [`BoardEntry::has_written`] looks at least this far back, since the order may be gone, or have come after the mail.
 const RECENT_ROWS: i64 = 10_000;
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(in crate::social) struct Heard {
-    person: Address,
-    /// Whether they were a member when the order or a reminder was posted.
-    was_called: bool,
-    has_it: bool,
-    answers: Answers,
-}
-
-impl Heard {
-    fn nothing_from(person: Address) -> Self {
-        Self { person, was_called: false, has_it: false, answers: Answers::default() }
-    }
-
-    fn state(&self) -> Safety {
-        match self.answers.in_force() {
-            Some(given) if given.needs_help => Safety::NeedsHelp,
-            Some(_) => Safety::Safe,
-            None if self.has_it => Safety::HasIt,
-            None => Safety::Silent,
-        }
-    }
-}
 
 /// What is known of a person, in the order of a board.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,7 +57,9 @@ pub struct Board {
     pub counts: Headcount,
     /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
     pub partial: bool,
-    /// By state, and then by name. Of those who have not answered, any who have written come first.
+    /// Whether answers may be missing, since mail has expired or been dropped before this device fetched it.
+    pub incomplete: bool,
+    /// By state, members first, and then by name. Of those who have not answered, any who have written come first.
     pub people: Vec<BoardEntry>,
     /// How many more would be listed but for the limit.
     pub left_out: u32,
@@ -111,9 +84,9 @@ pub struct BoardEntry {
     pub note: String,
     /// If they gave one.
     pub position: Option<Position>,
-    /// Whether they are still in the group. One who is not is listed only if they have answered.
+    /// Whether they are in the group. Anybody else is listed if they need help, or were called and have answered.
     pub member: bool,
-    /// Whether they need help by one device, and are safe by another that did not know of it.
+    /// Whether a device of theirs says that they are safe, but did not know of their call for help, or has been revoked.
     pub disputed: bool,
     /// Whether they have not answered, but have sent the caller a message since. Earlier releases can do no more.
     pub has_written: bool,
@@ -123,8 +96,8 @@ impl BoardEntry {
     /// Its last three fields, for a person to read.
     pub fn remarks(&self) -> String {
         let all = [
-            (!self.member, "no longer in the group"),
-            (self.disputed, "another of their devices says safe"),
+            (!self.member, "not in the group"),
+            (self.disputed, "a revoked or uninformed device of theirs says safe"),
             (self.has_written, "has written to you since"),
         ];
         Vec::from_iter(all.into_iter().filter_map(|(holds, words)| holds.then_some(words))).join(", and ")
@@ -140,7 +113,15 @@ impl SafetyCalls<'_> {
         let mut all = self.heard(call.id)?;
         let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
         all.extend(unheard.into_iter().map(Heard::nothing_from));
-        all.retain(|it| members.contains(&it.person) || it.was_called && it.answers.in_force().is_some());
+        let standing =
+            BTreeMap::from_iter(self.wrongly_taken_back(call.id)?.into_iter().map(|it| (it.person, it)));
+        all.retain(|heard| !standing.contains_key(&heard.person));
+        all.extend(standing.values().cloned());
+        // A device may not know who was a member when they asked for help, so nobody's call is left out.
+        all.retain(|it| {
+            members.contains(&it.person)
+                || it.answers.in_force().is_some_and(|given| given.needs_help || it.was_called)
+        });
         all.retain(|heard| heard.has_it || !call.is_partial);
 
         let (mut counts, mut found) = ([0; 4], Vec::new());
@@ -159,7 +140,14 @@ impl SafetyCalls<'_> {
                 }
             }
             let has_written = heard.answers.in_force().is_none() && writers.contains(&heard.person);
-            let place = (state, !has_written, name.is_none(), name.map(|it| it.to_lowercase()), heard.person);
+            let place = (
+                state,
+                !has_written,
+                !members.contains(&heard.person),
+                name.is_none(),
+                name.map(|it| it.to_lowercase()),
+                heard.person,
+            );
             found.push((place, heard, name, entry));
         }
         found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
@@ -180,13 +168,20 @@ impl SafetyCalls<'_> {
                 note: answer.note,
                 position: answer.position,
                 member: members.contains(&heard.person),
-                disputed: heard.answers.is_disputed(),
+                disputed: heard.answers.is_disputed() || standing.contains_key(&heard.person),
                 has_written: !is_quiet,
             });
         }
         let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
         let counts = Headcount { needs_help, silent, has_it, safe };
-        Ok(Board { call: self.describe(&call)?, counts, partial: call.is_partial, people, left_out })
+        Ok(Board {
+            call: self.describe(&call)?,
+            counts,
+            partial: call.is_partial,
+            incomplete: self.may_have_missed(call.id)?,
+            people,
+            left_out,
+        })
     }
 
     /// The whole board, as CSV.
@@ -194,7 +189,8 @@ impl SafetyCalls<'_> {
         let headings = "state,name,id,office,answered (UTC),note,latitude,longitude,remarks,address";
         let mut sheet = Sheet::default();
         sheet.add(headings.split(',').map(Cell::Text));
-        for one in self.board(number, "", u32::MAX)?.people {
+        let board = self.board(number, "", u32::MAX)?;
+        for one in board.people {
             let [name, id, office] =
                 [&one.name, &one.staff_id, &one.office].map(|text| Cell::Text(text.as_deref().unwrap_or("")));
             sheet.add([
@@ -206,80 +202,19 @@ impl SafetyCalls<'_> {
                 Cell::Text(&one.note),
                 Cell::Number(one.position.map(|it| it.latitude)),
                 Cell::Number(one.position.map(|it| it.longitude)),
-                Cell::Text(&one.remarks()),
+                Cell::Text(
+                    [if board.incomplete { "answers may be missing." } else { "" }, &one.remarks()]
+                        .join(" ")
+                        .trim(),
+                ),
                 Cell::Text(&one.address),
             ]);
         }
         Ok(sheet.finish())
     }
 
-    /// Takes a reply, whose signature has been checked. Hearing one twice does no harm.
-    pub(in crate::social) fn hear(
-        self,
-        from: Address,
-        Reply { call: id, given }: Reply,
-        is_new: bool,
-    ) -> Result<()> {
-        let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
-        given.into_iter().for_each(|given| heard.answers.add(given));
-        let needs_help = heard.answers.needs_help();
-        // Whoever has a revoked person's device must not call them safe.
-        if id != self.sealed(id.0) || !needs_help && tx.staff().has_revoked(&from)? {
-            return Ok(());
-        }
-        match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
-            // Its sender has been told that it is saved, and must not wait for somebody who never sees it.
-            Some(call) if needs_help && is_new => self.put(&Call { is_deleted: false, ..call })?,
-            Some(_) => return Ok(()),
-            None => {}
-        }
-        self.merge_heard(id, heard)
-    }
-
-    pub(super) fn note_members(self, call: &Call) -> Result<()> {
-        let called = |person| Heard { was_called: true, ..Heard::nothing_from(person) };
-        self.members(call)?.into_iter().try_for_each(|person| self.merge_heard(call.id, called(person)))
-    }
-
-    pub(super) fn merge_heard(self, id: CallId, news: Heard) -> Result<()> {
-        let (tx, subject, in_need) = (self.0, news.person.as_bytes(), IN_NEED.within(self.0, &id.0));
-        let table = HEARD.within(tx, &id.0);
-        let old = table.get(tx, subject)?.unwrap_or_else(|| Heard::nothing_from(news.person));
-        let mut new = Heard {
-            was_called: old.was_called | news.was_called,
-            has_it: old.has_it | news.has_it,
-            ..old.clone()
-        };
-        news.answers.0.into_iter().for_each(|given| new.answers.add(given));
-        if new == old {
-            return Ok(());
-        } else if new.answers.needs_help() {
-            in_need.put(tx, subject, &new)?;
-        } else if old.answers.needs_help() {
-            in_need.remove(tx, subject)?;
-        }
-        table.put(tx, subject, &new)
-    }
-
-    /// As the board counts them.
-    pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
-        let all = IN_NEED.within(self.0, &call.id.0).all(self.0)?;
-        // A large group's members are slow to list.
-        let members = if all.iter().all(|it| it.was_called) { BTreeSet::new() } else { self.members(call)? };
-        Ok(all.iter().filter(|it| it.was_called || members.contains(&it.person)).count() as u32)
-    }
-
-    pub(super) fn heard(self, id: CallId) -> Result<Vec<Heard>> {
-        HEARD.within(self.0, &id.0).all(self.0)
-    }
-
-    pub(super) fn forget_replies(self, id: CallId) -> Result<()> {
-        self.0.changes.borrow_mut().deleted = true;
-        [HEARD, IN_NEED].iter().try_for_each(|table| table.within(self.0, &id.0).clear(self.0))
-    }
-
     /// Without the caller. One who can no longer list them is left with those who were called.
-    fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
+    pub(super) fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
         let mut members = self.0.members(&call.group, GROUP_MEMBERS_MAX)?;
         if members.is_empty() {
             members.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));

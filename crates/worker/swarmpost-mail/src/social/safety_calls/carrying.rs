@@ -1,9 +1,10 @@
 //! Roll calls on their way to another of the worker's devices, or into a backup.
 
 use serde::{Deserialize, Serialize};
+use swarmpost_envelope::Address;
 
-use super::board::Heard;
-use super::{CALLS, Call, CallId, CallKey, SafetyCalls};
+use super::heard::Heard;
+use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls};
 use crate::Result;
 
 /// So many fit a backup's frame, even with the longest notes from every device.
@@ -14,6 +15,8 @@ const HEARD_AT_ONCE: usize = 8;
 pub(in crate::social) enum Shared {
     Call(Box<Call>),
     Heard(CallId, Vec<Heard>),
+    /// An answer to this caller that had yet to be saved. Sending it late or twice does no harm.
+    Unsent(Address, Reply),
 }
 
 impl SafetyCalls<'_> {
@@ -30,15 +33,20 @@ impl SafetyCalls<'_> {
         Ok(Some(Shared::Call(call.into())))
     }
 
+    /// What the worker has heard from one person.
+    pub(in crate::social) fn share_heard(self, id: CallId, person: Address) -> Result<Shared> {
+        Ok(Shared::Heard(id, self.heard_from(id, person)?))
+    }
+
     /// All that a backup keeps.
     pub(in crate::social) fn share_all(self) -> Result<Vec<Shared>> {
         let (mut calls, mut all) = (CALLS.all(self.0)?, Vec::new());
         calls.sort_by_key(|call| call.number);
         for call in calls {
             all.extend(self.share(call.key())?);
-            all.extend(
-                self.heard(call.id)?.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())),
-            );
+            all.extend(self.unsent(&call)?.map(|unsent| Shared::Unsent(call.caller, unsent.reply)));
+            let heard = [self.heard(call.id)?, self.taken_back(call.id)?].concat();
+            all.extend(heard.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())));
         }
         Ok(all)
     }
@@ -59,8 +67,18 @@ impl SafetyCalls<'_> {
             },
             Shared::Heard(id, all) => match self.get((self.0.identity().address(), id))? {
                 Some(call) if call.is_deleted => Ok(()),
-                _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard)),
+                _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop)),
             },
+            Shared::Unsent(caller, Reply { call, given }) => {
+                let Some((mut call, given)) = self.get((caller, call))?.zip(given) else { return Ok(()) };
+                call.answers.add(given.clone());
+                self.put(&call)?;
+                if call.answers.in_force() == Some(&given) {
+                    self.queue_reply(&call, Some(given))
+                } else {
+                    Ok(())
+                }
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 
 mod board;
 mod carrying;
+mod heard;
 mod listing;
 mod replies;
 mod sending;
@@ -124,6 +125,7 @@ impl SafetyCalls<'_> {
     /// Queues an order for a group of which the worker is an admin. Returns the call's number.
     pub fn start(self, group: &PublicKey, order: &str) -> Result<u32> {
         let id = self.sealed(self.0.random_id().0);
+        self.note_start(id)?;
         self.post(group, format!("{LABEL}{}", HEXLOWER.encode(&id.0)), order)?;
         Ok(self.get((self.0.identity().address(), id))?.ok_or(InputError::NotAdmin)?.number)
     }

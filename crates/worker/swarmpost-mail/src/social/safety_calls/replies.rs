@@ -10,8 +10,9 @@ use super::{CallId, SafetyCallError};
 pub(super) const NOTE_BYTES_MAX: usize = 500;
 /// A step is about a metre.
 const STEPS_IN_DEGREE: i32 = 100_000;
-/// Of one person's devices, for one call.
-const DEVICES_MAX: usize = 16;
+/// Of one person's answers to one call: how many may stand side by side, and how many one may name.
+const STANDING_MAX: usize = 16;
+const NAMES_MAX: usize = 32;
 
 /// A place, in degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub(in crate::social) struct Reply {
 pub(super) struct Given {
     pub needs_help: bool,
     pub at: WallTime,
-    /// For each of its author's devices, the last answer that this one knew of. Two devices' clocks are never compared.
+    /// A random name and a turn, for itself and each answer that its author knew of. Its own turn is the highest.
     turns: BTreeMap<u32, u64>,
     note: String,
     position: Option<[i32; 2]>,
@@ -67,7 +68,7 @@ pub(super) struct Given {
 impl Given {
     pub fn check(&self) -> Result<(), SafetyCallError> {
         let is_within = |steps: i32, degrees: i32| steps.unsigned_abs() <= (degrees * STEPS_IN_DEGREE) as u32;
-        if self.note.len() > NOTE_BYTES_MAX || self.turns.len() > DEVICES_MAX {
+        if self.note.len() > NOTE_BYTES_MAX || self.turns.len() > NAMES_MAX {
             Err(SafetyCallError::LongNote)
         } else if self.position.is_none_or(|[north, east]| is_within(north, 90) && is_within(east, 180)) {
             Ok(())
@@ -83,9 +84,14 @@ impl Given {
         Answer { needs_help: self.needs_help, note: self.note.clone(), position }
     }
 
+    fn turn_and_name(&self) -> Option<(u64, u32)> {
+        self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
+    }
+
+    /// No clock has a say, and nor has the device, which may be a copy.
     fn replaces(&self, other: &Self) -> bool {
-        self.turns != other.turns
-            && other.turns.iter().all(|(device, turn)| self.turns.get(device) >= Some(turn))
+        self.turn_and_name() > other.turn_and_name()
+            && other.turn_and_name().is_some_and(|(turn, name)| self.turns.get(&name) >= Some(&turn))
     }
 }
 
@@ -109,25 +115,26 @@ impl Answers {
     }
 
     pub fn add(&mut self, new: Given) {
-        if new.check().is_ok() && !self.0.iter().any(|old| *old == new || old.replaces(&new)) {
-            self.0.retain(|old| !new.replaces(old));
+        if new.check().is_err() {
+            return;
+        }
+        self.0.retain(|old| !new.replaces(old));
+        if !self.0.iter().any(|old| *old == new || old.replaces(&new)) {
             self.0.insert(self.0.partition_point(|old| *old < new), new);
-            self.0.drain(..self.0.len().saturating_sub(DEVICES_MAX));
+            self.0.drain(..self.0.len().saturating_sub(STANDING_MAX));
         }
     }
 
     /// What replaces them all.
-    pub fn next(&self, answer: &Answer, device: u32, at: WallTime) -> Result<Given, SafetyCallError> {
+    pub fn next(&self, answer: &Answer, name: u32, at: WallTime) -> Result<Given, SafetyCallError> {
         let mut turns = BTreeMap::new();
-        for (device, turn) in self.0.iter().flat_map(|given| &given.turns) {
-            turns.insert(*device, *turn.max(turns.get(device).unwrap_or(turn)));
+        for (name, turn) in self.0.iter().flat_map(|given| &given.turns) {
+            turns.insert(*name, *turn.max(turns.get(name).unwrap_or(turn)));
         }
-        // The clock counts too, since a device may have been put back to an earlier day, or have deleted the call.
-        let turn = turns.remove(&device).map_or(0, |last| last.saturating_add(1)).max(at.0);
-        while turns.len() >= DEVICES_MAX {
-            turns.pop_first();
-        }
-        turns.insert(device, turn);
+        let mut latest = Vec::from_iter(turns);
+        latest.sort_by_key(|(_, turn)| std::cmp::Reverse(*turn));
+        let own = (name, latest.first().map_or(0, |(_, last)| last.saturating_add(1)));
+        let turns = latest.into_iter().take(NAMES_MAX - 1).chain([own]).collect();
         let steps = |degrees: f64| match degrees.is_finite() {
             true => (degrees * f64::from(STEPS_IN_DEGREE)).round() as i32,
             false => i32::MAX,

@@ -12,10 +12,12 @@ use super::replies::Given;
 use super::{Answer, Call, Reply, SafetyCallError, SafetyCalls, subject};
 use crate::Result;
 use crate::social::table::{Kind, Table};
-use crate::social::{Task, TaskName, Urgency};
+use crate::social::{Task, TaskName, Urgency, is_request};
 
 /// By [`Call::key`]. A later answer takes the place of one that waits.
 const UNSENT: Table<Unsent> = Table::new(Kind::UnsentReply);
+/// A call for help also goes to the calls that were answered this lately.
+const RECENT: Duration = Duration::from_hours(7 * 24);
 const DELAY_MAX: Duration = Duration::from_mins(10);
 
 #[derive(Serialize, Deserialize)]
@@ -40,13 +42,35 @@ impl Unsent {
 
 impl SafetyCalls<'_> {
     /// Gives the worker's answer, or changes it.
+    ///
+    /// No board may call them safe while they need help. So that goes to every open or recent call, and is taken back
+    /// from those together. A note or position goes only to the caller whom it was meant for.
     pub fn answer(self, number: u32, answer: &Answer) -> Result<()> {
-        let (tx, mut call) = (self.0, self.numbered(number)?);
+        let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
         }
         tx.check_access()?;
-        let given = call.answers.next(answer, tx.device()?, tx.wall())?;
+        let asked_at = |call: &Call| call.answers.in_force().filter(|it| it.needs_help).map(|it| it.at);
+        let bare = Answer { needs_help: answer.needs_help, ..Answer::default() };
+        for other in self.all()? {
+            let is_meant = match other.answers.in_force() {
+                _ if other.number == number => true,
+                Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
+                _ if !answer.needs_help => false,
+                Some(given) => tx.wall() < given.at + RECENT && !is_request(tx, &other.group)?,
+                None => self.describe(&other)?.open,
+            };
+            if is_meant {
+                self.give(if other.caller == call.caller { answer } else { &bare }, other)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn give(self, answer: &Answer, mut call: Call) -> Result<()> {
+        let tx = self.0;
+        let given = call.answers.next(answer, tx.random(|random| random.random()), tx.wall())?;
         call.answers.add(given.clone());
         self.put(&call)?;
         self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;

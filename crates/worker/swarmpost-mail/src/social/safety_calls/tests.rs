@@ -11,9 +11,9 @@ use crate::Store;
 const NOON: WallTime = WallTime(1_800_000_000_000);
 const GOMA: Option<Position> = Some(Position { latitude: -1.68, longitude: 29.23 });
 
-fn after(known: &[&Given], needs_help: bool, device: u32, at: u64) -> Given {
+fn after(known: &[&Given], needs_help: bool, name: u32, at: u64) -> Given {
     let known = Answers(known.iter().copied().cloned().collect());
-    known.next(&Answer { needs_help, ..Answer::default() }, device, WallTime(at)).unwrap()
+    known.next(&Answer { needs_help, ..Answer::default() }, name, WallTime(at)).unwrap()
 }
 
 /// Whether help is needed, and whether that is disputed. Every order of arrival must agree.
@@ -30,15 +30,15 @@ fn outcome(all: [&Given; 3]) -> (bool, bool) {
 #[test]
 fn only_an_answer_that_knew_of_a_call_for_help_ends_it_whatever_the_clocks_say() {
     let help = after(&[], true, 1, 500);
-    let safe_since = after(&[&help], false, 1, 100);
+    let safe_since = after(&[&help], false, 2, 100);
     assert_eq!(outcome([&help, &safe_since, &help]), (false, false));
-    assert_eq!(outcome([&help, &safe_since, &after(&[&safe_since], true, 1, 100)]), (true, false));
+    assert_eq!(outcome([&help, &safe_since, &after(&[&safe_since], true, 3, 100)]), (true, false));
 
-    let unaware = after(&[], false, 2, 9000);
-    assert_eq!(outcome([&help, &unaware, &after(&[&unaware], false, 2, 9001)]), (true, true));
-    assert_eq!(outcome([&help, &unaware, &after(&[&help, &unaware], false, 2, 1)]), (false, false));
-    // The device was put back to a day before it had answered.
-    assert_eq!(outcome([&help, &safe_since, &after(&[], true, 1, 600)]), (true, false));
+    let unaware = after(&[], false, 4, 9000);
+    assert_eq!(outcome([&help, &unaware, &after(&[&unaware], false, 5, 9001)]), (true, true));
+    assert_eq!(outcome([&help, &unaware, &after(&[&help, &unaware], false, 6, 1)]), (false, false));
+    // The device was put back to a day before it had answered, and its clock too.
+    assert_eq!(outcome([&help, &safe_since, &after(&[], true, 7, 1)]), (true, true));
 }
 
 #[test]

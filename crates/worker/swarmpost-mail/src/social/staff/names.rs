@@ -84,6 +84,17 @@ impl Staff<'_> {
         Ok(self.person_at(address)?.is_some_and(|person| person.entry.active() != Some(*address)))
     }
 
+    /// Whether that was no later than `time`. An address that has been replaced has no date, and counts.
+    pub(in crate::social) fn was_revoked_by(
+        self,
+        address: &Address,
+        time: swarmpost_base::WallTime,
+    ) -> Result<bool> {
+        let entry =
+            self.person_at(address)?.map(|it| it.entry).filter(|entry| entry.active() != Some(*address));
+        Ok(entry.is_some_and(|entry| entry.former.contains(address) || entry.ruling.serial <= time.0 / 1000))
+    }
+
     /// The name of somebody whom the organisation vouches for.
     pub(in crate::social) fn name_of(self, address: &Address) -> Result<Option<String>> {
         if self.is_own_registrar(address)? {

@@ -1,0 +1,166 @@
+//! What the caller has heard from each person. Only its author's own word, given in knowledge of it, ends a call for help.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_envelope::Address;
+
+use super::replies::Answers;
+use super::{Call, CallId, Reply, Safety, SafetyCalls};
+use crate::Result;
+use crate::social::table::{Kind, Table};
+
+/// Within a call, by person.
+const HEARD: Table<Heard> = Table::new(Kind::HeardReply);
+/// Those of them who need help, so that a list of calls reads no more.
+const IN_NEED: Table<Heard> = Table::new(Kind::InNeed);
+/// Calls for help that were taken back, and when that was heard. It may prove to have been a thief's word.
+const TAKEN_BACK: Table<(Heard, WallTime)> = Table::new(Kind::NeedTakenBack);
+/// By call: [`SafetyCalls::missed`] when this device made it.
+const MISSED_BEFORE: Table<u64> = Table::new(Kind::MissedBeforeCall);
+/// A device is seized some time before its owner is revoked.
+const SEIZED_BEFORE: Duration = Duration::from_hours(24);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(in crate::social) struct Heard {
+    pub(super) person: Address,
+    /// Whether they were a member when the order or a reminder was posted.
+    pub(super) was_called: bool,
+    pub(super) has_it: bool,
+    pub(super) answers: Answers,
+}
+
+impl Heard {
+    pub(super) fn nothing_from(person: Address) -> Self {
+        Self { person, was_called: false, has_it: false, answers: Answers::default() }
+    }
+
+    pub(super) fn state(&self) -> Safety {
+        match self.answers.in_force() {
+            Some(given) if given.needs_help => Safety::NeedsHelp,
+            Some(_) => Safety::Safe,
+            None if self.has_it => Safety::HasIt,
+            None => Safety::Silent,
+        }
+    }
+}
+
+impl SafetyCalls<'_> {
+    /// Takes a reply, whose signature has been checked. Hearing one twice does no harm.
+    pub(in crate::social) fn hear(
+        self,
+        from: Address,
+        Reply { call: id, given }: Reply,
+        is_new: bool,
+    ) -> Result<()> {
+        let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
+        given.into_iter().for_each(|given| heard.answers.add(given));
+        let needs_help = heard.answers.needs_help();
+        // Whoever has a revoked person's device must not call them safe.
+        if id != self.sealed(id.0) || !needs_help && tx.staff().has_revoked(&from)? {
+            return Ok(());
+        }
+        match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
+            // Its sender has been told that it is saved, and must not wait for somebody who never sees it.
+            Some(call) if needs_help && is_new => self.put(&Call { is_deleted: false, ..call })?,
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        // This device may drop the reply before the others have fetched it.
+        if self.merge_heard(id, heard)? { tx.devices().note_need(id, from) } else { Ok(()) }
+    }
+
+    pub(super) fn note_members(self, call: &Call) -> Result<()> {
+        let called = |person| Heard { was_called: true, ..Heard::nothing_from(person) };
+        self.members(call)?
+            .into_iter()
+            .try_for_each(|person| self.merge_heard(call.id, called(person)).map(drop))
+    }
+
+    /// Returns whether that has begun, changed or ended a call for help.
+    pub(super) fn merge_heard(self, id: CallId, news: Heard) -> Result<bool> {
+        let (tx, subject, in_need) = (self.0, news.person.as_bytes(), IN_NEED.within(self.0, &id.0));
+        let table = HEARD.within(tx, &id.0);
+        let old = table.get(tx, subject)?.unwrap_or_else(|| Heard::nothing_from(news.person));
+        let mut new = Heard {
+            was_called: old.was_called | news.was_called,
+            has_it: old.has_it | news.has_it,
+            ..old.clone()
+        };
+        news.answers.0.iter().for_each(|given| new.answers.add(given.clone()));
+        let asked = [&old, &news].into_iter().find(|heard| heard.answers.needs_help());
+        if new.answers.needs_help() {
+            in_need.put(tx, subject, &new)?;
+        } else if let Some(asked) = asked {
+            in_need.remove(tx, subject)?;
+            TAKEN_BACK.within(tx, &id.0).put(tx, subject, &(asked.clone(), tx.wall()))?;
+        }
+        if new == old { Ok(false) } else { table.put(tx, subject, &new).map(|()| asked.is_some()) }
+    }
+
+    /// Calls for help that stand although they were taken back, since that came from a device which was then revoked.
+    pub(super) fn wrongly_taken_back(self, id: CallId) -> Result<Vec<Heard>> {
+        let (tx, mut all) = (self.0, Vec::new());
+        for (heard, at) in TAKEN_BACK.within(tx, &id.0).all(tx)? {
+            if tx.staff().was_revoked_by(&heard.person, at + SEIZED_BEFORE)?
+                && IN_NEED.within(tx, &id.0).get(tx, heard.person.as_bytes())?.is_none()
+            {
+                all.push(heard);
+            }
+        }
+        Ok(all)
+    }
+
+    /// As the board counts them.
+    pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
+        Ok(IN_NEED.within(self.0, &call.id.0).count(self.0)? as u32
+            + self.wrongly_taken_back(call.id)?.len() as u32)
+    }
+
+    pub(super) fn heard(self, id: CallId) -> Result<Vec<Heard>> {
+        HEARD.within(self.0, &id.0).all(self.0)
+    }
+
+    pub(super) fn taken_back(self, id: CallId) -> Result<Vec<Heard>> {
+        Ok(TAKEN_BACK.within(self.0, &id.0).all(self.0)?.into_iter().map(|(heard, _)| heard).collect())
+    }
+
+    /// All that is kept of one person.
+    pub(super) fn heard_from(self, id: CallId, person: Address) -> Result<Vec<Heard>> {
+        let (tx, subject) = (self.0, person.as_bytes());
+        let taken_back = TAKEN_BACK.within(tx, &id.0).get(tx, subject)?.map(|(heard, _)| heard);
+        Ok(HEARD.within(tx, &id.0).get(tx, subject)?.into_iter().chain(taken_back).collect())
+    }
+
+    /// Everybody who has ever asked for help, in each of the worker's calls.
+    pub(in crate::social) fn askers(self) -> Result<Vec<(CallId, Address)>> {
+        let mut all = Vec::new();
+        for Call { id, .. } in self.all()? {
+            let heard = [IN_NEED.within(self.0, &id.0).all(self.0)?, self.taken_back(id)?].concat();
+            all.extend(heard.iter().map(|heard| (id, heard.person)));
+        }
+        Ok(all)
+    }
+
+    pub(super) fn forget_replies(self, id: CallId) -> Result<()> {
+        self.0.changes.borrow_mut().deleted = true;
+        TAKEN_BACK.within(self.0, &id.0).clear(self.0)?;
+        [HEARD, IN_NEED].iter().try_for_each(|table| table.within(self.0, &id.0).clear(self.0))
+    }
+
+    pub(super) fn note_start(self, id: CallId) -> Result<()> {
+        MISSED_BEFORE.put(self.0, &id.0, &self.missed()?)
+    }
+
+    /// A device that did not make the call cannot tell whether what it missed came before.
+    pub(super) fn may_have_missed(self, id: CallId) -> Result<bool> {
+        Ok(self.missed()? > MISSED_BEFORE.get(self.0, &id.0)?.unwrap_or(0))
+    }
+
+    /// How much of the worker's own mail has expired, or been dropped, before this device fetched it.
+    fn missed(self) -> Result<u64> {
+        let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
+        Ok(own.map_or(0, |own| own.expired.saturating_add(own.dropped)))
+    }
+}
