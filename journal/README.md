@@ -13,6 +13,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The first seconds of a link, and its queue](first-seconds.md)
 - [Filling a bad link without burying small messages](congestion-control.md)
 - [Links that police, reorder, throttle or cut](hostile-links.md)
+- [The tails of bad links](tails-of-bad-links.md)
 - [Driving QUIC ourselves, and simulating the real transport](real-transport.md)
 - [Tests that judged luck](limits-and-luck.md)
 - [Telling a dead guard from a bad link](failure-detector.md)

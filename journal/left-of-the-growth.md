@@ -6,9 +6,9 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 ## First
 
 - [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
-- [Three tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). Any change that moves the simulator's draws fails `no_guard_is_given_up_…` one time in three, until a throttled worker stops giving up sound guards.
+- [Two tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). `a_slow_upload_is_never_taken_…` allows no dial in 64 runs, and had one on two shifts of four. The one that was traced was over TCP.
 - In the web app, `the page threw no error` once met an unhandled "Failed to fetch", untraced. A guess: the reload just after the tests of photos cuts off a worker that is loading its wasm.
-- `links/sender_after_hang` and `links/file_passes_backlog` each failed once on an overloaded machine, untraced. There, too, `lanes::links_in_every_lane…` met a debug assertion in quinn-proto.
+- [Three timed scripts](tails-of-bad-links.md#the-timed-scripts) each failed once on an overloaded machine, untraced, and a fourth passes by five bytes.
 - `live::a_second_backlog_…` has two safeguards, and fails only without both. Three rules of `regressions/record/load/check.py` no longer match the manual.
 
 ## The main job
@@ -16,13 +16,13 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 | area | next, best first |
 |---|---|
 | [The whole fleet](whole-fleet.md) | The wakers' tail is [the group of 20,000](one-large-group.md), whose swarm is uneven rather than full: let a reader that has been queued for 2 s ask a second member. Then the read guards' CPU. A read with no proof after 2 s is refused, though its shard has a leader. After a whole fleet stops, each waker fetches about 100 kB of map. `fleet-sites` has never run at full size; split its posts' delivery at the author's acknowledgment |
-| [Catch-up](live-mail-and-tails.md) | One worker in 200 wrongly decides that flows are cut, and takes 2 to 7 times as long: let one connection run past a believed cap. Newest 50 on `edge` rose from 6.9 to 7.9 s, and `throttled`'s median from 24 to 26.5. `half-day-edge`'s overview may have risen from 24.7 to 28.2 s with messages' dates: compare `a77154cf` with `c319495f`. The overview's tail is probably guards' failover. Quiet groups cost an onion each. The table is only rehearsed, and from before the last changes. The one real run of `homecoming-text` was starved |
+| [Catch-up](live-mail-and-tails.md) | Two ways to [a false cap](tails-of-bad-links.md#false-caps) are closed, but nothing refutes one that is believed. Newest 50 on `edge` rose from 6.9 to 7.9 s, and `throttled`'s median from 24 to 26.5. `half-day-edge`'s overview may have risen from 24.7 to 28.2 s with messages' dates: compare `a77154cf` with `c319495f`. The overview's tail is probably guards' failover. Quiet groups cost an onion each. The table is only rehearsed, and from before the last changes. The one real run of `homecoming-text` was starved |
 | [Sends](one-trip-sends.md) | Full `peak` has not run, and the manual still has 0.3.0's sends. A send during a catch-up takes 3.8, 4.0 and 10.6 s, against 3.5, 4 and 8. A waking browser may still probe. One swarm that is out sets the whole fleet probing |
 | [Sketches](sketches.md) | Every reader fetches them, even on a fast link, which adds 11 to 16% to everything. PNG and WebP have none |
 | [Overload](overload.md) | A small storm is at 0.96 of 0.4.0, against 0.6. A starved guard misses all three targets, and its slower reading has no test. `overload-greeting.patch` and `waking-spare-link.patch` gain, but break tests of bad links |
 | [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: thin LTO, and a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
 | [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables |
-| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46: `has_jitter` is fed for every packet of an acknowledgment, so it is nearly always true. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted |
+| [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46's tail remains on real processes. Over TCP a sharp fall still costs sound guards. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted |
 | [Depth](depth-of-0.5.0.md) | This release's deepest swarm had 3.6 GB a member, of 27. A refill on a shared disk makes the p99 send wait 7.3 times as long, against 1.5. A cold catch-up read four times its bytes. One starved fill had 954 `unknown` sends, untraced |
 | [The upgrade](upgrade-check.md), [libraries](new-libraries.md) | The upgrade has not run under systemd. The advisories' database was never reached. Four small parsers have no fuzz target, and the rest ran for two minutes at most |
 | Sites | A slow site's p99 send wait is three times the usual, against two. The lab's `site-fire` has not been run again. Repair does not yield to mail on the wire. The directory's reserves have run only in the simulator |

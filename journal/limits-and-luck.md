@@ -108,3 +108,5 @@ The last three fail on their own seeds with the old limits, and their new ones w
 [One attempt](limits-and-luck-knock-at-the-suspect.patch) knocked at the suspect too, once a witness had answered, and gave it 4 s more if it answered. On four shifts that had give-ups,
 it took nine to seven, which new draws alone could do, so it was left out. In four of the five left on QUIC, the verdict came before any answer to that knock.
 A guess, not tested: after a blackout a witness link's repeated probes are answered together, and count as three rounds.
+
+That guess was wrong, and [the cause is mended](tails-of-bad-links.md). Files across cut flows have their old limit on bytes again. A slow download still passes 1.22 in one run of 32.

@@ -22,7 +22,7 @@ processes at random, each about every 4 s, for up to 2.5 s and mostly for far le
 **Wrong guesses.** The successor's names and teams were suspected, and were right in every run that reached them. In `old_disks` the sender's own resend was blamed, and it failed as before without the sender.
 
 **Left.** With pauses of up to 1.2 s, `accept-loss --yes` once said "ask again in a few seconds" just after its preview had found the loss. `links/file_passes_backlog` and `follower_of_many_groups`
-are known to have failed only at load averages of 235 and 615. At about 12 they take 24 s of their 30, and 3.2 s of their 5.
+are known to have failed only at load averages of 235 and 615. At about 12 they take 24 s of their 30, and 3.2 s of their 5. [The first was its proxy's fault](tails-of-bad-links.md#the-timed-scripts).
 
 `known/k5b_foreign_groups_folder` failed once in 13 runs, and that is the product's fault: a foreign log passed its trial, and a shard was stranded. With one mailbox in the foreign network, so that most of its logs hold no mail, it failed 3 of 6. That is [fixed](bug-K5-foreign-groups-folder.md#a-foreign-log-with-no-mail).
 
