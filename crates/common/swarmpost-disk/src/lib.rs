@@ -75,12 +75,17 @@ impl dyn Disk {
     pub fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = format!("{path}.new");
         let file = self.create(&draft)?;
-        file.write_at(bytes, 0)?;
+        for offset in (0..bytes.len().max(1)).step_by(WRITE_BYTES_MAX) {
+            file.write_at(&bytes[offset..bytes.len().min(offset + WRITE_BYTES_MAX)], offset as u64)?;
+        }
         file.sync()?;
         self.rename(&draft, path)?;
         self.sync_folder(folder_of(path))
     }
 }
+
+/// An fsync waits behind no larger a write.
+pub const WRITE_BYTES_MAX: usize = 128 << 10;
 
 /// Whether `error` says that the medium has lost what was asked for, and not that the system lacks something for now.
 pub fn is_unreadable(error: &io::Error) -> bool {

@@ -12,21 +12,17 @@ use fjall::compaction::filter::{
 };
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use swarmpost_disk::{Disk, RealDisk};
+use swarmpost_disk::{Disk, RealDisk, WRITE_BYTES_MAX};
 
-use super::{Index, Obsolete, Row};
+use super::{BLOCK_BYTES, Index, Obsolete, Row};
 
 const CACHE_BYTES: u64 = 16 << 20;
-/// A cheap disk reads this as quickly as one page, and it holds about 600 slots.
-const BLOCK_BYTES: u32 = 16 << 10;
 const OPEN_FILES_MAX: usize = 64;
 /// Writes that gather before they are merged into the older tables, which rewrites most of those.
 const WRITES_PER_MERGE: u8 = 8;
 const BATCH_ITEMS: usize = 65_536;
 const FILES_FOLDER: &str = "heads";
 const CHECKPOINT_FILE: &str = "checkpoint";
-/// An fsync waits behind no larger a write.
-const WRITE_BYTES_MAX: usize = 128 << 10;
 const LOCK_IS_SOUND: &str = "no holder of the lock panics";
 
 /// An index in a folder of its own. Each write becomes a sorted table directly, so there is no journal to replay.
@@ -85,7 +81,7 @@ impl FjallIndex {
             KeyspaceCreateOptions::default()
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
-                .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
+                .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES as u32))
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(WRITES_PER_MERGE)))
         })?;

@@ -14,6 +14,10 @@ use bytes::Bytes;
 
 pub use self::{fjall::FjallIndex, memory::MemoryIndex};
 
+/// Rows are read in blocks, each of which ends with the row that brings it to this size. A cheap disk reads that as quickly
+/// as one page, and it holds about 600 slots.
+pub(crate) const BLOCK_BYTES: usize = 16 << 10;
+
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
 

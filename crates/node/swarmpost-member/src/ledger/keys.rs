@@ -29,6 +29,11 @@ impl Generation {
         [&self.0.to_be_bytes()[..], &[HEADER]].concat()
     }
 
+    /// Of a row that nobody reads, between the header and the mailboxes.
+    pub fn spacer_key(self) -> Vec<u8> {
+        self.key(HEADER, 0, &[], &[])
+    }
+
     pub fn mailbox_key(self, mailbox: u32) -> Vec<u8> {
         self.key(MAILBOX, mailbox, &[], &[])
     }

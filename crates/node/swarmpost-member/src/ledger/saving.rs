@@ -9,7 +9,7 @@ use super::heads::{self, HeadCopy};
 use super::keys::{self, Generation};
 use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot, Table};
 use crate::command::LANES;
-use crate::index::{Index, Row};
+use crate::index::{BLOCK_BYTES, Index, Row};
 
 /// A read decodes a whole run to get at one slot.
 const RUN_SLOTS_MAX: usize = 128;
@@ -59,6 +59,11 @@ impl Batch {
         let generation = self.generation;
         let header = (generation.header_key(), codec::encode(&self.header));
         let mailboxes = self.mailboxes.iter();
+        // A look for another shard's last rows reads on into this one's first block, which must not hold a record of megabytes.
+        let mut leases = mailboxes.clone().filter_map(|(_, mailbox)| mailbox.lease.as_ref());
+        let spacer = leases
+            .any(|lease| lease.held.bytes() > BLOCK_BYTES)
+            .then(|| (generation.spacer_key(), vec![0; BLOCK_BYTES]));
         let counters = mailboxes
             .clone()
             .map(move |(place, mailbox)| (generation.mailbox_key(*place), encode_mailbox(mailbox)));
@@ -69,7 +74,7 @@ impl Batch {
             .ids
             .iter()
             .map(move |(&(place, item), at)| (generation.id_key(place, item), codec::encode(at)));
-        [header].into_iter().chain(counters).chain(slots).chain(ids)
+        [header].into_iter().chain(spacer).chain(counters).chain(slots).chain(ids)
     }
 }
 

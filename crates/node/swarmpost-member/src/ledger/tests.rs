@@ -278,3 +278,37 @@ fn what_expired_before_a_drop_is_known_from_a_snapshot_the_index_and_a_checkpoin
         assert_eq!(ledger.mailbox(&MAILBOX).unwrap().lapses.first(), Some(&(0..2)));
     }
 }
+
+/// What this thread has read from files.
+fn read_bytes() -> usize {
+    let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn no_look_up_reads_a_large_record_of_the_next_shard() {
+    let folder = tempfile::tempdir().unwrap();
+    let index = Arc::new(FjallIndex::open(&folder.path().join("index")).unwrap());
+    let mut ledgers = [1, 2].map(|generation| {
+        let mut ledger = Ledger::from_snapshot(index.clone(), Generation(generation), (1, 1), &[]).unwrap();
+        append(&mut ledger, &mail(1)).unwrap();
+        ledger
+    });
+    let mut held = swarmpost_wire::held::Held::default();
+    held.set_note(vec![7; 14 << 20].into());
+    ledgers[1].mailboxes[0].lease = Some(Lease { held, reserved: 0, renewed: ShardTime::default() }.into());
+    let batches = ledgers.each_mut().map(Ledger::batch);
+    index.write(&mut batches.iter().flat_map(|(batch, _)| batch.rows())).unwrap();
+
+    let before = read_bytes();
+    for (ledger, (_, saved)) in ledgers.iter_mut().zip(batches) {
+        ledger.batch_written(saved);
+        assert_eq!(indexes(ledger, 0).unwrap(), [2]);
+        for number in 1..=3 {
+            let heads = ledger.heads_among(&MAILBOX, &(name(number).id..=name(number).id)).unwrap();
+            assert_eq!(heads.len(), usize::from(number == 1));
+        }
+    }
+    let read = read_bytes() - before;
+    assert!(read < 100_000, "{read}");
+}
