@@ -108,6 +108,7 @@ impl Replicas {
                 confirmed_at: Some(Moment(u64::MAX)),
                 reached: BTreeMap::new(),
                 watermarks,
+                stutter: Default::default(),
                 totals,
             },
             tombstones,
@@ -451,6 +452,7 @@ impl Replicas {
     }
 
     fn tick(&mut self) {
+        self.node.stutter.note_tick(self.node.now, self.tick_due);
         // Ticks keep their phase, whatever the lateness of this one.
         self.tick_due = next_tick(self.node.now);
         self.node.peers.disk_full =

@@ -20,6 +20,7 @@ mod recorded;
 mod reserve_file;
 mod rule;
 mod store;
+mod stutter;
 #[cfg(test)]
 mod tests;
 mod tombstone;

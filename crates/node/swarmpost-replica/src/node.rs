@@ -7,6 +7,7 @@ use swarmpost_wire::report::Reached;
 
 use crate::peers::Peers;
 use crate::reserve_file::ReserveFile;
+use crate::stutter::Stutter;
 use crate::watermark::Watermarks;
 use crate::{GroupId, History, Plan, Settings};
 
@@ -32,6 +33,7 @@ pub struct Node {
     pub reached: BTreeMap<GroupId, Reached>,
     pub watermarks: Watermarks,
     pub reserve_file: ReserveFile,
+    pub stutter: Stutter,
     pub totals: Totals,
 }
 

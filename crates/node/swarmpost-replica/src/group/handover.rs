@@ -45,6 +45,7 @@ impl ShardCopy {
     pub(super) fn declines_lead(&self, node: &Node) -> bool {
         self.owner_declines_lead
             || node.now < self.disk.slow_until
+            || node.stutter.is_on(node.now)
             || self.is_ailing(node.now)
             || !self.reaches_majority(node)
     }

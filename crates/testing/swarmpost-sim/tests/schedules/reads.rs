@@ -169,3 +169,35 @@ fn reads_go_on_when_the_leader_dies_beside_two_full_disks() {
     assert_reads_go_on_past_two_full_disks::<5>();
     assert_reads_go_on_past_two_full_disks::<6>();
 }
+
+/// One member is gone, and the preferred leader runs only for a moment between stalls.
+#[test]
+fn a_leader_that_keeps_stalling_does_not_keep_the_others_from_serving() {
+    let served = [(900, 20), (1100, 20), (1100, 300), (1400, 20), (1400, 300), (2200, 20), (2200, 600)].map(
+        |(stall, run)| {
+            let node_delay = Duration::from_millis(20)..Duration::from_millis(120);
+            let (mut world, mailbox, [leader, dead, rest @ ..]) =
+                swarm_in::<5>(Layout { node_delay, ..Layout::default() });
+            world.kill(dead);
+            for began in (0..60_000).step_by(stall + run) {
+                for (at, is_paused) in [(began, true), (began + stall, false)] {
+                    world.after(Duration::from_millis(at as u64), move |world| {
+                        world.set_paused(leader, is_paused)
+                    });
+                }
+            }
+            world.run(seconds(8));
+            let ask = |turn: usize| {
+                let item = world.item(100);
+                let send = world.begin_send(rest[turn % 3], &mailbox, &[item]);
+                let read = world.begin_fetch(rest[turn % 3], &mailbox, Cursor::default(), None, false);
+                // Four round trips, which a read takes if its headcount asks the one that stalls.
+                world.run(seconds(1));
+                [world.has_ended(send) && world.finish_send(send) == Sent::Saved, world.fetched(read).end]
+            };
+            let all = Vec::from_iter((0..40).map(ask));
+            [0, 1].map(|kind| all.iter().filter(|it| it[kind]).count())
+        },
+    );
+    assert!(served.as_flattened().iter().all(|&count| count >= 38), "{served:?}");
+}
