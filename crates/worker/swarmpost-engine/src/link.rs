@@ -83,6 +83,8 @@ pub(crate) struct Link {
     /// When the silence that is being probed began, and when the last that outlasted a probe ended.
     pub doubted_since: Option<Moment>,
     pub resumed_at: Moment,
+    /// When the one before that did.
+    resumed_earlier_at: Moment,
     /// When the transport last said what it has received.
     status_at: Moment,
     /// When the present download began.
@@ -130,6 +132,7 @@ impl Link {
             asked_at: now,
             doubted_since: None,
             resumed_at: Moment::default(),
+            resumed_earlier_at: Moment::default(),
             status_at: Moment::default(),
             flowing_since: now,
             packets_time: None,
@@ -159,8 +162,14 @@ impl Link {
     pub(crate) fn note_doubt(&mut self, now: Moment, since: Option<Moment>) {
         let ended = std::mem::replace(&mut self.doubted_since, since).filter(|_| since.is_none());
         if ended.is_some_and(|since| now > since + timing::echo(self.rtt) + PAUSE) {
-            self.resumed_at = now;
+            self.resumed_earlier_at = std::mem::replace(&mut self.resumed_at, now);
         }
+    }
+
+    /// Whether the last silence explains the wait of a read that nothing else has since `explained_until`. On TCP a lost
+    /// read itself passes for a standstill, again and again, so only one counts.
+    pub(crate) fn has_held_up(&self, explained_until: Moment) -> bool {
+        !self.tcp || self.resumed_earlier_at <= explained_until + PAUSE
     }
 
     pub(crate) fn note_word(&mut self, now: Moment) {

@@ -490,7 +490,8 @@ impl Flight {
     /// It `is_skipped` if a later request has had its receipt.
     fn deadline(&self, link: &Link, is_skipped: bool) -> Option<Moment> {
         let Request { wait, is_read, priority, started, .. } = self.request;
-        let clock = if is_read { self.clock.max(link.resumed_at) } else { self.clock };
+        let was_held_up = is_read && link.has_held_up(self.clock.max(self.excuse.until));
+        let clock = if was_held_up { self.clock.max(link.resumed_at) } else { self.clock };
         // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
         let queued = if link.busy_at > started { link.rtt } else { Duration::ZERO };
         // Nothing holds up the small start of the worker's own newest mail, and somebody is waiting for it.

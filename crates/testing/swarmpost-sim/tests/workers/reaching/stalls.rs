@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use swarmpost_client::social::GROUPS_MAX;
-use swarmpost_radio::LinkSpec;
+use swarmpost_radio::{Direction, LinkSpec};
 use swarmpost_wire::peer::{Back, PeerFrame};
 
 use super::*;
@@ -270,4 +270,33 @@ fn an_idle_follower_spends_under_40_kb_an_hour_however_long_its_round_trip() {
         let hourly = 3 * (after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes);
         assert!(hourly < 40_000, "{hourly} bytes an hour at {millis} ms");
     }
+}
+
+/// The silence is taken for a download that stands still. The guard answers each probe, which once restarted the read's timer.
+#[test]
+fn a_request_that_is_lost_behind_a_download_on_tcp_is_made_again() {
+    let waits = [(Profile::GEO, false), (Profile::MOBILE, true)].map(|(profile, has_lost_guard)| {
+        let mut world = world(1, 6, 5);
+        let (alice, bob) = (world.add_worker(), writer(&mut world));
+        world.set_profile(alice, Profile { loss: 0.0, ..profile });
+        world.link_of(alice).block_udp(Direction::Up, true);
+        world.set_receive(alice, Receive::Poll(30 * SECOND));
+        wait(&mut world, "a first link", MINUTE, |world| has_caught_up(world, alice));
+        if has_lost_guard {
+            // After this, a standstill is given longer before any probe.
+            let (id, _) = file(&mut world, bob, alice, 2_000_000);
+            world.wait_for("a download", MINUTE, |world| world.traffic(alice).down_bytes > 1_000_000);
+            world.set_paused(guard(&world, alice, Duty::Read), true);
+            wait(&mut world, "the large file", MINUTE, |world| delivered(world, alice).contains(&id));
+        }
+        let mut is_first = true;
+        world.filter_onions(alice, move |_, onion| {
+            onion.priority != swarmpost_wire::link::Priority::Part || !std::mem::take(&mut is_first)
+        });
+        let ids = [50_000, 12_000].map(|bytes| file(&mut world, bob, alice, bytes).0);
+        let began = world.time();
+        world.run_until(5 * MINUTE, |world| ids.iter().all(|id| delivered(world, alice).contains(id)));
+        world.time() - began
+    });
+    assert!(waits.iter().all(|&wait| wait < 50 * SECOND), "{waits:?}");
 }
