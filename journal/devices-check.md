@@ -48,6 +48,8 @@ The list has only the latest setting, which answers the second objection above. 
 - **The subject is a keyed hash.** Facts are never removed, and an address would outlast the deletion of its conversation. The timer now does outlast it.
 - **A stranger's timer is not listed** until the worker writes back, or strangers could fill the list.
 - **An older device's late timers stay,** for a timer that was set offline and had not reached the list.
+- **A thief's timer is undone.** A letter is taken in before the book says that its sender was revoked, so their timer of 2 s deleted colleagues' later posts. Waiting for the book would not do, since word of a sign-out can be days late.
+  A device now remembers who set each timer, and puts the honest one back, on messages too. What disappeared before it heard is gone.
 
 The tests are `staff::devices::what_a_new_device_writes_…` and the one after it. Of the smaller finds, the manual now states the last two. The first is meant: a timer runs from reading, on each device.
 

@@ -194,3 +194,47 @@ fn earlier_mail_is_not_called_later_while_its_senders_lock_is_being_read() {
         scene.expect(zoe, "after", Some(doubt));
     }
 }
+
+#[test]
+fn a_thiefs_timer_that_comes_before_the_news_of_it_is_undone() {
+    for (seed, is_revoked) in [(47, true), (48, false)] {
+        let mut scene = Scene::new(seed);
+        let (amina, zoe) = (scene.amina, scene.zoe);
+        let [her, own] = [amina, zoe].map(|one| scene.org.world.address(one).0);
+        scene.org.world.command(amina, |tx| tx.set_timer(&own, 90_000)).unwrap();
+        scene.send("before");
+        let thief = scene.org.seize(amina);
+        scene.set_clock(thief, 0);
+        scene.org.world.set_online(thief, false);
+        if is_revoked {
+            scene.org.order(|tx| tx.revoke_staff("0"));
+        } else {
+            // Her word of it has yet to leave.
+            scene.org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
+            scene.org.world.set_online(amina, true);
+            scene
+                .org
+                .world
+                .wait_for("the lock", PATIENCE, |world| !world.look(amina, |tx| tx.is_lock_open()));
+            scene.org.world.set_online(amina, false);
+        }
+        for seconds in [600, 300] {
+            scene.org.world.command(thief, |tx| tx.set_timer(&own, seconds)).unwrap();
+            scene.queue(thief, "after");
+        }
+        scene.org.try_sync(thief);
+        // She answers as soon as she has those.
+        scene.org.world.set_online(zoe, true);
+        scene.org.world.with_engine(zoe, |engine, now| engine.fetch(now.moment));
+        scene.org.world.wait_for("the thief's mail", PATIENCE, |world| {
+            world.look(zoe, |tx| tx.history(&her, None, 9)).len() == 3
+        });
+        scene.org.write(zoe, her, "honest");
+        scene.org.try_sync(amina);
+        scene.org.settle(&[]);
+        scene.org.try_sync(zoe);
+        let timer = scene.org.world.look(zoe, |tx| tx.timer(&her));
+        let honest = scene.org.line(zoe, her, "honest").unwrap().disappears_after;
+        assert_eq!([timer, honest], [Some(90_000); 2], "revoked: {is_revoked}");
+    }
+}

@@ -37,6 +37,7 @@ pub(super) enum Kind {
     InNeed,
     NeedTakenBack,
     MissedBeforeCall,
+    TimerSetters,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

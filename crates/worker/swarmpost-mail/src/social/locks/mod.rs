@@ -293,7 +293,8 @@ impl Locks<'_> {
             tx.groups().follow_moves(&BTreeSet::from([person]))?;
         }
         tx.groups().hear_doubted(person)?;
-        tx.staff().hear_lock(&person, lock)
+        tx.staff().hear_lock(&person, lock)?;
+        tx.timers().undo_forged()
     }
 
     fn errand(self, person: &Address) -> Result<Option<Errand>> {

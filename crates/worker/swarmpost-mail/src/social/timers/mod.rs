@@ -1,6 +1,7 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
 mod listed;
+mod setters;
 
 use std::collections::BTreeSet;
 
@@ -66,6 +67,7 @@ impl Tx<'_> {
             Some(at) if at <= self.wall() => {}
             later => return Ok(later),
         }
+        self.timers().undo_forged()?;
         let mut next = None;
         for timed @ Timed { row, id, ends_at, .. } in TIMED.all(self)? {
             let Some(at) = ends_at else { continue };
@@ -130,6 +132,7 @@ impl Timers<'_> {
         {
             self.put(conversation, timer)?;
             self.list_unless_request(conversation, timer)?;
+            self.note_setter(conversation, record, known, timer)?;
             known = brought;
         }
         let in_force = known.filter(|timer| timer.set_at < record.written_at.0 / 1000);
@@ -208,6 +211,7 @@ impl Timers<'_> {
 
     pub(super) fn forget_conversation(self, conversation: &PublicKey) -> Result<()> {
         SUBJECTS.remove(self.0, &conversation.0)?;
+        setters::SETTERS.remove(self.0, &conversation.0)?;
         TIMERS.remove(self.0, &conversation.0)
     }
 
