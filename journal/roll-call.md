@@ -50,7 +50,7 @@ The page rests four times as long as a board took before it asks again. A whole 
 
 - What a node can guess is reasoned, not measured. `curious` should have a roll call. Receipts make sends that a silent member would not have made.
 - A call for help is not hurried past the caller's backlog, since notices wait for the cursor. All of 60,000 people's answers are 15 MB, and their receipts as much again.
-- A member who makes up identities can add calls for help, marked as not from the group, and fill the caller's disk as fast as the mailbox's quota allows.
+- A member who makes up identities can add 20 rows, marked as not from the group, crowd out a removed newcomer who is neither a contact nor a colleague, and fill the caller's disk as fast as the mailbox's quota allows.
 - Only the caller has the board, and cannot close a call for the members. A reminder does not bring back an answer that expired unfetched.
 - A device that was restored from the phrase asks again, and its "safe" cannot end a lost device's call for help. The board shows both.
 - An order that came before an upgrade from 0.4.0 stays a post until a reminder comes. The Python package has no types for roll calls.

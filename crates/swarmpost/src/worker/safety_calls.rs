@@ -256,7 +256,10 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         counts.has_it,
         counts.safe
     );
-    let fields = json!({ "call": call, "counts": counts, "partial": board.partial, "incomplete": board.incomplete, "left_out": board.left_out });
+    let fields = json!({
+        "call": call, "counts": counts, "partial": board.partial, "incomplete": board.incomplete,
+        "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
+    });
     output.result("board", &fields, text)?;
     board
         .people
@@ -264,6 +267,12 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
         output.note("Answers may be missing: some mail expired, or another of your devices dropped it, before this one fetched it.");
+    }
+    if board.unknown_left_out > 0 {
+        output.note(format!(
+            "{} more unknown addresses ask for help. Somebody may be making them up.",
+            board.unknown_left_out
+        ));
     }
     if board.partial {
         output.note("This roll call was deleted here, so the board has only those who have replied since.");

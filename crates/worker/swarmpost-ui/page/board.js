@@ -18,12 +18,15 @@ import { save } from "./save.js";
  * @property {boolean} member
  * @property {boolean} disputed
  * @property {boolean} has_written
+ * @property {boolean} revoked
+ * @property {import("./roll-calls.js").Answer[]} earlier
  *
  * @typedef {object} Board
  * @property {import("./roll-calls.js").RollCall} call
  * @property {Record<string, number>} counts
  * @property {boolean} partial
  * @property {boolean} incomplete
+ * @property {number} unknown_left_out
  * @property {Person[]} people
  * @property {number} left_out
  */
@@ -88,10 +91,14 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({ call: { text }, counts, partial, incomplete, people, left_out }) {
+function show({ call: { text }, counts, partial, incomplete, people, left_out, unknown_left_out }) {
   const deleted = "It was deleted here, so this has only those who have replied since.";
   find("p", "board-order").textContent = partial ? deleted : text;
-  if (incomplete) find("p", "board-state").textContent = "Answers may be missing: this device has missed some mail.";
+  const warnings = [
+    incomplete && "Answers may be missing: this device has missed some mail.",
+    unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
+  ].filter(Boolean);
+  if (warnings.length) find("p", "board-state").textContent = warnings.join(" ");
   const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] }));
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
     make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
@@ -107,12 +114,15 @@ function show({ call: { text }, counts, partial, incomplete, people, left_out })
 }
 
 /** @param {Person} person */
-function draw({ name, address, staff_id, office, answered_at, note, position, member, disputed, has_written }) {
+function draw(person) {
+  const { name, address, staff_id, office, answered_at, note, position, member, disputed, has_written } = person;
   const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
   const remarks = [
     !member && "Not in the group.",
     disputed && "A revoked or uninformed device of theirs says safe.",
     has_written && "Has written to you since.",
+    person.revoked && "Revoked, so this may be a thief’s word.",
+    ...person.earlier.map((said) => `Earlier: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
   ];
   return make(
     "li",

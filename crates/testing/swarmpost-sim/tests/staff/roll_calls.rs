@@ -290,6 +290,43 @@ fn after_a_drop_the_callers_other_devices_hear_of_calls_for_help_and_say_that_an
     }
 }
 
+#[test]
+fn a_thief_cannot_remove_a_true_note_and_made_up_people_cannot_flood_a_board() {
+    let (mut org, [amina]) = Org::of(90, 1);
+    org.call_roll();
+    let (label, her) = (org.label(), org.world.engine(amina).store().identity().clone());
+    let help = |note: &str| Some(Answer { note: note.into(), ..HELP });
+    let made_up = Vec::from_iter((1..=50).map(|seed| Identity::from_seed([seed; 32])));
+    org.put_replies(&label, made_up.iter().map(|person| (person, help(""))));
+    org.try_sync(amina);
+    for note in ["true", "ambush"] {
+        org.world.command(amina, |tx| tx.safety_calls().answer(1, &help(note).unwrap())).unwrap();
+        org.visit(amina);
+    }
+    org.try_sync(org.registrar);
+    org.order(|tx| tx.revoke_staff("0"));
+    org.put_replies(&label, [(&her, help("later"))]);
+    let Board { call, people, unknown_left_out, .. } = org.board_on(org.registrar);
+    assert_eq!((call.in_need, people.len(), unknown_left_out), (21, 21, 30));
+    assert_eq!((people[0].revoked, &people[0].earlier), (true, &Vec::from_iter(help("true"))));
+}
+
+#[test]
+fn a_colleagues_call_is_open_although_whoever_added_the_worker_has_been_revoked() {
+    let (mut org, [amina, bosco, chantal]) = Org::of(91, 1);
+    let [him, her] = [bosco, chantal].map(|worker| org.world.address(worker));
+    let group = org.world.command(amina, |tx| tx.create_group("camp")).unwrap();
+    org.world
+        .command(amina, |tx| tx.add_members(&group, &[him, her]).and_then(|()| tx.add_admins(&group, &[him])))
+        .unwrap();
+    [amina, bosco, chantal].into_iter().for_each(|worker| org.visit(worker));
+    org.order(|tx| tx.revoke_staff("0"));
+    [bosco, chantal].into_iter().for_each(|worker| org.visit(worker));
+    org.world.command(bosco, |tx| tx.safety_calls().start(&group, ORDER)).unwrap();
+    [bosco, chantal].into_iter().for_each(|worker| org.visit(worker));
+    assert!(org.calls(chantal)[0].open);
+}
+
 /// `STAFF=60000` times another size.
 #[test]
 fn a_board_counts_everybody_and_lists_as_many_as_asked() {

@@ -9,7 +9,7 @@ use swarmpost_staff::export::{Cell, Sheet};
 use swarmpost_store::{Among, Record};
 
 use super::heard::Heard;
-use super::{Call, Position, SafetyCall, SafetyCalls};
+use super::{Answer, Call, Position, SafetyCall, SafetyCalls};
 use crate::social::contacts::About;
 use crate::social::{GROUP_MEMBERS_MAX, names::fold};
 use crate::{Result, Row};
@@ -59,6 +59,8 @@ pub struct Board {
     pub partial: bool,
     /// Whether answers may be missing, since mail has expired or been dropped before this device fetched it.
     pub incomplete: bool,
+    /// How many calls for help from unknown addresses are neither listed nor counted, since there are too many.
+    pub unknown_left_out: u32,
     /// By state, members first, and then by name. Of those who have not answered, any who have written come first.
     pub people: Vec<BoardEntry>,
     /// How many more would be listed but for the limit.
@@ -90,17 +92,29 @@ pub struct BoardEntry {
     pub disputed: bool,
     /// Whether they have not answered, but have sent the caller a message since. Earlier releases can do no more.
     pub has_written: bool,
+    /// Whether their address has been revoked, so that the answer may be a thief's.
+    pub revoked: bool,
+    /// If so, their other calls for help, as they came.
+    pub earlier: Vec<Answer>,
 }
 
 impl BoardEntry {
-    /// Its last three fields, for a person to read.
+    /// Its flags and earlier answers, for a person to read.
     pub fn remarks(&self) -> String {
         let all = [
             (!self.member, "not in the group"),
             (self.disputed, "a revoked or uninformed device of theirs says safe"),
             (self.has_written, "has written to you since"),
+            (self.revoked, "revoked, so this may be a thief's word"),
         ];
-        Vec::from_iter(all.into_iter().filter_map(|(holds, words)| holds.then_some(words))).join(", and ")
+        let earlier = self.earlier.iter().map(|said| {
+            let place = said.position.map(|it| format!(" at {},{}", it.latitude, it.longitude));
+            format!("earlier said {:?}{}", said.note, place.unwrap_or_default())
+        });
+        Vec::from_iter(
+            all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned()).chain(earlier),
+        )
+        .join(", and ")
     }
 }
 
@@ -117,12 +131,13 @@ impl SafetyCalls<'_> {
             BTreeMap::from_iter(self.wrongly_taken_back(call.id)?.into_iter().map(|it| (it.person, it)));
         all.retain(|heard| !standing.contains_key(&heard.person));
         all.extend(standing.values().cloned());
-        // A device may not know who was a member when they asked for help, so nobody's call is left out.
+        // A device may not know who was a member when they asked for help, so that is not required.
         all.retain(|it| {
             members.contains(&it.person)
                 || it.answers.in_force().is_some_and(|given| given.needs_help || it.was_called)
         });
-        all.retain(|heard| heard.has_it || !call.is_partial);
+        let surplus = self.surplus_unknowns(&call)?;
+        all.retain(|heard| (heard.has_it || !call.is_partial) && !surplus.contains(&heard.person));
 
         let (mut counts, mut found) = ([0; 4], Vec::new());
         for heard in &all {
@@ -158,6 +173,8 @@ impl SafetyCalls<'_> {
         {
             let given = heard.answers.in_force();
             let answer = given.map(|given| given.answer()).unwrap_or_default();
+            let revoked = entry.is_some_and(|entry| entry.active() != Some(heard.person));
+            let earlier = if revoked { self.earlier_needs(call.id, &heard.person)? } else { Vec::new() };
             people.push(BoardEntry {
                 state: *state,
                 address: tx.address_text(&heard.person)?,
@@ -170,6 +187,8 @@ impl SafetyCalls<'_> {
                 member: members.contains(&heard.person),
                 disputed: heard.answers.is_disputed() || standing.contains_key(&heard.person),
                 has_written: !is_quiet,
+                revoked,
+                earlier: earlier.iter().filter(|it| Some(*it) != given).map(|it| it.answer()).collect(),
             });
         }
         let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
@@ -178,6 +197,7 @@ impl SafetyCalls<'_> {
             call: self.describe(&call)?,
             counts,
             partial: call.is_partial,
+            unknown_left_out: surplus.len() as u32,
             incomplete: self.may_have_missed(call.id)?,
             people,
             left_out,

@@ -1,12 +1,13 @@
 //! What the caller has heard from each person. Only its author's own word, given in knowledge of it, ends a call for help.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::Address;
 
-use super::replies::Answers;
+use super::replies::{Answers, Given};
 use super::{Call, CallId, Reply, Safety, SafetyCalls};
 use crate::Result;
 use crate::social::table::{Kind, Table};
@@ -17,6 +18,9 @@ const HEARD: Table<Heard> = Table::new(Kind::HeardReply);
 const IN_NEED: Table<Heard> = Table::new(Kind::InNeed);
 /// Calls for help that were taken back, and when that was heard. It may prove to have been a thief's word.
 const TAKEN_BACK: Table<(Heard, WallTime)> = Table::new(Kind::NeedTakenBack);
+const EARLIER_MAX: usize = 8;
+/// Whoever has seen an order can make up people who need help.
+const UNKNOWN_PEOPLE_MAX: usize = 20;
 /// By call: [`SafetyCalls::missed`] when this device made it.
 const MISSED_BEFORE: Table<u64> = Table::new(Kind::MissedBeforeCall);
 /// A device is seized some time before its owner is revoked.
@@ -57,8 +61,9 @@ impl SafetyCalls<'_> {
         let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
         given.into_iter().for_each(|given| heard.answers.add(given));
         let needs_help = heard.answers.needs_help();
-        // Whoever has a revoked person's device must not call them safe.
-        if id != self.sealed(id.0) || !needs_help && tx.staff().has_revoked(&from)? {
+        // Whoever has a revoked person's device must not call them safe, or say that they are elsewhere.
+        let has_asked = || IN_NEED.within(tx, &id.0).get(tx, from.as_bytes()).map(|it| it.is_some());
+        if id != self.sealed(id.0) || tx.staff().has_revoked(&from)? && (!needs_help || has_asked()?) {
             return Ok(());
         }
         match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
@@ -89,6 +94,13 @@ impl SafetyCalls<'_> {
             ..old.clone()
         };
         news.answers.0.iter().for_each(|given| new.answers.add(given.clone()));
+        for given in news.answers.0.iter().filter(|given| given.needs_help && given.has_details()) {
+            let kept = self.earlier_needs(id, &news.person)?;
+            if kept.len() < EARLIER_MAX && !kept.contains(given) {
+                let answers = Answers([kept, vec![given.clone()]].concat());
+                self.earlier(id).put(tx, subject, &Heard { answers, ..Heard::nothing_from(news.person) })?;
+            }
+        }
         let asked = [&old, &news].into_iter().find(|heard| heard.answers.needs_help());
         if new.answers.needs_help() {
             in_need.put(tx, subject, &new)?;
@@ -112,10 +124,33 @@ impl SafetyCalls<'_> {
         Ok(all)
     }
 
+    /// Each person's first calls for help that had a note or a position. A thief may have replaced them.
+    fn earlier(self, id: CallId) -> Table<Heard> {
+        IN_NEED.within(self.0, &[&id.0[..], b"earlier"].concat())
+    }
+
+    pub(super) fn earlier_needs(self, id: CallId, person: &Address) -> Result<Vec<Given>> {
+        Ok(self.earlier(id).get(self.0, person.as_bytes())?.map(|it| it.answers.0).unwrap_or_default())
+    }
+
+    /// Those past the first few who ask for help, and are not known as members, former members, contacts or colleagues.
+    pub(super) fn surplus_unknowns(self, call: &Call) -> Result<BTreeSet<Address>> {
+        let (tx, mut unknown) = (self.0, Vec::new());
+        for Heard { person, was_called, .. } in IN_NEED.within(tx, &call.id.0).all(tx)? {
+            if !was_called && tx.name_of(&person)?.is_none() && !tx.staff().has_revoked(&person)? {
+                unknown.push(person);
+            }
+        }
+        // A large group's members are slow to list.
+        let members = if unknown.len() > UNKNOWN_PEOPLE_MAX { self.members(call)? } else { BTreeSet::new() };
+        Ok(unknown.into_iter().filter(|person| !members.contains(person)).skip(UNKNOWN_PEOPLE_MAX).collect())
+    }
+
     /// As the board counts them.
     pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
-        Ok(IN_NEED.within(self.0, &call.id.0).count(self.0)? as u32
-            + self.wrongly_taken_back(call.id)?.len() as u32)
+        let all = IN_NEED.within(self.0, &call.id.0).count(self.0)? as usize
+            + self.wrongly_taken_back(call.id)?.len();
+        Ok((all - self.surplus_unknowns(call)?.len()) as u32)
     }
 
     pub(super) fn heard(self, id: CallId) -> Result<Vec<Heard>> {
@@ -146,6 +181,7 @@ impl SafetyCalls<'_> {
     pub(super) fn forget_replies(self, id: CallId) -> Result<()> {
         self.0.changes.borrow_mut().deleted = true;
         TAKEN_BACK.within(self.0, &id.0).clear(self.0)?;
+        self.earlier(id).clear(self.0)?;
         [HEARD, IN_NEED].iter().try_for_each(|table| table.within(self.0, &id.0).clear(self.0))
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 
 use super::{Answer, Call, HEADING, SafetyCalls};
-use crate::social::{LineState, is_request};
+use crate::social::LineState;
 use crate::{Result, Row};
 
 /// A roll call that the worker has made or received.
@@ -110,7 +110,10 @@ impl SafetyCalls<'_> {
             row: line.as_ref().map(|line| line.row),
             state: line.as_ref().map(|line| line.state),
             text: line.map(|line| line.text.strip_prefix(HEADING).unwrap_or(&line.text).to_owned()),
-            open: !yours && answer.is_none() && !is_doubted && !is_request(tx, &call.group)?,
+            open: !yours
+                && answer.is_none()
+                && !is_doubted
+                && !self.is_strangers(&call.group, &call.caller)?,
             answer,
             in_need: if yours { self.count_in_need(call)? } else { 0 },
         })

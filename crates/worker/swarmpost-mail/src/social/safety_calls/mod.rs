@@ -166,7 +166,7 @@ impl SafetyCalls<'_> {
             return Ok(());
         }
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
-        let is_strangers = !is_own && is_request(tx, group)?;
+        let is_strangers = self.is_strangers(group, &caller)?;
         if is_strangers
             && CALLS.all(tx)?.iter().filter(|it| it.group == *group).count() >= STRANGERS_CALLS_MAX
         {
@@ -189,6 +189,11 @@ impl SafetyCalls<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// A group becomes a request if whoever added the worker is revoked, and its other admins are no strangers for that.
+    fn is_strangers(self, group: &PublicKey, caller: &Address) -> Result<bool> {
+        Ok(is_request(self.0, group)? && !self.0.is_contact(caller)?)
     }
 
     /// Whether a post only reminds of a call that the worker has answered.

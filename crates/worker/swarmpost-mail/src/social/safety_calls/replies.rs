@@ -84,6 +84,10 @@ impl Given {
         Answer { needs_help: self.needs_help, note: self.note.clone(), position }
     }
 
+    pub fn has_details(&self) -> bool {
+        !self.note.is_empty() || self.position.is_some()
+    }
+
     fn turn_and_name(&self) -> Option<(u64, u32)> {
         self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
     }

@@ -12,7 +12,7 @@ use super::replies::Given;
 use super::{Answer, Call, Reply, SafetyCallError, SafetyCalls, subject};
 use crate::Result;
 use crate::social::table::{Kind, Table};
-use crate::social::{Task, TaskName, Urgency, is_request};
+use crate::social::{Task, TaskName, Urgency};
 
 /// By [`Call::key`]. A later answer takes the place of one that waits.
 const UNSENT: Table<Unsent> = Table::new(Kind::UnsentReply);
@@ -58,7 +58,9 @@ impl SafetyCalls<'_> {
                 _ if other.number == number => true,
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
-                Some(given) => tx.wall() < given.at + RECENT && !is_request(tx, &other.group)?,
+                Some(given) => {
+                    tx.wall() < given.at + RECENT && !self.is_strangers(&other.group, &other.caller)?
+                }
                 None => self.describe(&other)?.open,
             };
             if is_meant {
