@@ -9,6 +9,9 @@ One file for each decision: the problem, the options that were tried with their 
 - [Urgent mail first, without telling the swarm](urgent-first.md)
 - [The first seconds of a catch-up](first-seconds.md)
 - [Live mail during a catch-up, and the tails of its first seconds](live-mail-and-tails.md)
+- [A catch-up's way up](thin-way-up.md)
+- [A catch-up said that no message was left](bug-slices-hid-what-was-left.md)
+- [The figures of earlier releases](earlier-figures.md)
 - [What a waking worker asks for, and in which order](order-of-reads.md)
 - [The first seconds of a link, and its queue](first-seconds.md)
 - [Filling a bad link without burying small messages](congestion-control.md)

@@ -2,8 +2,8 @@
 
 ## Problem
 [The index](index.md) had been measured on one member with no network. Nothing showed that a swarm of the shipped binary stays flat
-with depth, that space is steady under expiry, that moves copy no more than they must, or that an old map is free. The current figures are in
-[storage performance](../docs/storage-performance.md).
+with depth, that space is steady under expiry, that moves copy no more than they must, or that an old map is free. Its figures are among
+[those of earlier releases](earlier-figures.md#storage-performance).
 
 ## Fitting it on one machine
 Five stores of 27 GB and a sixth to fill are 162 GB, and there were 35 GB of disk and 70 GB of memory to use. The index cares about the

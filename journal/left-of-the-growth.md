@@ -16,8 +16,8 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 | area | next, best first |
 |---|---|
 | [The whole fleet](whole-fleet.md) | The wakers' tail is [the group of 20,000](one-large-group.md), whose swarm is uneven rather than full: let a reader that has been queued for 2 s ask a second member. Then the read guards' CPU. A read with no proof after 2 s is refused, though its shard has a leader. After a whole fleet stops, each waker fetches about 100 kB of map. `fleet-sites` has never run at full size; split its posts' delivery at the author's acknowledgment |
-| [Catch-up](live-mail-and-tails.md) | Two ways to [a false cap](tails-of-bad-links.md#false-caps) are closed, but nothing refutes one that is believed. Newest 50 on `edge` rose from 6.9 to 7.9 s, and `throttled`'s median from 24 to 26.5. `half-day-edge`'s overview may have risen from 24.7 to 28.2 s with messages' dates: compare `a77154cf` with `c319495f`. The overview's tail is probably guards' failover. Quiet groups cost an onion each. The table is only rehearsed, and from before the last changes. The one real run of `homecoming-text` was starved |
-| [Sends](one-trip-sends.md) | Full `peak` has not run, and the manual still has 0.3.0's sends. A send during a catch-up takes 3.8, 4.0 and 10.6 s, against 3.5, 4 and 8. A waking browser may still probe. One swarm that is out sets the whole fleet probing |
+| [Catch-up](thin-way-up.md#what-is-left-and-why) | Two ways to [a false cap](tails-of-bad-links.md#false-caps) are closed, but nothing refutes one that is believed. Failover makes most tails. A request for files that is asked again goes to the back. `throttled`'s median rose from 24 to 26.5 s, untraced. Quiet groups cost an onion each. The handshake's last packet, if both copies are lost, waits 1.9 s |
+| [Sends](one-trip-sends.md) | A send in a catch-up's first seconds waits for its handshake, behind the groups' requests. A waking browser may still probe. One swarm that is out sets the whole fleet probing |
 | [Sketches](sketches.md) | Every reader fetches them, even on a fast link, which adds 11 to 16% to everything. PNG and WebP have none |
 | [Overload](overload.md) | A small storm is at 0.96 of 0.4.0, against 0.6. A starved guard misses all three targets, and its slower reading has no test. `overload-greeting.patch` and `waking-spare-link.patch` gain, but break tests of bad links |
 | [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: thin LTO, and a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
