@@ -156,6 +156,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Checking the seams of 0.5.0 from outside](seams-check.md)
 - [Checking enrolment, signing out and shared blocks from outside](staff-check.md)
 - [Checking headcounts, one-trip sends and linked devices from outside](devices-check.md)
+- [The targets of 0.5.0, and what was measured](targets.md)
 - [What the redesigns of 0.5.0 left undone](left-of-the-redesigns.md)
 - [What the new links, browsers, staff and fleet work left undone](left-of-the-growth.md)
 - [Where the manual disagreed with itself](disagreements.md)
