@@ -11,7 +11,7 @@ Each figure is from the linked page, which has its method. Most real ones are si
 | [Mail lost](custody.md) whose sender returns | none | 0 of 340,000 in a model, from 7,677. A restore heals on real processes |
 | New seeds of the nodes' simulator | 200,000 | **12,000 to 17,000** by the entries' counts, before headcounts |
 | A send guard's right guesses [after a loss](healing.md) | 1 in 10 | **26 of 245,** simulated. The resend that first proves a loss has no cover |
-| [Queueing 20,000 reports](../docs/performance.md#on-the-device) | 10 s | 4.0 s, real |
+| [Queueing 20,000 reports](earlier-figures.md) | 10 s | 4.0 s, real |
 | Commands on a million messages | 100 ms | 14 to 36 ms, real, on tmpfs with one conversation |
 | New seeds of the [groups'](group-merge.md) simulator | 25,000 | **About 2,100** |
 | The teams' load on new seeds | clean | **One of four** reduced runs left a post held, real |
@@ -45,17 +45,17 @@ Those stalls resemble [a bug since fixed](bug-N1300-lost-request-on-tcp-never-ti
 
 ## Catching up
 
-[Rehearsed](../docs/performance.md#catching-up), and not confirmed on real processes. A cell has the value, and the target in brackets.
+[Rehearsed](../docs/performance.md#the-figures). Real processes confirm only single workers, with no groups or faults. A cell has the value, and the target in brackets.
 
 | | `homecoming-real`: `geo` | `edge` | `homecoming-text`: `geo` | `edge` | cell |
 |---|---|---|---|---|---|
-| newest 50 | 2.7 (3.3) | 5.6 (6.5) | **3.7** (3) | **7.9** (6) | **19** (16) |
-| overview | **30** (27) | **25.1** (25) | | | |
-| legible | 59 (80) | 50 (70) | | | |
-| everything | 142 (150) | **122.3** (122) | 26 (28.5) | **55** (54) | **92** (78) |
-| live wait | **3.0** (2.7) | **4.6** (2.5) | 3.1 (4) | 4.9 (5) | |
-| [a send meanwhile](one-trip-sends.md) | not measured (3) | not measured (3.5) | **3.8** (3.5) | **4.04** (4) | **10.6** (8) |
-| urgent | | | **9.2** (8) | 11.9 (14) | 33 (33) |
+| newest 50 | **3.32** (3.3) | 5.9 (6.5) | **3.6** (3) | **6.3** (6) | **17.7** (16) |
+| overview | **27.9** (27) | **25.9** (25) | | | |
+| legible | 76 (80) | 50 (70) | | | |
+| everything | **156** (150) | 116 (122) | 26.5 (28.5) | **54.4** (54) | **84** (78) |
+| live wait | 1.7 (2.7) | 1.8 (2.5) | 3.0 (4) | 4.0 (5) | |
+| a send meanwhile | **3.7** (3) | **4.1** (3.5) | **3.9** (3.5) | **4.9** (4) | **8.4** (8) |
+| urgent | | | **9.9** (8) | 13.8 (14) | 29.3 (33) |
 
 | [`peak`](one-trip-sends.md), real, cut to 45 nodes | target | measured |
 |---|---|---|
