@@ -22,7 +22,7 @@ def page_link(worker: Worker) -> str:
 class Browser:
     """A headless Chromium, driven over its debugging pipe. It can look up no name, and ends with the pipe."""
 
-    def __init__(self) -> None:
+    def __init__(self, *overrides: str) -> None:
         program = os.environ.get("CHROMIUM") or shutil.which("chromium") or ""
         need(program, "no chromium")
         (their_in, self.out), (our_in, their_out) = os.pipe(), os.pipe()
@@ -39,7 +39,7 @@ class Browser:
         ]
         shell = f'exec "$@" 3<&{their_in} 4>&{their_out}'
         self.process = subprocess.Popen(
-            ["bash", "-c", shell, "-", program, *options],
+            ["bash", "-c", shell, "-", program, *options, *overrides],
             pass_fds=(their_in, their_out),
             env={**os.environ, "HOME": str(ROOT), "TMPDIR": str(ROOT)},
             stdout=subprocess.DEVNULL,

@@ -25,6 +25,11 @@ CODES = {
 }
 
 
+def latest_state(line):
+    """A saved message stays `saved`, and its resend has a state of its own."""
+    return line.get("resend") or line.get("state")
+
+
 class Message:
     """All that was sent under one ID, by one person to one mailbox."""
 
@@ -89,6 +94,16 @@ class Check:
 
     def person(self, device):
         return self.devices[device]["person"]
+
+    def may_know_of(self, device, send):
+        """Copies tell a device of what its owner's others have had saved."""
+        return send["device"] == device or (
+            self.person(send["device"]) == self.person(device)
+            and any(
+                (line["state"], line["tag"]) == ("saved", send["letter"]["tag"])
+                for _, line in self.states.get((send["device"], self.by_tag.get(send["letter"]["tag"])), ())
+            )
+        )
 
     def gather_sends(self):
         self.messages, self.by_tag, self.states = {}, {}, defaultdict(list)
@@ -524,8 +539,10 @@ class Check:
             for command in self.commands:
                 if window["t0"] < command["t0"] and command["t1"] < window["t1"]:
                     if command["words"][0] == "send" and command["out"]:
+                        sent, message = command["out"][0], self.by_tag.get(command["letter"]["tag"])
+                        is_older = message and message.written < window["t0"]
                         self.expect(
-                            command["out"][0]["state"] != "saved",
+                            latest_state(sent) != "saved" and (sent["state"] != "saved" or is_older),
                             "B4 C12 no quorum",
                             f"#{command['n']} was saved with two members",
                         )
@@ -583,7 +600,7 @@ class Check:
                 self.expect(line.get("v") == 1 or line.get("cut") and interrupted, "W2 json", said)
             if verb == "send" and not interrupted:
                 state, limit = (
-                    (command["out"] or [{}])[0].get("state"),
+                    latest_state((command["out"] or [{}])[0]),
                     float(words[words.index("--timeout") + 1]) if "--timeout" in words else 4,
                 )
                 wanted = {"saved": 0, "refused": 3}.get(state, 4) if "--wait" in words else 0
@@ -609,8 +626,9 @@ class Check:
                 if code == 2 and not has_failed and letter["to"] not in self.groups:
                     others = [
                         c
-                        for c in self.by_device[command["device"]]
+                        for c in self.commands
                         if c["words"][0] == "send"
+                        and self.may_know_of(command["device"], c)
                         and c is not command
                         and c["t0"] < command["t1"]
                         and (c["letter"]["to"], c["letter"]["label"]) == key[1:]

@@ -172,6 +172,9 @@ class Node:
         if role == "storage" and cluster.hosts:
             self.host = f"rack{next(cluster.racks) % cluster.hosts}"
         options = f"--role {role} --host {self.host} --address {self.address} --metrics {self.metrics}"
+        self.site = next(cluster.sites, None)
+        if self.site:
+            options += f" --site {self.site}"
         if role == "relay":
             options += f" --listen 0.0.0.0:7000 --public-address {self.machine.addresses[1]}:7000"
         self.log, self.synced, self.env = cluster.root / f"{self.name}.log", Path(f"{self.runtime}.synced"), None
@@ -254,7 +257,7 @@ class Node:
 
 class Cluster:
     def __init__(self, root, record, log="info"):
-        self.under = "data"
+        self.under, self.sites = "data", iter(())
         self.log, self.hosts, self.racks = log, 0, itertools.count()
         self.root, self.record, self.nodes, self.gone = root, record, [], []
         self.invite, self.shim = root / "invite", root / "shim.so"

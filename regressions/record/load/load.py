@@ -498,6 +498,14 @@ def vouch():
         group["admin"]("sync", "--timeout", 5)
 
 
+def confirm_posts(device):
+    """Those that a removal refused are held once their author is back, and later ones wait behind them."""
+    device("sync", "--timeout", 20)
+    for name, group in groups.items():
+        if group["changes"] and device is not group["admin"] and device.person.name in group["members"]:
+            device("group", "confirm", name)
+
+
 def watch(draw):
     """An operator who looks at the status in the middle of faults, from a folder of their own."""
     folder = ROOT / "watcher"
@@ -1476,6 +1484,7 @@ def main():
     record("ending")
     if {"loss", "restore"} & set(options.faults.split(",")):
         vouch()
+    each(confirm_posts, devices)
     for _ in range(2):
         each(lambda device: any(device("sync", "--timeout", 20, last=True)["code"] == 0 for _ in range(3)), devices)
     record("flushed")

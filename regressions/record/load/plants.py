@@ -108,7 +108,7 @@ plant("W4 G13 queued mail is sent")(
 plant("W1 exit code")(lambda c: commands(c, "send")[0].update(code=1))
 plant("W2 json")(lambda c: commands(c, "send")[0]["out"][0].pop("v"))
 plant("W4 W5 exit code fits state")(
-    lambda c: next(x for x in commands(c, "send") if "--wait" in x["words"])["out"][0].update(state="queued")
+    lambda c: next(x for x in commands(c, "send") if "--wait" in x["words"])["out"][0].update(resend="queued")
 )
 plant("W4 W5 time")(lambda c: (x := commands(c, "send")[0]).update(t1=x["t1"] + 70))
 plant("W6 reused ID")(lambda c: [x.update(code=0) for x in commands(c, "send", 2, reuse=True)])
