@@ -17,6 +17,8 @@ const BUSY_BYTES: u64 = 1000;
 /// A download that has missed this many packets has paused.
 const PAUSE_PACKETS: u32 = 4;
 const PACKET_BYTES: f64 = 1400.0;
+/// What one takes at 50 kbit/s.
+const NARROW_PACKET_TIME: Duration = Duration::from_millis(220);
 /// Bytes a second that a TCP batch is allowed, since no probe can pass it: those of a 16 kbit/s link.
 const TCP_RATE_MIN: f64 = 2000.0;
 
@@ -286,6 +288,11 @@ impl Link {
     pub(crate) fn was_full(&self) -> bool {
         let has_lasted = self.flowed_at >= self.flowing_since + 2 * self.least_rtt;
         self.has_statistics() && !self.tcp && has_lasted && self.heard_at <= self.flowed_at + PROBE_GAP
+    }
+
+    /// Whether a handshake takes long enough on the way up to hold back all else.
+    pub(crate) fn is_way_up_narrow(&self) -> bool {
+        self.packet_up_time > NARROW_PACKET_TIME
     }
 
     /// How long the first of so many bytes may take to show, beyond a round trip.

@@ -150,6 +150,11 @@ impl Network {
         self.slots.has_many_groups = has_many_groups;
     }
 
+    /// How many the guard is not yet known to have.
+    pub(crate) fn unsent_reads(&self) -> usize {
+        self.requests[place(Duty::Read)].unsent_requests().count()
+    }
+
     /// A person is waiting for a read.
     pub(crate) fn hurry(&mut self) {
         self.slots.is_reading = true;

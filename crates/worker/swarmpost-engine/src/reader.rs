@@ -251,7 +251,10 @@ fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Mo
     match () {
         () if receive == Receive::Push || reading.shared || !is_thin => Some(Moment::default()),
         () if reading.awaits_newest(network) => None,
-        () if reading.is_filling_gap() => Some(last_at + gap),
+        // A link that has slowed, or a guard that has hung, is given no more until it has taken some.
+        () if reading.is_filling_gap() => {
+            (network.unsent_reads() < GROUPS_A_ROUND_TRIP as usize).then(|| last_at + gap)
+        }
         () => Some(Moment::default()),
     }
 }

@@ -381,6 +381,9 @@ impl Requests {
             self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
         }
         let is_pushed = flight.has_rested;
+        // Waiting mail in several frames fills the link, however short those are. A routine poll has one route.
+        let is_bulk =
+            !(first && last) && sealed.len() > PACKET_PAYLOAD_BYTES && flight.request.routes.len() > 1;
         if last {
             self.end(stream, Failure::Unsettled);
         }
@@ -401,7 +404,8 @@ impl Requests {
                 other.behind_at = now;
                 other.is_in_line |= sealed.len() > PACKET_PAYLOAD_BYTES;
             }
-            let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
+            let is_small = sealed.len() < SMALL_BYTES && !(is_bulk && priority <= other.request.priority);
+            let is_trickle = is_pushed || (is_small && answered.started > other.clock);
             if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
                 other.excuse.trickle_bytes += sealed.len() as u64;
             }

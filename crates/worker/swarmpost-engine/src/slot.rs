@@ -55,6 +55,8 @@ pub(crate) struct Setting {
     pub can_rest: bool,
     /// When its link was dialled, if that works.
     pub other_dialled_at: Option<Moment>,
+    /// Whether its handshake is under way. On a thin link that holds up acknowledgments, and so pauses a download.
+    pub is_other_dialling: bool,
     pub map_version: Option<u64>,
     /// Whether a read guard is being heard, which sends each new map.
     pub is_map_followed: bool,
@@ -105,6 +107,12 @@ impl GuardSlot {
     pub(crate) fn is_link_near(&self, now: Moment) -> bool {
         let is_young = |inquiry: &Inquiry| now < inquiry.since + PATIENCE;
         self.link.is_none() && self.inquiry.as_ref().is_some_and(is_young)
+    }
+
+    /// The same, or that handshake has only just ended.
+    pub(crate) fn is_connecting(&self, now: Moment) -> bool {
+        let is_new = |link: &Link| now < link.dialled_at + timing::long_handshake(link.least_rtt);
+        self.is_link_near(now) || self.link.as_ref().is_some_and(is_new)
     }
 
     /// From when its search shows that no relay is in reach.
@@ -279,12 +287,14 @@ impl GuardSlot {
         // On a calm link, a full download that stops dead has most likely lost its guard. The verdict still decides.
         let dash_at = silent
             .filter(|link| link.was_full() && !cx.is_flapping() && now >= self.wary_until)
+            .filter(|link| !(setting.is_other_dialling && link.is_way_up_narrow()))
             .map(|_| inquiry.since + 2 * PROBE_GAP);
         let is_dashing = dash_at.is_some_and(|at| at <= now);
         // Copies are wasted on a dial that may well go into an outage.
         let is_hopeful =
             !self.has_dialled || self.dialler.vain_dials == 0 && (is_dashing || inquiry.most_answers() > 0);
-        let twice = is_hopeful && setting.is_awaited && !cx.memory.is_low_data;
+        let has_room = !self.link.as_ref().is_some_and(Link::is_way_up_narrow);
+        let twice = is_hopeful && has_room && setting.is_awaited && !cx.memory.is_low_data;
         // The map may be why the guards are silent. Asking takes a dial, so each check holds for longer than the last.
         let is_checked = |at: Moment| now < at + (at - inquiry.since).clamp(HOLD, MEMORY);
         let need = Need {

@@ -266,6 +266,7 @@ impl GuardSlots {
             witness: witness(send),
             can_rest: false,
             other_dialled_at: send.working_since(),
+            is_other_dialling: send.is_connecting(now),
             map_version: Some(version),
             is_map_followed,
         };
@@ -279,6 +280,7 @@ impl GuardSlots {
             witness: witness(read),
             can_rest,
             other_dialled_at: read.working_since(),
+            is_other_dialling: read.is_connecting(now),
             map_version: (!has_other_source).then_some(version),
             is_map_followed,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::peer::{Forward, PeerFrame};
 
@@ -49,6 +49,12 @@ impl Absence {
 
     fn wake(&mut self) {
         self.world.set_online(self.alice, true);
+    }
+
+    fn hang_guard(&mut self) -> NodeId {
+        let guard = self.world.engine(self.alice).link_for(Duty::Read).unwrap().guard;
+        self.world.set_paused(guard, true);
+        guard
     }
 
     fn time_to_show(&mut self, ids: &[MessageId]) -> Duration {
@@ -175,4 +181,39 @@ fn the_count_of_what_is_left_takes_in_every_slice() {
         assert!(left == unseen || unseen == 0, "{left} are said to be left, and {unseen} are");
         left + unseen == 0
     });
+}
+
+const CELL: Profile = Profile { up_kbit: 24, down_kbit: 60, ..Profile::GEO };
+
+#[test]
+fn a_poller_on_a_thin_link_asks_for_nothing_twice_and_dials_nobody_in_vain() {
+    let waste = on_seeds(12..16, |seed| {
+        let mut it = Absence::new(seed, CELL, 400, &[16; 16]);
+        it.world.set_receive(it.alice, Receive::Poll(5 * MINUTE));
+        let dials = it.world.traffic(it.alice).attempts;
+        it.wake();
+        it.world.run(90 * SECOND);
+        assert!(delivered(&it.world, it.alice).len() >= 400 + 16 * 16);
+        let events = it.world.events(it.alice).iter();
+        let failures = events.filter(|event| matches!(event, Event::FetchFailed { .. })).count();
+        (failures, it.world.traffic(it.alice).attempts - dials)
+    });
+    assert_eq!(waste, [(0, 2); 4]);
+}
+
+#[test]
+fn a_pollers_requests_to_a_hung_guard_leave_room_for_the_dial() {
+    let kilobytes_up = on_seeds(0..8, |step| {
+        let mut it = Absence::new(16, CELL, 250, &[0; 40]);
+        it.world.set_receive(it.alice, Receive::Poll(5 * MINUTE));
+        it.wake();
+        it.world.run(10 * SECOND + step as u32 * SECOND / 2);
+        let (hung, before) = (it.hang_guard(), it.world.traffic(it.alice).up_bytes);
+        wait(&mut it.world, "another guard", MINUTE, |world| {
+            world.engine(it.alice).link_for(Duty::Read).is_some_and(|link| link.guard != hung)
+        });
+        (it.world.traffic(it.alice).up_bytes - before) as f64 / 1000.0
+    });
+    // Each takes a third of a second.
+    assert_spread(kilobytes_up, 11.0, &[]);
 }
