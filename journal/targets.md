@@ -49,13 +49,13 @@ Those stalls resemble [a bug since fixed](bug-N1300-lost-request-on-tcp-never-ti
 
 | | `homecoming-real`: `geo` | `edge` | `homecoming-text`: `geo` | `edge` | cell |
 |---|---|---|---|---|---|
-| newest 50 | **3.32** (3.3) | 5.9 (6.5) | **3.6** (3) | **6.3** (6) | **17.7** (16) |
-| overview | **27.9** (27) | **25.9** (25) | | | |
-| legible | 76 (80) | 50 (70) | | | |
-| everything | **156** (150) | 116 (122) | 26.5 (28.5) | **54.4** (54) | **84** (78) |
-| live wait | 1.7 (2.7) | 1.8 (2.5) | 3.0 (4) | 4.0 (5) | |
-| a send meanwhile | **3.7** (3) | **4.1** (3.5) | **3.9** (3.5) | **4.9** (4) | **8.4** (8) |
-| urgent | | | **9.9** (8) | 13.8 (14) | 29.3 (33) |
+| newest 50 | **3.32** (3.3) | 5.9 (6.5) | **3.6** (3) | **6.2** (6) | **18.1** (16) |
+| overview | 26.8 (27) | **25.1** (25) | | | |
+| legible | 72 (80) | 49 (70) | | | |
+| everything | **156** (150) | 116 (122) | 26.4 (28.5) | **55** (54) | **78.3** (78) |
+| live wait | 1.7 (2.7) | 2.1 (2.5) | 3.0 (4) | 4.2 (5) | |
+| a send meanwhile | **3.8** (3) | **4.3** (3.5) | **4.0** (3.5) | **5.3** (4) | 7.6 (8) |
+| urgent | | | **9.8** (8) | 13.8 (14) | 29.1 (33) |
 
 | [`peak`](one-trip-sends.md), real, cut to 45 nodes | target | measured |
 |---|---|---|

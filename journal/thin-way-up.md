@@ -29,6 +29,9 @@ One worker of the first row took 114 s, which is 4 s of its 79.7. So U, W and C 
 Tests on a link that loses nothing then showed two gaps. The pause comes just *after* the other handshake ends, so W now covers that, and only below 50 kbit/s. Groups' own second frames also timed out, so T now covers equal priorities.
 On fresh seeds, 40 to 47, everything went from 58.3 / 84.3 s to 57.4 / 78.7 (median / p99), a send meanwhile from 2.1 / 8.4 to 2.0 / 7.6, and onions from 75 / 151 to 65 / 104. The newest 50 stayed at 7.0 / 17.7, and their worst rose from 18 to 24.
 
+**The cost** is that a poller's groups are asked later. In `homecoming-urgent` on the cell, the last urgent text or post went from 26.5 / 49 s to 30.7 / 50, while a text went from 11.2 / 29 to 10.2 / 29.
+On `edge` the last one's p99 went from 15 to 23. Its slowest worker had lost all three guards. The second build of those pairs also had [the changes to links](tails-of-bad-links.md), as the manual's figures do.
+
 ## Lost
 [One patch](thin-way-up-trials.patch) has all trials, for `581b612f`, each behind a letter in the variable `X`. It also traces every packet.
 
