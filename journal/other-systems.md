@@ -6,6 +6,7 @@
 
 **Size.** With LTO and no symbols, Windows' program was 15.15 MB at `opt-level = "s"`, over the 15 that was wanted. At `"z"`, with the curves, hashes and JPEG codecs left at 3, it is 14.6 MB. What that costs in time was not measured.
 Linux on x86-64 **misses**, at 16.1 MB, of which 2.2 are tables for unwinding. The curves and codecs at `"z"` too, and no backtraces, gave 15.7 on a slightly later tree: still a miss, for slower mail, so it was not kept. Zig's linker refuses to fold identical functions.
+With roll calls it is about 17.1 MB. No crate has more of its symbols than `swarmpost-mail`, at 1.3 MB, and `regex` with its helpers has 0.4, so no one cut would do.
 
 **The owner's socket on Windows.**
 

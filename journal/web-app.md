@@ -50,6 +50,17 @@ Bytes by brotli, with the page. The core grew meanwhile, so each gain is against
 `wasm-opt -Oz` took 6% off the module, and made it 0.7% larger by brotli. It is not used.
 Little is to spare. Next would be curve25519's tables, of about 37 kB, and the registrar's code, which few workers need.
 
+Devices, search and roll calls then brought it to 1.65 MB. [A patch](web-app-smaller.patch) took 1,648,631 bytes to 1,529,320, on trees a few commits apart. Each of its parts alone:
+
+| Change | Gain in bytes |
+|---|---:|
+| The standard library built for size, with panics that say nothing | 83,000 |
+| Functions sorted by name, so that like code lies together | 20,000 |
+| `wasm-opt -Oz` without inlining and three merging passes, beside that sorting. With them it loses 2,000 | 15,000 |
+| Names without their generic types, for that sorting | 1,700 |
+
+It is not used. It still misses, costs every panic's message, needs unstable flags and two more tools, and the suite has not run on it. SQLite without its date functions did not link.
+
 ## Speed
 
 Built for size, AES-GCM spent half of its time in calls that were not inlined. `swarmpost-base` at `"s"` costs 600 bytes, and a 10 MB upload fell from 5.6 to 4.7 s, in one run each.
@@ -59,7 +70,10 @@ A 25 MB file took over 30 s in a test, and the ciphers were blamed. In a lasting
 
 [The docs](../docs/web-app.md#figures) have the catch-ups. The newest 50 pay for the app's start and WebTransport's further round trip, which on `geo` is more than the target leaves.
 A first script timed "the newest 50" by the order of writing. Texts overtake files in the outbox, so it measured the overview.
-No run had a quiet machine.
+No run had a quiet machine. Two later ones on `geo`, at loads of 200 to 350, had the newest 50 after 6.5 and 5.5 s against 2.5 and 2.2, and the overview after 31 and 35 s against 26 and 28.
+
+Opening 100,000 messages has no one cause. Of 3.7 s, slowed four times, the page's modules and the turn took 1.1, the worker and its wasm 0.6, the files and first step 0.8, and the list of 270 conversations 1.0. That list's 1,300 reads take 5 ms.
+[Loading the core beside the page](web-app-early-core.patch) gave medians of 2.3 s against 2.5, and slowed, 8.6 against 8.1, at a load of 320. That shows nothing, so it is not used.
 
 ## Left undone
 - No background sync: a service worker has no synchronous files.

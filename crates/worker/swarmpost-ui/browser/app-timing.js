@@ -178,3 +178,4 @@ for (let round = 0, mail; what === "catch-up" && round < Number(rounds); round++
     workers.map(([name, worker], place) => setTimeout(place * 4000).then(() => timeCatchUp(name, worker))),
   );
 }
+await browser.close();
