@@ -147,6 +147,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [A lab that tells the truth](honest-lab.md)
 - [Running every test in CI](ci.md)
 - [Tests that passed, and then failed on the same commit](unsteady-tests.md)
+- [Why the web app's tests failed at random](unsteady-browser-tests.md)
 - [A second reading of the tests that changed since 0.4.0](second-reading.md)
 - [The simulator](simulator.md)
 - [Seed 605706: the checker called a mended file a repeat](seed-605706.md)

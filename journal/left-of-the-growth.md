@@ -7,7 +7,7 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 - [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
 - [Two tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). `a_slow_upload_is_never_taken_…` allows no dial in 64 runs, and had one on two shifts of four. The one that was traced was over TCP.
-- In the web app, `the page threw no error` once met an unhandled "Failed to fetch", untraced. A guess: the reload just after the tests of photos cuts off a worker that is loading its wasm.
+- On a starved machine, a catch-up of 100 MB has taken up to 121 MB, which fails a test of the page. [It was not traced](unsteady-browser-tests.md).
 - [Three timed scripts](tails-of-bad-links.md#the-timed-scripts) each failed once on an overloaded machine, untraced, and a fourth passes by five bytes.
 - `live::a_second_backlog_…` has two safeguards, and fails only without both. Three rules of `regressions/record/load/check.py` no longer match the manual.
 
@@ -31,8 +31,8 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 | area | next, best first |
 |---|---|
-| [The web app](web-app.md) and its [carriers](browser-carriers.md) | The first load has grown to 1.6 MB, against 1.5, and CI does not hold it. By WebTransport on `geo`, the newest 50 and the overview take twice the native time; a page gives the engine no link rates. Opening 100,000 messages on a slowed CPU took 6.1 s, against 2. WebRTC has no window, and runs only part of the suite. Never tried: a phone, Safari, IPv6, a frozen tab, a damaged store. The app cannot forget the phrase |
-| [Other systems](other-systems.md), [Python](python.md) | Linux on x86-64 was 16.1 MB, against 15, and nothing bounds it. macOS has never run. No wheel of a cross-built program has been installed. Android is not begun |
+| [The web app](web-app.md) and its [carriers](browser-carriers.md) | The first load has grown to 1.66 MB, against 1.5, and CI does not hold it. By WebTransport on `geo`, the newest 50 take over twice the native time, and the overview 1.2 to 2 times; a page gives the engine no link rates. Opening 100,000 messages on a slowed CPU took 6.1 s, against 2. WebRTC has no window, and runs only part of the suite. Never tried: a phone, Safari, IPv6, a frozen tab, a damaged store. The app cannot forget the phrase |
+| [Other systems](other-systems.md), [Python](python.md) | Linux on x86-64 is about 17 MB, against 15, and nothing bounds it. macOS has never run. No wheel of a cross-built program has been installed. Android is not begun |
 | [Enrolment](enrolment.md), [signing out](signing-out.md) | A restore of every node undoes a lock until its owner, the registrar or one of about 64 colleagues connects. A seized registrar cannot be replaced. Every device holds every name. 60,000 were imported but never enrolled. `Groups::is_handing_over` decodes a whole archive at each wake. The page has no printable sheet. Not begun: tokens, weekly keys |
 | [Several devices](several-devices.md) | Whether copies link a sender to a mailbox is reasoned, not measured: give `curious` workers with two devices. A sent file reaches other devices only as a preview. One device cannot be signed out alone. A second device takes an idle hour from 44 to 104 kB. A restored device cannot send while its own swarm is down |
 | Groups | One leave holds the posts of a group of over 200 while all admins are away. K40's entry has a design for a new key without an admin |
