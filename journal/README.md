@@ -13,6 +13,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [A catch-up said that no message was left](bug-slices-hid-what-was-left.md)
 - [The figures of earlier releases](earlier-figures.md)
 - [What a waking worker asks for, and in which order](order-of-reads.md)
+- [The first seconds of a link, and its queue](first-seconds-of-a-link.md)
 - [Filling a bad link without burying small messages](congestion-control.md)
 - [Links that police, reorder, throttle or cut](hostile-links.md)
 - [The tails of bad links](tails-of-bad-links.md)

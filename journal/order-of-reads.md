@@ -2,7 +2,7 @@
 
 ## Problem
 At 0.2.0 the newest 50 came as the second half of 100, behind the groups' posts. A group with twenty posts took three onions. Parts came on three streams whatever the link,
-oldest first. [newest-first.md](newest-first.md) has how that came about, and [first-seconds.md](first-seconds.md) what changed beneath the engine at the same time.
+oldest first. [newest-first.md](newest-first.md) has how that came about, and [first-seconds-of-a-link.md](first-seconds-of-a-link.md) what changed beneath the engine at the same time.
 
 Figures are from `swarmpost-lab rehearse`, with the scenario's faults: four seeds, and 15 or 25 workers in each. They are median / p90 / p99 seconds, so a p99 is one worker.
 A change to any message moves the simulator's draws, and with them whose mailbox is rehearsed. So only figures in one table's neighbouring rows compare.

@@ -11,7 +11,7 @@ that it had run dry.
 | a better guess, or a timer that clears the count | small, and leaves a count that can drift |
 | drive `quinn-proto` from the link's own task | chosen. The window counts packets that have left and hold stream data, and each of those is acknowledged or declared lost |
 
-The second also removed a task and a lock for each connection, and gave us each packet as it leaves, which all of [the first seconds](first-seconds.md) needed.
+The second also removed a task and a lock for each connection, and gave us each packet as it leaves, which all of [the first seconds](first-seconds-of-a-link.md) needed.
 With the same controller, the links' tests gave the same figures to within 1% (90 s down on `geo`: 1.060 of the floor before and after).
 
 **The stall was never reproduced in a test.** Twenty storms of 8 to 300 downloads at a starved guard all ended on the old code. Two runs that did fail turned
