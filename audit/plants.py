@@ -24,7 +24,11 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     checker = Checker(record)
     # The first message of a restored device, and one that was written after that was saved.
     device = next(shown.device for shown in record.shown if shown.device.endswith(".restored"))
-    mail = [s for s in record.shown if s.device == device and s.label in checker.saved]
+    # Either mailbox may be read first. Order holds within one, and its own posts are not owed.
+    seen = [shown for shown in record.shown if shown.device == device]
+    boxes = sorted({shown.mailbox for shown in seen})
+    owed = [{send.label for send in checker.owed(device, (box,))} for box in boxes]
+    mail = max(([shown for shown in seen if shown.label in labels] for labels in owed), key=len)
     first = min(mail, key=lambda shown: shown.row)
     last = max(mail, key=lambda shown: checker.attempts[shown.label][0].began)
     send = checker.saved[first.label]
