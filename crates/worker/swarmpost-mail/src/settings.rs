@@ -169,7 +169,14 @@ impl Tx<'_> {
     }
 
     pub(crate) fn note_sync(&self) -> Result<()> {
-        self.set_setting(LAST_SYNC, &self.wall())
+        let is_first = !self.has_synced()?;
+        self.set_setting(LAST_SYNC, &self.wall())?;
+        if is_first { self.groups().start_moved() } else { Ok(()) }
+    }
+
+    /// Whether this device has ever read the worker's own mailbox to its end.
+    pub(crate) fn has_synced(&self) -> Result<bool> {
+        Ok(self.setting(LAST_SYNC)?.is_some())
     }
 
     /// A value that the engine keeps between runs.

@@ -65,6 +65,8 @@ pub enum Fact {
     Presence(Presence),
     /// A conversation's timer. A keyed hash stands for the conversation, since a fact outlasts its deletion.
     Timer([u8; 32], Timer),
+    /// The conversation of a group from version 0.1, whose earlier mailboxes only the worker's own mail names.
+    Moved(PublicKey),
 }
 
 /// That a device is in use. Of two for the same device and key, the greater wins.
@@ -99,6 +101,8 @@ pub enum Subject {
     Presence(PublicKey, [u8; 8]),
     /// A conversation's keyed hash.
     Timer([u8; 32]),
+    /// A group's conversation.
+    Moved(PublicKey),
 }
 
 impl Fact {
@@ -114,6 +118,7 @@ impl Fact {
             Self::Blocks { person, mailbox, .. } => Subject::Blocks(*person, *mailbox),
             Self::Presence(it) => Subject::Presence(it.key, it.id),
             Self::Timer(of, _) => Subject::Timer(*of),
+            Self::Moved(group) => Subject::Moved(*group),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }

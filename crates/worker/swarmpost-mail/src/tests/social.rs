@@ -1,13 +1,17 @@
 //! What others can put in a mailbox, and what a person can take out of the outbox.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use proptest::prelude::*;
 use swarmpost_base::codec;
 use swarmpost_envelope::Content;
 use swarmpost_group::{Charter, MembershipId};
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::{Op, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use super::*;
+use crate::social::TaskName;
 
 impl Device {
     fn notice(&self, number: u8, data: Vec<u8>) -> Item {
@@ -59,6 +63,69 @@ fn released_keys_are_read_one_set_at_a_time_however_many_come() {
     assert_eq!(device.with(|tx| tx.incoming().mailboxes()).len(), 2);
 }
 
+/// Answers every request for a lock, the list or a group's record.
+fn serve_records(device: &Device, swarm: &mut BTreeMap<MailboxId, Held>) {
+    let mut serve = |tx: &Tx| {
+        let mut names = tx.groups().tasks(0)?.into_iter().map(|(name, _)| name);
+        let Some(name) =
+            names.find(|name| matches!(name, TaskName::Group(_) | TaskName::List | TaskName::Lock(_)))
+        else {
+            return Ok(false);
+        };
+        let Some(task) = tx.groups().task(name)? else { return Ok(true) };
+        let held = swarm.entry(task.request.mailbox).or_default();
+        match &task.request.op {
+            Op::GetRecord(known) => tx.groups().take_record(&task, held.pages(known, 0).collect())?,
+            Op::PutRecord(put) | Op::PutIn(_, put) => {
+                held.apply(put);
+                tx.groups().take_reply(&task, &Reply::RecordPut)?
+            }
+            other => panic!("{other:?}"),
+        };
+        Ok(true)
+    };
+    assert!((0..50).any(|_| !device.with(&mut serve)));
+}
+
+#[test]
+fn a_restored_device_reads_a_moved_groups_mailboxes_in_order_though_the_list_comes_first() {
+    let (old, mut swarm) = (Device::new(), BTreeMap::new());
+    let (me, own) = (Identity::from_seed([1; 32]), old.mailbox());
+    let keys = swarmpost_envelope::GroupKeys::generate(0, &mut Random::seed_from_u64(1));
+    let nonce = old.with(|tx| tx.group(&tx.create_group("old")?)).unwrap().nonce;
+    let (released, moved) = (keys.mailbox(), Charter::new(&me, nonce).mailbox);
+    let content = Content::Group(codec::encode(&(1u8, 0u8, nonce, "old", keys, true)).into());
+    let to = Destination::Person(me.address());
+    let welcome =
+        [swarmpost_envelope::seal_head(&me, &to, MessageId([1; 16]), Stamp::default(), &content).unwrap()];
+    let read_out = |device: &Device| {
+        device.with(|tx| tx.incoming().take_page(&released, &Page { end: true, ..Page::default() }))
+    };
+    let reading = |device: &Device| {
+        BTreeSet::from_iter(device.with(|tx| tx.incoming().mailboxes()).iter().map(|one| one.mailbox))
+    };
+    old.with(|tx| tx.create_group("never moved"));
+    serve_records(&old, &mut swarm);
+    let others = &reading(&old) - &[moved].into();
+    assert!(others.len() == 2 && others.contains(&own));
+    old.receive(0, &welcome);
+    read_out(&old);
+    serve_records(&old, &mut swarm);
+
+    for has_expired in [false, true] {
+        let new = Device::new();
+        new.with(|tx| tx.groups().note_restored());
+        serve_records(&new, &mut swarm);
+        assert_eq!(reading(&new), others);
+        new.receive(0, if has_expired { &[] } else { &welcome });
+        if !has_expired {
+            assert_eq!(&reading(&new) - &others, [released].into());
+            read_out(&new);
+        }
+        assert_eq!(&reading(&new) - &others, [moved].into());
+    }
+}
+
 #[test]
 fn whoever_has_lost_a_group_that_was_carried_over_is_not_told_that_they_are_no_admin() {
     let (device, keys) =
@@ -80,7 +147,7 @@ fn a_post_that_was_held_counts_as_untried_once_its_group_is_in_order() {
     // The swarm has no record, and no room for one.
     let answer = || {
         device.with(|tx| {
-            let task = tx.groups().task(crate::social::TaskName::Group(group))?.unwrap();
+            let task = tx.groups().task(TaskName::Group(group))?.unwrap();
             let none =
                 RecordPage { record: None, lacking: Default::default(), oldest: 0, slots: vec![], end: true };
             match task.request.op.is_read() {

@@ -319,15 +319,18 @@ impl Groups<'_> {
     }
 
     fn group_facts(self) -> Result<Vec<Fact>> {
-        let fact = |Kept { tracker, .. }| {
-            let named_in = match self.0.fact(&Subject::Group(tracker.entry.charter.conversation()))? {
+        let mut facts = Vec::new();
+        for kept in self.all()?.into_iter().filter(|kept| !kept.tracker.entry.memberships.is_empty()) {
+            let (key, tracker) = (kept.key(), kept.tracker);
+            let named_in = match self.0.fact(&Subject::Group(key))? {
                 // Only a rename is worth a write.
                 Some(Fact::Group { entry, .. }) if entry.name == tracker.entry.name => 0,
                 _ => tracker.view.as_ref().map_or(0, |view| view.known.id.number),
             };
-            Ok(Fact::Group { entry: tracker.entry, named_in })
-        };
-        self.all()?.into_iter().filter(|kept| !kept.tracker.entry.memberships.is_empty()).map(fact).collect()
+            facts.push(Fact::Group { entry: tracker.entry, named_in });
+            facts.extend(self.has_epochs(&key)?.then_some(Fact::Moved(key)));
+        }
+        Ok(facts)
     }
 
     /// The keys to the list.

@@ -290,7 +290,7 @@ impl Groups<'_> {
             tx.retry_refused()?;
         }
         let known = |kept: &Kept| kept.tracker.reading().map(|view| view.known);
-        let is_read = known(kept).is_some() && !kept.is_read_out && !self.has_open_epoch(&key)?;
+        let is_read = known(kept).is_some() && !kept.is_read_out && !self.may_have_earlier_posts(&key)?;
         let (mailboxes, name) = (tx.db.mailboxes(), entry.charter.mailbox);
         let was_read = mailboxes.is_reading(&name)?;
         match (was_read, is_read) {

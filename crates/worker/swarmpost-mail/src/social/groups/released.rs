@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
+use swarmpost_group::account::Subject;
 use swarmpost_group::tracker::{Decisions, Standing, Tracker};
 use swarmpost_group::{Charter, MembershipId};
 use swarmpost_store::{Body, Phase, Setting, To};
@@ -181,7 +182,27 @@ impl Groups<'_> {
         Ok(self.0.db.first_groups().newest_epoch(key)?.is_some())
     }
 
-    pub(super) fn has_open_epoch(self, key: &PublicKey) -> Result<bool> {
+    /// Whether posts may still wait in a released mailbox, which come before those in the group's new one. A new
+    /// device finds the new mailbox on the list, but the released ones only in the worker's mail.
+    pub(super) fn may_have_earlier_posts(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.has_open_epoch(key)? || !self.0.has_synced()? && self.is_listed_as_moved(key)?)
+    }
+
+    fn is_listed_as_moved(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.fact(&Subject::Moved(*key))?.is_some())
+    }
+
+    /// Hears that the worker's own mailbox has been read to its end for the first time.
+    pub(crate) fn start_moved(self) -> Result<()> {
+        for key in self.all()?.iter().map(Kept::key) {
+            if self.is_listed_as_moved(&key)? {
+                self.update(&key, |_| {})?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_open_epoch(self, key: &PublicKey) -> Result<bool> {
         Ok(self.0.db.first_groups().has_open_epoch(key)?)
     }
 
@@ -224,7 +245,9 @@ impl Groups<'_> {
         {
             return Ok(());
         }
-        if !is_tracked {
+        if is_tracked {
+            self.list_has_news()?;
+        } else {
             let group = about.group.unwrap_or(Group {
                 admin,
                 nonce,
