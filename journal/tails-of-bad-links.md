@@ -6,7 +6,7 @@ Each tail was traced by printing every packet's size and fate. Each was a fault 
 | figure | method | before | after | limit |
 |---|---|---|---|---|
 | a policed upload of 150 kB: median and worst, kB | real processes; 30 runs, then 48 | 335, 494 | 312, 338 | 450 |
-| workers who give up a sound guard | simulated, five throttled downloads each | 16 of 320 | 0 of 480 | 4 of 160, which was 12 |
+| workers who give up a sound guard | simulated, five throttled downloads each | 16 of 320 | 2 of 640 | 4 of 160, which was 12 |
 | UDP held to 8 kbit/s: the worst `sync`, s | simulated; 30 shifts, then 40 | 54, and six shifts failed | 25, and none | 45 |
 | UDP cut at 20 kB, no TCP: the worst download, s | simulated; 6 shifts, then 5 | 99 | 54 | 90 |
 
@@ -62,20 +62,20 @@ Asking that one round trip in eight jitters did. The worst of 100 short download
 - `file_passes_backlog` failed through its proxy, whose sleeps added up to 27 s where it had asked for 23.3. It now keeps to deadlines.
 - `sender_after_hang` did not fail again: the longest of 288 waits was 4 s, against 15.
 - `long_round_trip_costs_when_idle` has nine pings and at most 42 pulses, which is 2,217 bytes against 2,222. Any further packet fails it.
-- `same_name_slows_fetch` and `drop_loop_slows_others` each failed once at load averages over 250, untraced.
+- At load averages over 250, `drop_loop_slows_others` failed four runs of five. `same_name_slows_fetch`, `handover_loop`, `gateway_mailboxes_never_read`, `refused_crowd_blocks_outbox` and the set-up of `stale_member_serves_gone_mail` each failed once. None was traced.
 
 ## Rehearsed
 Each class of `hostile-links` in a file of its own, seeds 0..3, 25 workers each. With 75 workers the p99 is the worst.
 
-| class | median / p99, s | kB down |
+| class | median / p99, s | median kB down |
 |---|---|---|
-| `control` | 29.4 / 32.5 | 1,394 |
-| `policed` | 29.4 / 32.6 | 1,711 |
-| `bloated` | 29.5 / 33.2 | 1,392 |
-| `reordered` | 31.8 / 36.8 | 1,408 |
-| `tcp-only` | 33.3 / 80.0 | 1,397 |
-| `udp-throttled` | 38.5 / 45.2 | 1,425 |
-| `udp-capped` | 34.9 / 43.4 | 1,455 |
-| `all-capped` | 15.7 / unfinished | 231 |
+| `control` | 29.5 / 32.7 | 1,395 |
+| `policed` | 29.4 / 32.9 | 1,714 |
+| `bloated` | 29.4 / 32.6 | 1,391 |
+| `reordered` | 31.8 / 36.2 | 1,409 |
+| `tcp-only` | 33.5 / 46.6 | 1,398 |
+| `udp-throttled` | 38.4 / 52.9 | 1,426 |
+| `udp-capped` | 35.1 / 38.9 | 1,456 |
+| `all-capped` | 15.4 / 37.0 | 229 |
 
-In the slowest worker of `tcp-only` and of `all-capped`, a read stood still for about 50 s, while the guard answered probes and pushed live mail.
+That is 9ced6b22. Before a4858b8e, a read over TCP could stand still for 50 s: one `tcp-only` worker took 80 s, and one of `all-capped` did not finish. The p99 of `udp-throttled` was then 45.2.
