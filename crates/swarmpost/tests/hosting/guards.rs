@@ -187,7 +187,7 @@ async fn take_nothing(streams: usize) {
 
     // Together they ask for 16 GiB or more.
     let (guard, member, mut links) = (rig.guard, rig.path.member.node, Vec::new());
-    for _ in 0..LINKS {
+    let mut add_link = async |rig: &mut Rig, streams: usize| {
         let mut link = rig.dial();
         for _ in 0..streams {
             link.open(seal(rig.path, &eve, Op::Parts(vec![parts]), Some(&eve)).0);
@@ -195,18 +195,31 @@ async fn take_nothing(streams: usize) {
         // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
         let mut arrived = BTreeSet::new();
         while arrived.len() < streams {
-            if let GuardEvent::Delivered(stream) | GuardEvent::Down(stream, _) = link.next().await {
-                arrived.insert(stream);
+            match link.next().await {
+                GuardEvent::Delivered(stream) | GuardEvent::Down(stream, _) => _ = arrived.insert(stream),
+                GuardEvent::Closed(_) => break,
+                _ => {}
             }
         }
         links.push(link);
         let is_served = |fleet: &mut Fleet| fleet.metric(member, "member_streams") > 0;
         eventually("the member takes the requests", || is_served(&mut rig.fleet)).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    for _ in 0..LINKS {
+        add_link(&mut rig, streams).await;
     }
-    let (fleet, readers) = (&mut rig.fleet, (LINKS * streams) as u64);
-    eventually("every reader is passed on", || fleet.metric(guard, "guard_circuits_opened_total") >= readers)
-        .await;
+    // Some may have been pushed back, or shed with their link before they left. Others take their places.
+    let passed_on = |rig: &mut Rig| rig.fleet.metric(guard, "guard_circuits_opened_total") as usize;
+    let filling = async {
+        while let lacking @ 1.. = (LINKS * streams).saturating_sub(passed_on(&mut rig)) {
+            let pushed_back = rig.fleet.metric(guard, "guard_onions_pushed_back_total");
+            println!("{lacking} readers are lacking, and {pushed_back} were pushed back");
+            add_link(&mut rig, lacking.min(streams)).await;
+        }
+    };
+    timeout(PATIENCE, filling).await.expect("every reader is passed on");
+    let fleet = &mut rig.fleet;
     eventually("the guard sheds a link", || fleet.metric(guard, "worker_links_turned_away_total") > 0).await;
     eventually("the member resets a reader", || fleet.metric(member, "member_slow_readers_reset_total") > 0)
         .await;
