@@ -3,11 +3,10 @@
 logs=$PWD/target/ci/logs
 read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
 list() { local IFS=,; echo "$*"; }
-# Half the cores are kept for the stages that hold the product to a few seconds.
-first_quiet=$((${#cores[@]} / 2))
+middle=$((${#cores[@]} / 2))
 all_cores=$(list "${cores[@]}")
-busy_cores=$(list "${cores[@]:0:first_quiet ? first_quiet : 1}")
-quiet_cores=$(list "${cores[@]:first_quiet}")
+first_half=$(list "${cores[@]:0:middle ? middle : 1}")
+second_half=$(list "${cores[@]:middle}")
 
 # Scales a number of jobs that suits 32 cores to this machine.
 share() { echo $((($1 * ${#cores[@]} + 31) / 32)); }
