@@ -32,3 +32,22 @@ The clumsy operator's seed 4 once reported that two devices disagreed on the ord
 The audit sent it again under its `--id` to learn its state, which stored it anew, and a restored device showed it last. Promise 3 has said since 0.4.0 that such a copy takes its place when it is stored,
 so the checker was wrong. A file or long text that is sent again after a `drop` may now stand as late as that resend, on a device that showed it afterwards.
 A second reader found the first replacement too loose, since it let the copy stand anywhere. Any text of 5,000 characters counts as long, though some of those have no parts.
+
+## Every stage at a load average of 300
+
+Overload is a cheap way to reorder events, so the stages were run beside builds. Each failure then had to be told from plain starvation.
+
+| test | cause | fix |
+|---|---|---|
+| the story `upgrade` | **The product's.** A restored device finds a group's new mailbox on the list, and its mailboxes of 0.1 only in the worker's mail. The mail came late, so four new posts stood before four old ones | The list marks such a group `Moved`, and a new device reads it only after its own mailbox |
+| the episode `damaged_disks` | The same race put a restored device's own post in its first row. Violations were planted there, but nobody is owed their own post, so four were "missed" | They are planted in mail that is owed. On the failed record, none is then missed |
+| `guards::readers_that_take_nothing_…` | It waited for all 16,384 readers to be passed on, and replaced none that was pushed back, or shed with its link. Pausing the middle reproduces it | It replaces them, and runs alone |
+| the story `forked_record` | Probably a late hop: a refused post was unknown, and the story wants exit 3. With its folders in memory it passed 3 of 3 at the same load | None |
+| `follower_of_many_groups`, `same_name_slows_fetch`, `drop_loop_slows_others` | Taken for starvation: 7.3, 6.1 and 3.6 s, against limits of 5, 5 and 2. Without the overload they have taken 3.2, 1.1 and 0.3 | None |
+
+**Not chosen for the order.** Holding back every group of a new device needs no new fact. But each restore would take longer, and would show no group while the worker's own swarm is down. Now only groups from 0.1 pay that.
+A list that no device of 0.5.0 has written lacks the mark, so the old race remains there.
+
+**The disk starves tests, and `taskset` does not share it out.** Some task was waiting for it 50 to 96% of the time. `forked_record` took 77 s on the disk, and about 35 s in memory.
+So the stages that measure time now start after the scripts and the audit have ended, and at most 16 of the Rust tests' networks run at once. By the stages' earlier times, that adds about twelve minutes.
+Keeping every test's folder in memory would be quicker, but no test would then meet a real `fsync`.
