@@ -248,7 +248,9 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),
         Some(Error::BadPass) => Exit::Refused.because(words::bad_pass()),
-        Some(Error::Declined(_) | Error::LeftInSwarm(_)) => Exit::Refused.because(error),
+        Some(Error::Declined(_) | Error::LeftInSwarm(_) | Error::ListRefused(_)) => {
+            Exit::Refused.because(error)
+        }
         _ => error,
     }
 }

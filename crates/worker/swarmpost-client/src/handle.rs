@@ -285,7 +285,8 @@ impl Handle {
     /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.
     ///
     /// It stops short of the first attachment that is not yet here, and says so. It fails if it has had to stop short of mail that
-    /// needs a later release. Like [`Handle::fetch`], it needs a timeout.
+    /// needs a later release. It first waits until the worker's list has what the mail told this device, and fails if a swarm
+    /// refuses that. Like [`Handle::fetch`], it needs a timeout.
     pub async fn drop_fetched(&self) -> Result<Dropped> {
         self.see_through(|ticket| self.call(requests::DropFetched { ticket })).await
     }

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::social::TaskName;
 use swarmpost_mail::{DropPoint, Error, Result, Tx};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
+use crate::keeper::Keeper;
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::requests::{Owner, Report};
@@ -21,6 +23,7 @@ const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 pub(crate) struct Dropper {
     stage: Stage,
     exchange: Exchange,
+    pub awaits_list: bool,
 }
 
 enum Stage {
@@ -36,6 +39,7 @@ enum Stage {
         left: u64,
     },
     Refused(Refusal),
+    ListRefused(Refusal),
 }
 
 impl Default for Stage {
@@ -59,6 +63,7 @@ impl Dropper {
             Stage::Done { left: 0 } => Ok(true),
             Stage::Done { left } => Err(Error::LeftInSwarm(*left)),
             Stage::Refused(refusal) => Err(Error::Declined(refusal.clone())),
+            Stage::ListRefused(refusal) => Err(Error::ListRefused(refusal.clone())),
         }
     }
 
@@ -70,8 +75,27 @@ impl Dropper {
         self.exchange.due_at().filter(|_| matches!(self.stage, Stage::Looking | Stage::Dropping { .. }))
     }
 
-    pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
+    pub(crate) fn advance(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        keeper: &Keeper,
+        now: Moment,
+    ) -> Result<()> {
         if network.link().is_none() || self.timer().is_none_or(|at| at > now) {
+            return Ok(());
+        }
+        // The list is under no mailbox's quota, so a full mailbox never holds this up.
+        let awaited = tx.groups().before_drop()?;
+        self.awaits_list = awaited.is_some();
+        if self.awaits_list {
+            // A drop that has been asked for may have been made, and cannot be called refused.
+            let is_asked = matches!(self.stage, Stage::Dropping { point: Some(_), .. });
+            if let Some(refusal) =
+                keeper.list_refusal().filter(|_| awaited == Some(TaskName::List) && !is_asked)
+            {
+                self.stage = Stage::ListRefused(refusal);
+            }
             return Ok(());
         }
         let mailbox = tx.identity().mailbox();

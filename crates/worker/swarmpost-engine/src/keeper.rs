@@ -56,6 +56,8 @@ struct Job {
     pages: Vec<RecordPage>,
     /// Whether it has been turned down, in a way that trying again at once will not cure.
     is_refused: bool,
+    /// Why, if that was since the last drop began.
+    refusal: Option<Refusal>,
     urgency: Urgency,
     answered_at: Option<Moment>,
     /// The time drawn for a write that must not show what caused it.
@@ -76,6 +78,21 @@ impl Keeper {
         self.jobs.values_mut().for_each(|job| job.is_refused = false);
         self.is_hurried = true;
         self.wake();
+    }
+
+    /// Has what was refused of the list tried again now, so that a drop goes by a new answer.
+    pub(crate) fn before_drop(&mut self) {
+        if let Some(job) = self.jobs.get_mut(&TaskName::List)
+            && job.refusal.take().is_some()
+            && job.is_refused
+            && !job.is_open()
+        {
+            *job = Job { urgency: job.urgency, held_until: job.held_until, ..Job::default() };
+        }
+    }
+
+    pub(crate) fn list_refusal(&self) -> Option<Refusal> {
+        self.jobs.get(&TaskName::List).filter(|job| job.is_refused)?.refusal.clone()
     }
 
     /// Forgets requests that the network has given up already.
@@ -245,7 +262,8 @@ impl Keeper {
                 // That is news, and no failure. The next request names the swarm's era.
                 network.succeed(&mut job.writes.retry, 0);
             }
-            answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal))?);
+            answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?);
+            job.refusal = (answered == Some(Answered::Refused)).then_some(refusal);
         }
         if let (Some(Answered::Done), Op::Send(heads), Some(stub), Some(map)) =
             (answered, &task.request.op, stub, network.map().map())

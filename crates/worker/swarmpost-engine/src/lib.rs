@@ -362,6 +362,7 @@ impl Engine {
     pub fn drop_fetched(&mut self) {
         self.stir().network.hurry();
         self.work.gate.before_drop();
+        self.work.keeper.before_drop();
         self.work.dropper.request();
     }
 
@@ -551,14 +552,19 @@ impl Work {
             reader.advance(tx, network, now)?;
         }
         if !gate.is_shut() {
-            dropper.advance(tx, network, now)?;
+            dropper.advance(tx, network, keeper, now)?;
         }
         custodian.advance(tx, network, now)?;
         if may_fetch {
             downloads.advance(tx, network, now)?;
         }
         sender.advance(tx, network, reader, now)?;
-        keeper.advance(tx, network, reader, now, sender.is_sending_heads())
+        keeper.advance(tx, network, reader, now, sender.is_sending_heads())?;
+        if dropper.awaits_list && !gate.is_shut() {
+            // The keeper may just have found that nothing is left to write.
+            dropper.advance(tx, network, keeper, now)?;
+        }
+        Ok(())
     }
 
     fn forget(&mut self, now: Moment) -> (usize, Moment) {

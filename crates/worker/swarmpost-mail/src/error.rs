@@ -131,6 +131,11 @@ pub enum Error {
         #[serde(with = "io_error")]
         source: io::Error,
     },
+    /// A drop was not made, because a swarm refused to put on the worker's list what the mail had told this device.
+    #[error(
+        "nothing was dropped: your other devices need this mail until your list of groups is up to date, and that was refused: {0}. Drop again later"
+    )]
+    ListRefused(Refusal),
 }
 
 impl From<swarmpost_store::Error> for Error {

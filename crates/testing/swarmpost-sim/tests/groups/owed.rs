@@ -140,3 +140,41 @@ fn only_a_full_mailbox_excuses_an_invitation() {
         assert!(world.look(admin, |tx| tx.owed(None))[0].text.contains(&refusal.to_string()));
     }
 }
+
+#[test]
+fn a_drop_takes_no_invitation_before_its_group_is_on_the_list() {
+    for are_disks_full in [false, true] {
+        let mut world = world(44);
+        let (admin, laptop) = (world.add_worker(), world.add_worker());
+        world.set_online(laptop, false);
+        let person = world.address(laptop);
+        world.command(admin, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
+        world.sync(&[admin]);
+        let set_room = |world: &mut World, bytes| {
+            world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.set_free_space(node, bytes));
+            world.run(Duration::from_secs(30));
+        };
+        let drop = |world: &mut World| {
+            world.with_engine(laptop, |engine, _| engine.drop_fetched());
+            world.wait_for("the drop's end", Duration::from_secs(30), |world| {
+                !matches!(world.engine(laptop).is_dropped(), Ok(false))
+            });
+            world.engine(laptop).is_dropped()
+        };
+        set_room(&mut world, are_disks_full.then_some(0));
+        world.set_online(laptop, true);
+        world.wait_for("the invitation", Duration::from_secs(30), |world| {
+            !summaries(world, laptop).is_empty()
+        });
+        if are_disks_full {
+            let refused = drop(&mut world);
+            assert!(matches!(refused, Err(Error::ListRefused(Refusal::DiskFull))), "{refused:?}");
+            set_room(&mut world, None);
+        }
+        assert!(drop(&mut world).unwrap());
+        super::standing::go_offline(&mut world, &[admin, laptop]);
+        let phone = world.restore_from_phrase(laptop);
+        world.sync(&[phone]);
+        assert_eq!(summaries(&world, phone).len(), 1, "{are_disks_full}");
+    }
+}

@@ -407,6 +407,14 @@ impl Tracker {
             && self.reading().is_none()
     }
 
+    /// Whether an invitation is being tried against the record. Only after that is its membership in the entry.
+    pub fn is_trying_offer(&self) -> bool {
+        self.standing() != Standing::Invited
+            && !self.offers.is_subset(&self.entry.memberships)
+            && self.is_in_doubt()
+            && self.trouble.is_none()
+    }
+
     /// Whether the record is to be fetched.
     pub fn is_in_doubt(&self) -> bool {
         self.fetch.doubts != self.fetch.answered || self.fetch.whole.is_some()

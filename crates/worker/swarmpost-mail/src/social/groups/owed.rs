@@ -6,10 +6,11 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
+use swarmpost_group::account::{AccountState, Fact};
 use swarmpost_group::tracker::Standing;
 use swarmpost_wire::mail::Refusal;
 
-use super::{Groups, Kept};
+use super::{Groups, Kept, TaskName};
 use crate::{Result, Tx};
 
 /// One piece of work that waits on this device.
@@ -188,6 +189,23 @@ impl Kept {
 }
 
 impl Groups<'_> {
+    /// The work that has yet to put on the list what mail has told this device. After a drop, the worker's other
+    /// devices can learn that only there.
+    pub fn before_drop(self) -> Result<Option<TaskName>> {
+        let state = self.list_state()?;
+        if state.is_behind || state.has_news {
+            let is_from_mail =
+                |fact: &&Fact| matches!(fact, Fact::Group { .. } | Fact::Word { .. } | Fact::Timer(..));
+            let mut told = AccountState::default();
+            told.merge(self.all_facts()?.facts().filter(is_from_mail).cloned());
+            if self.list()?.with(&self.list_record()?, &told).is_some() {
+                return Ok(Some(TaskName::List));
+            }
+        }
+        let untried = self.all()?.into_iter().find(|kept| kept.tracker.is_trying_offer());
+        Ok(untried.map(|kept| TaskName::Group(kept.key())))
+    }
+
     /// How many lost posts are refused, and how many unknown, whose author may no longer post. They are kept in case that
     /// right comes back, and no sync can do anything for them.
     pub(crate) fn parked_posts(self) -> Result<[u64; 2]> {
