@@ -595,3 +595,4 @@ Each entry argues why the rest is a limit.
 - [N1144: a device that was restored from a list by 0.3.0 swapped two groups' names](bug-N1144-list-without-names-swaps-them.md)
 - [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
 - [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)
+- [A drop took an invitation before its group was on the list](bug-drop-takes-an-unlisted-invitation.md)
