@@ -1,9 +1,11 @@
 //! Relays that lie. Each runs the honest logic, behind something that changes what it hears.
 
+use std::time::Duration;
+
 use swarmpost_base::NodeId;
 use swarmpost_map::Duty;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Breakage, Down, Notice};
+use swarmpost_wire::link::{Breakage, Down, Notice, Priority};
 use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame, Reach};
 
 use crate::World;
@@ -32,6 +34,7 @@ pub(crate) struct Liars {
     map_withholder: Option<NodeId>,
     /// What every guard takes each middle to have said.
     reach: Option<Reach>,
+    groups_held_until: Duration,
 }
 
 impl Liars {
@@ -52,6 +55,11 @@ impl World {
     /// Has a relay tell `lie` about an onion on a send link, after so many have passed truthfully.
     pub fn lie_once(&mut self, lie: Lie, truths: usize) {
         (self.liars.next, self.liars.truths) = (Some(lie), truths);
+    }
+
+    /// Has every guard hold groups' onions back for so long, as it would behind a crowd.
+    pub fn hold_groups_onions(&mut self, time: Duration) {
+        self.liars.groups_held_until = self.time() + time;
     }
 
     /// Has `guard` pass no map on from now on.
@@ -102,6 +110,16 @@ impl World {
                 self.liars.kept.push((*middle, node, open.clone()));
                 let Lie::BlamesMember = lie else { return Some(event) };
                 self.inject(*middle, Event::Peer(node, PeerFrame::Back(*circuit, Back::Busy)));
+                None
+            }
+            (_, Event::Link(link, LinkEvent::Onion(stream, onion)))
+                if onion.priority == Priority::Group && self.time() < self.liars.groups_held_until =>
+            {
+                let held = Down::Taken { spare_after_ms: 15_000 };
+                self.guard_acts(node, *link, LinkAction::Down(*stream, held), None);
+                self.after(self.liars.groups_held_until - self.time(), move |world| {
+                    world.inject(node, event)
+                });
                 None
             }
             (_, Event::Peer(_, PeerFrame::Reach(reach))) => {

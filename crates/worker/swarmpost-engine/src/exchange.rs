@@ -95,7 +95,7 @@ impl Exchange {
             return Ok(None);
         }
         let failure = match report.news {
-            News::Spare => return Ok(None),
+            News::Spare | News::Queued => return Ok(None),
             News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
             News::Reply { reply, .. } => match (mail_bytes(&reply), take(reply)?) {
                 (_, Heard::Wrong) => Failure::Unsettled,

@@ -29,7 +29,7 @@ const NEWEST_OWN_BYTES: u32 = 20 * 1024;
 /// Live mail waits for what follows them. The least is in case more have come.
 const BEHIND_OWN_BYTES: RangeInclusive<u32> = 3 * 1024..=48 * 1024;
 /// A group's live mail may wait for this much, and a shorter backlog is not worth a request of its own.
-const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
+const BEHIND_POSTS_BYTES_MIN: u32 = 12 * 1024;
 
 /// So many groups' newest posts keep a link busy while a backlog is asked for.
 const GROUPS_THAT_FILL: usize = 8;
@@ -183,7 +183,10 @@ impl Reader {
             if reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now)
                 && (!reading.shared || earlier.iter().all(lets_go))
             {
-                let newest = if reading.shared { NEWEST_POSTS } else { newest_own(network, has_groups) };
+                let newest = match reading.shared {
+                    true => newest_posts(network, has_groups || *mode == Receive::Push),
+                    false => newest_own(network, has_groups),
+                };
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
                 if reading.shared {
                     self.group_asked_at = now;
@@ -260,12 +263,20 @@ fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Mo
 }
 
 /// A second of the link, which keeps it busy while the backlog is asked for.
-fn newest_own(network: &Network, has_groups: bool) -> Span {
+fn behind_bytes(network: &Network) -> u32 {
     let bytes = network.rates().down.map_or(u32::MAX, |rate| rate.try_into().unwrap_or(u32::MAX));
-    let behind_bytes =
-        bytes.saturating_sub(NEWEST_OWN_BYTES).clamp(*BEHIND_OWN_BYTES.start(), *BEHIND_OWN_BYTES.end());
+    bytes.saturating_sub(NEWEST_OWN_BYTES).clamp(*BEHIND_OWN_BYTES.start(), *BEHIND_OWN_BYTES.end())
+}
+
+fn newest_own(network: &Network, has_groups: bool) -> Span {
     Span::Latest {
         count: NEWEST_OWN,
-        behind_bytes: if has_groups { *BEHIND_OWN_BYTES.start() } else { behind_bytes },
+        behind_bytes: if has_groups { *BEHIND_OWN_BYTES.start() } else { behind_bytes(network) },
     }
+}
+
+/// A gap costs two more requests in a row. So more is asked for at once, unless that `could_delay` live posts or many groups.
+fn newest_posts(network: &Network, could_delay: bool) -> Span {
+    let more = if could_delay { 0 } else { behind_bytes(network) };
+    Span::Latest { count: 1, behind_bytes: BEHIND_POSTS_BYTES_MIN.max(more) }
 }

@@ -324,6 +324,9 @@ impl Reading {
         mut report: Report,
     ) -> Result<()> {
         self.front.hear_of_late(network, &report);
+        if self.shared {
+            self.front.look_elsewhere(&report);
+        }
         if let Some(open) = self.front.set_aside(network, now, &report) {
             self.fail(tx, network, now, &open, Failure::Silence)?;
             self.front.late = Some((report.stream, open));

@@ -32,6 +32,10 @@ const TRICKLE_MARGIN_BYTES: u64 = 3000;
 const READ_WAIT_MIN: Duration = Duration::from_secs(1);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
+/// A guard announces a longer wait only for an onion that it holds back.
+const UNHELD_WAIT_MAX: Duration = Duration::from_millis(2500);
+/// How long a read stands in a member's queue before its owner is told.
+const QUEUE_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// Who is told what becomes of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +71,8 @@ pub(crate) enum News {
     Reply { reply: Reply, alone: bool, word: Word },
     /// The start of a part, whose rest is on its way.
     Scrap { id: MessageId, index: u16, body: Vec<u8> },
+    /// The member has had the read in its queue for a while. This is said once.
+    Queued,
     /// The timer has run out. An answer may still come.
     Late,
     /// The stream is over, and its owner had not closed it. Whatever a relay says, it may yet deliver the request.
@@ -109,6 +115,10 @@ struct Flight {
     behind_at: Moment,
     /// Whether a download has come since it was asked, so that its answer may be next in line at the guard.
     is_in_line: bool,
+    /// Whether the guard's last word was that it holds the onion back.
+    is_held: bool,
+    /// When to report that it is still in a member's queue.
+    impatient_at: Option<Moment>,
     /// When streams that the guard would serve after it first passed it, and when they last did.
     overtaken: Option<(Moment, Moment)>,
     /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
@@ -193,6 +203,8 @@ impl Requests {
                 clock,
                 behind_at: now,
                 is_in_line: false,
+                is_held: false,
+                impatient_at: None,
                 overtaken: None,
                 has_rested: false,
                 excuse: Excuse { link_bytes: link.received_bytes.unwrap_or(0), ..Excuse::default() },
@@ -230,7 +242,7 @@ impl Requests {
             following: self
                 .flights
                 .values()
-                .any(|flight| matches!(flight.stage, Stage::Resting | Stage::Queued)),
+                .any(|flight| matches!(flight.stage, Stage::Resting | Stage::Queued) || flight.is_held),
         }
     }
 
@@ -269,17 +281,21 @@ impl Requests {
         }
         let flight = self.flights.get_mut(&stream)?;
         let was_delivered = std::mem::replace(&mut flight.delivered, true);
-        flight.has_word = true;
+        let had_word = std::mem::replace(&mut flight.has_word, true);
         let was_awaited = std::mem::take(&mut flight.awaits_receipt);
+        flight.is_held = false;
         let (route, sealed, last) = match down {
             Down::Taken { spare_after_ms } => {
+                let announced = Duration::from_millis(spare_after_ms.into());
+                flight.is_held = flight.request.is_read && announced > UNHELD_WAIT_MAX;
+                // Silence is no pause in a download if the guard has just said that it has no answer.
+                flight.is_in_line &= !flight.is_held && !had_word;
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
                     // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
                     let least =
                         if was_awaited { flight.least_wait(link, ANSWER_WAIT_MIN) } else { flight.own_wait };
                     flight.request.wait =
-                        (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SLACK / 2)
-                            .clamp(least, HOLD.max(least));
+                        (announced + link.rtt / 16 + SLACK / 2).clamp(least, HOLD.max(least));
                     (flight.stage, flight.clock) = (Stage::Asked, now);
                 }
                 return None;
@@ -358,6 +374,9 @@ impl Requests {
         if flight.request.reader.is_queued() && !last {
             // No middle gets to hold up a write.
             if flight.request.is_read {
+                if flight.stage != Stage::Queued {
+                    flight.impatient_at = Some(now + QUEUE_PATIENCE);
+                }
                 (flight.stage, flight.clock) = (Stage::Queued, now);
             }
             return None;
@@ -402,7 +421,7 @@ impl Requests {
                 && !is_served_before((other.request.priority, later), (priority, stream))
             {
                 other.behind_at = now;
-                other.is_in_line |= sealed.len() > PACKET_PAYLOAD_BYTES;
+                other.is_in_line |= sealed.len() > PACKET_PAYLOAD_BYTES && !other.is_held;
             }
             let is_small = sealed.len() < SMALL_BYTES && !(is_bulk && priority <= other.request.priority);
             let is_trickle = is_pushed || (is_small && answered.started > other.clock);
@@ -443,11 +462,13 @@ impl Requests {
             self.deadlines(link).filter(|&(_, at)| at <= now).map(|(stream, _)| stream).collect();
         for stream in due {
             let Some(flight) = self.flights.get_mut(&stream) else { continue };
-            if flight.stage == Stage::Late {
+            if flight.stage == Stage::Queued && flight.impatient_at.take().is_some() {
+                self.reports.push_back(flight.report(stream, News::Queued));
+            } else if flight.stage == Stage::Late {
                 out.push(Output::Cancel { link: link.id, stream });
                 self.end(stream, Failure::Silence);
             } else {
-                flight.stage = Stage::Late;
+                (flight.stage, flight.is_held) = (Stage::Late, false);
                 if !flight.has_word {
                     link.note_late_request(now);
                 }
@@ -507,7 +528,11 @@ impl Flight {
         let excused = clock.max(self.excuse.until);
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
-            Stage::Queued => Some((clock + QUEUE_WAIT_MAX).max(excused) + wait + 2 * link.rtt),
+            Stage::Queued => Some(match self.impatient_at {
+                // Its answer may only be behind a download.
+                Some(at) => at.max(excused + link.rtt),
+                None => (clock + QUEUE_WAIT_MAX).max(excused) + wait + 2 * link.rtt,
+            }),
             Stage::Late => {
                 Some(clock.max(link.busy_at.min(clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE)
             }

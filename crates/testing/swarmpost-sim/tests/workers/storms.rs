@@ -1,5 +1,6 @@
 //! A crowd at a group's swarm, whose members are short of CPU.
 
+use rand::RngExt;
 use swarmpost_base::{MailboxId, NodeId, PublicKey};
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Fetch, Op, Request};
@@ -111,6 +112,67 @@ fn assert_crowd_holds_up_nothing_else(crowd: Fetch, receive: Receive) {
         assert!(failed.is_none(), "{failed:?}");
     }
     assert_eq!(scene.metric("replica_campaigns_total"), campaigns);
+}
+
+/// Bob's wait for the hot group, and all his onions, when so many of its five members have 14 s of reads ahead of his.
+fn wake_behind_a_crowd(seed: u64, busy: usize) -> (Duration, u32) {
+    let mut scene = Scene::new(seed);
+    scene.storm_of(Fetch::default(), &scene.world.nodes(NodeRole::Storage)[..busy], 14);
+    let Scene { mut world, bob, hot, .. } = scene;
+    world.set_profile(bob, Profile { loss: 0.0, ..Profile::MOBILE });
+    let before = world.traffic(bob).onions;
+    world.set_receive(bob, POLL);
+    world.set_online(bob, true);
+    let took = wait(&mut world, "the hot group", 20 * SECOND, |world| has_news(world, bob, hot));
+    (took, world.traffic(bob).onions - before)
+}
+
+#[test]
+fn a_queued_reader_of_a_group_asks_a_second_member_and_no_third() {
+    let (_, calm) = wake_behind_a_crowd(1, 0);
+    let uneven = Vec::from_iter((1..=8).map(|seed| wake_behind_a_crowd(seed, 1)));
+    assert!(uneven.iter().all(|&(took, _)| took < 3 * SECOND), "{uneven:?}");
+    assert!(uneven.iter().any(|&(_, onions)| onions > calm), "nobody met the busy member: {uneven:?}");
+    assert_eq!(wake_behind_a_crowd(1, 5).1, calm + 1);
+}
+
+/// The silence after a worker's own mail once passed for a download that had stopped.
+#[test]
+fn a_worker_does_not_probe_a_guard_that_has_said_it_holds_the_rest() {
+    let Scene { mut world, alice, bob, hot, .. } = Scene::new(1);
+    let letters = [(); 20].map(|()| text(&mut world, alice, bob));
+    world.sync(&[alice]);
+    world.set_profile(bob, Profile { loss: 0.0, ..Profile::MOBILE });
+    world.hold_groups_onions(12 * SECOND);
+    world.set_receive(bob, POLL);
+    world.set_online(bob, true);
+    world.run(4 * SECOND);
+    assert!(letters.iter().all(|letter| delivered(&world, bob).contains(letter)));
+    let before = world.traffic(bob).up_bytes;
+    world.run(7 * SECOND);
+    assert!(!has_news(&world, bob, hot));
+    assert_eq!(world.traffic(bob).up_bytes - before, 0);
+    wait(&mut world, "the group", 3 * SECOND, |world| has_news(world, bob, hot));
+}
+
+#[test]
+fn a_poller_gets_forty_long_posts_for_no_more_onions_than_one() {
+    let onions = [1, 40].map(|posts| {
+        let Scene { mut world, alice, bob, hot, .. } = Scene::new(1);
+        for _ in 0..posts {
+            let text = String::from_iter((0..900).map(|_| world.random().random_range('a'..='z')));
+            world.command(alice, |tx| tx.post(&hot, Message::text(text), None)).unwrap();
+        }
+        world.sync(&[alice]);
+        world.set_profile(bob, Profile { loss: 0.0, ..Profile::MOBILE });
+        let before = world.traffic(bob).onions;
+        world.set_receive(bob, POLL);
+        world.set_online(bob, true);
+        world.run(5 * SECOND);
+        assert!(world.look(bob, |tx| tx.history(&hot, None, 100)).len() > posts);
+        world.traffic(bob).onions - before
+    });
+    assert_eq!(onions[1], onions[0]);
 }
 
 #[test]

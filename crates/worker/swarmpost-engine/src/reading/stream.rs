@@ -95,6 +95,19 @@ impl Stream {
         Some(open)
     }
 
+    /// Has another member asked as well, if a first try stands in a queue. Nothing has failed, and the try keeps its place.
+    /// A swarm's members are seldom all as busy. If they are, nobody asks a third.
+    pub(super) fn look_elsewhere(&mut self, report: &Report) {
+        let retry = &self.exchange.retry;
+        let is_first = self.late.is_none() && retry.failures() == 0 && !retry.is_answered();
+        let is_queued = matches!(report.news, News::Queued) && self.exchange.awaits(report);
+        if let Some(open) = self.open.take_if(|_| is_first && is_queued) {
+            self.exchange.forget();
+            self.exchange.retry.pass_over(report.hops[1]);
+            self.late = Some((report.stream, open));
+        }
+    }
+
     /// Settles which of two tries goes on.
     pub(super) fn hear_of_late(&mut self, network: &mut Network, report: &Report) {
         let is_answer = matches!(

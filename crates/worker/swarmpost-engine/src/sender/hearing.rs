@@ -43,6 +43,7 @@ impl Sender {
         };
         let stub = report.word().and_then(|word| word.stub());
         let (saved, failure, certain) = match report.news {
+            News::Queued => return Ok(()),
             News::Spare => {
                 job.routes += 1;
                 return tx.outgoing().count_route(&job.attempts[place].parcels, job.routes);
