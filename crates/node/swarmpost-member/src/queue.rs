@@ -151,6 +151,14 @@ impl Queue {
         self.lines.len() - self.lines.range(..=Line::Reads).count() >= PEELED_LINES_MAX
     }
 
+    pub fn count_in(&self, line: Line) -> usize {
+        self.lines.get(&line).map_or(0, |line| line.numbers.len())
+    }
+
+    pub fn peeled_count(&self) -> usize {
+        self.len() - self.lines.range(..=Line::Reads).map(|(_, line)| line.numbers.len()).sum::<usize>()
+    }
+
     fn has_any_in(&self, line: Line) -> bool {
         self.lines.contains_key(&line)
     }
