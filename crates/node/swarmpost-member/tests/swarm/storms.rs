@@ -198,3 +198,20 @@ fn a_post_to_a_crowd_does_not_stop_a_neighbours_read() {
     fleet.run_for(2 * SECOND);
     assert!(followers.iter().all(|&follower| has_post(&fleet, follower, 1)));
 }
+
+/// Each such turn writes to the replay record.
+#[test]
+fn few_turns_peel_while_a_crowd_waits_and_keeps_coming() {
+    let ((mut fleet, group), turn) = (starved(), Duration::from_millis(5));
+    fleet.node(LEADER).full_turn = turn;
+    let (mut readers, mut peeled) = (crowd(&mut fleet, &group, 500), Vec::new());
+    for _ in 0..100 {
+        readers.extend(crowd(&mut fleet, &group, 16));
+        fleet.run_for(turn);
+        peeled.push(fleet.metric(LEADER, "member_onions_total"));
+    }
+    peeled.dedup();
+    assert!(peeled.len() < 20, "{peeled:?}");
+    fleet.run_for(SECOND / 4);
+    assert!(readers.iter().all(|&reader| is_served(&fleet, reader)));
+}
