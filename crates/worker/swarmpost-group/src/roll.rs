@@ -26,7 +26,7 @@ const PRINTS_IN_SLOT_MAX: usize = 500;
 const SLOT_WEIGHT: usize = 6;
 
 /// Who may have written the posts that a group's mailbox holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Authors {
     mailbox: MailboxId,
     /// Nothing says who was in the group under earlier keys.
@@ -189,15 +189,20 @@ impl Group {
             let mut key = roll_key(&keys.rfind(|(made_in, _)| *made_in <= number)?.1);
             let mut roll =
                 Roll { number, last_key: Some(key.clone()), slots: slots.len() as u32, ..Roll::default() };
+            let mut ends = Vec::new();
             for slot in slots.iter().rev() {
                 let RollSlot { key_before, known_from, by_end } =
                     key.open(&(slot.index, slot.written), &slot.data)?;
                 (key, roll.known_from) = (key_before.unwrap_or(key), roll.known_from.max(known_from));
                 roll.weight += SLOT_WEIGHT + by_end.values().map(Vec::len).sum::<usize>();
                 for (end, prints) in by_end {
-                    prints.into_iter().for_each(|print| _ = roll.ends.entry(print).or_insert(end));
+                    ends.extend(prints.into_iter().rev().map(|print| (print, end)));
                 }
             }
+            // The newest word of each stands. They are mostly in reverse order, which sorts in one pass.
+            ends.sort_by_key(|(print, _)| *print);
+            ends.dedup_by_key(|(print, _)| *print);
+            roll.ends = Ends::from_iter(ends);
             Some(roll)
         };
         read().unwrap_or_default()

@@ -2,13 +2,15 @@
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rusqlite::{Connection, config::DbConfig};
 use swarmpost_base::{MailboxId, PublicKey, Random, WallTime};
 use swarmpost_envelope::Identity;
-use swarmpost_group::tracker::Pieces;
+use swarmpost_group::{Authors, tracker::Pieces};
 use swarmpost_map::Invite;
 use swarmpost_store::{Database, Setting, Transaction, Vault};
+use swarmpost_wire::record::RecordId;
 
 use crate::{Error, Event, Result, Trials};
 
@@ -56,12 +58,17 @@ pub trait Disk: Send {
     }
 }
 
+/// For each group, with the record that they are of.
+type KeptAuthors = BTreeMap<PublicKey, (RecordId, Arc<Authors>)>;
+
 /// An open database, with the identity that it belongs to.
 pub struct Store {
     database: Database,
     identity: Identity,
     /// For each group.
     pieces: RefCell<BTreeMap<PublicKey, Pieces>>,
+    /// As last read, since opening a large group's costs more than a page of its posts does.
+    authors: RefCell<KeptAuthors>,
     /// The large files that its host is to unpack.
     pub trials: Trials,
     /// Dropped after the connection has closed.
@@ -124,6 +131,7 @@ impl Store {
             database: Database::new(connection, Self::vault(&identity), random)?,
             identity,
             pieces: RefCell::default(),
+            authors: RefCell::default(),
             trials: Trials::default(),
             disk: None,
         })
@@ -275,6 +283,10 @@ pub struct Tx<'a> {
 }
 
 impl Tx<'_> {
+    pub(crate) fn kept_authors(&self) -> RefMut<'_, KeptAuthors> {
+        self.store.authors.borrow_mut()
+    }
+
     pub(crate) fn pieces(&self, group: &PublicKey) -> RefMut<'_, Pieces> {
         RefMut::map(self.store.pieces.borrow_mut(), |all| all.entry(*group).or_default())
     }

@@ -112,9 +112,18 @@ impl Groups<'_> {
     pub(super) fn authors(self, tracker: &Tracker) -> Result<Option<Arc<Authors>>> {
         let (tx, key) = (self.0, tracker.entry.charter.conversation());
         let record = tracker.view.as_ref().map(|view| view.known.id);
-        if let Some((_, authors)) = tx.setting(setting(AUTHORS, &key))?.filter(|(of, _)| Some(*of) == record)
+        let kept = tx.kept_authors().get(&key).filter(|(of, _)| Some(*of) == record).cloned();
+        // The transaction that stored them may have been undone.
+        if let Some((_, authors)) = kept
+            && tx.setting(setting(FORMER, &key))?.flatten() == Some(authors.former())
         {
-            return Ok(Some(Arc::new(authors)));
+            return Ok(Some(authors));
+        }
+        if let Some((of, authors)) = tx.setting(setting(AUTHORS, &key))?.filter(|(of, _)| Some(*of) == record)
+        {
+            let authors = Arc::new(authors);
+            tx.kept_authors().insert(key, (of, authors.clone()));
+            return Ok(Some(authors));
         }
         let group = tracker.group(&self.archive(&key)?, &tx.keys()?);
         let authors = group.as_ref().map(|group| group.authors());
