@@ -52,7 +52,33 @@ The same `storm` with 2,000 readers at 1,000 a second, on `mobile`, without LTO,
 ## In the whole fleet the swarm is uneven, and not full
 In [the third run](whole-fleet.md), the group of 20,000 was the wakers' tail. Of the six busiest members, three had 1,800 to 2,500 reads queued. Their machines were under 10% idle, and two lost 25 to 55% to their hosts.
 The other three had at most 70 queued at any sample, and used a fifth of a core, on machines that were 20 to 55% idle. A reader with a receipt stays at its member for up to 20 s.
-So more copies would help less than letting such a reader ask a second member once, with the first left open. Refusals would move readers too, but feed the overload when all members are starved. Neither was built.
+So more copies would help less than letting such a reader ask a second member once, with the first left open. Refusals would move readers too, but feed the overload when all members are starved.
+
+## One request, and a second member
+Each of those members had peeled 7,500 onions for 2,200 wakers. Fifty posts are 37 kB, and a first read brought 12. The rest took a second request, and a third then sought the end again.
+Each stood in the guard's line anew and drew a member anew, so seven readers in eight met a slow one.
+
+| change | alone, in the simulator | price |
+|---|---|---|
+| A poller with under eight groups asks for up to 48 KiB, by its link's rate | 40 long posts take one onion, not three | Its own backlog starts up to a second later for each such group. Followers keep 12 KiB, since live posts wait behind it |
+| A reader that has been queued for 1.5 s asks one other member, and keeps its place | With one member of five 14 s behind, every reader is served within 3 s | If all are behind, one more onion to peel. Nobody asks a third |
+| Behind 32 peeled reads, a member peels only every 40 ms | Under 20 of 100 turns peel, not 92 | A neighbour's read waits up to 40 ms more |
+| A device keeps the group's authors in memory, and reads the roll in one pass | Not timed. Decoding and decrypting their 600 kB for each page was up to a fifth of the workers' CPU in `fleet-sites`, and the roll 6% of the storm's | 600 kB of memory |
+
+The third row is why those members were busy for 85% of the time on a fifth of a core. Every turn that peels writes to the replay record, the lab's cheap disk has no cache, and a turn starts 16 reads.
+Writing that record late would have saved more, but a killed member could then open an onion twice.
+
+## The swarm that collapsed
+In [`fleet-sites`](whole-fleet.md#fleet-sites-the-first-time) the four members that the fire left peeled about 400,000 onions for 50,000 readers. For 10 s they served no item, and refused 2,400 reads a second each.
+The first guess was starvation. But they had half a core, and **one after another they stood still, for 2 to 9 s, at no CPU**, while their memory rose by 12 to 28 MB.
+
+1. **Look-ups read the group's record.** It is one row of the index, of up to 16 MB, near the start of its shard. A look at the end of the shard before it read on into that block, which is too large for the cache. A leader makes such looks on its own thread, for sends.
+   In a test, a few of them read 58.7 MB, which is 4.9 s of that disk. A row of 16 KiB now ends the block before the mailboxes, and they read under 0.1 MB. Earlier releases pass over it.
+   The run's own stalls were not traced, but fit this in length and in memory. A checkpoint has the record too, and is now written in pieces.
+   Cutting the row into pieces would also shorten a batch's one long write, but needs a new format and a way to delete old pieces.
+2. **A leader that kept stalling kept the lead.** A stall of 1.1 s is just short of the silence after which it is replaced, and after a longer one it was handed its shards back. A node that has stood still three times in 15 s now declines to lead.
+   STUTTER
+
 
 ## Left
 Neither CPU target is met, and `fleet-sites` was not run with these changes. The lab cannot drive 0.4.0's relays, so there is no paired ratio to it.

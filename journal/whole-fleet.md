@@ -86,18 +86,42 @@ In the storm the middles' machines now sent 34,000 packets a second, dropped non
 **A wrong guess:** that the wakers' tail was one machine, whose host stole 31%. In a sample of one waker in eleven, p99 was 16 to 18 s at every guards' machine.
 It is the group of 20,000. Its readers took 11.1 / 17.3 s, and everybody else 7.7 / 12.8. Thousands of reads stood in members' queues, for 5 to 8 s, and that swarm ended only 700 to 2,200 first reads a second, for 5 s after the guards had gone quiet.
 
-## Next, best first
-1. **The large group** (K30) is worth 4 s of the p99. Its 13,000 wakers need about 4,000 reads a second. A poller also asks it again as soon as its backlog is in.
-2. **The read guards' machines** bound everybody else, at about 10 s. In the third and fourth seconds each moved 42,000 datagrams a second each way, for only 2,100 onions and few replies.
-   Most likely those are probes, knocks, repeated handshakes and receipts, but they were not counted by kind. Count them first. A guard's profile is flat: 40% kernel, 27% QUIC and links.
-3. **One waker in six left its guard**, mostly in those seconds, and had its own mail 1.2 s later. The detector convicts a guard that is three probes behind a witness, which a merely late one is. This is probably `geo`'s tail too.
-4. **A worker asks for its groups only after its own mail**, so each waits in its guard's line twice or more.
-5. **Duties are dealt evenly**, but in a storm the send guards' machines have a third to spare. More read guards would help, at the price of more senders at each send guard.
-6. **Members are about four fifths of the CPU**, and 43% of theirs was the kernel's in the second run.
-7. **The crowd's polls come in waves**, from 2,500 to 12,000 a second, since their beat covers only half an interval. They have no spare, so they are most of the failed fetches.
+## The floor of the storm, on these machines
+From the third run's counters, less the calm rate. A waker downloads about 45 kB, over half of it photos, so it needs some 40 packets with its handshake. It got 61, and sent 50.
+A read guards' machine was full at 36,000 datagrams out a second, with a third of its time in its tunnels and its host. **So seven such machines need 6.3 s for the packets that must go**, after a first second of handshakes, and 9.6 s for those that went.
+The target of 8 s leaves nothing to waste, unless more machines carry reads. At their peaks the read guards used 16 cores, the send guards 11 and the middles 7.6, on 7, 7 and 6 machines.
+
+Three things were wrong in the earlier reading of that run:
+
+- **A large group's reader cost 3.4 onions, not one**, and they went in a row. [That entry](one-large-group.md#one-request-and-a-second-member) has the changes.
+- **Send guards have little to spare at first.** The wakers bring 29,000 sends in their outboxes.
+- **Groups wait for the worker's own mail only on a thin link.** But a handshake that queued for 400 ms makes any link pass for one. It was left, since a full guard serves them in that order anyway.
+
+Two more changes followed:
+
+4. **Further relay hosts are dealt 4 : 3 : 2**, once each duty has four, so twenty make 9, 6 and 5. No path is chosen otherwise. A send guard's host sees a sixth of the senders, not a seventh, and a middle's a fifth of the onions, not a sixth.
+   A network's first duties follow from its file, and no host may ever change duty. So a new file says `weighted_duties`, and one without it is dealt as before.
+5. **A held onion is no pause in a download.** Once its own mail had come, a worker took silence on its groups for a download that had stopped, though the guard had said that it held them. It probed and knocked until they came.
+   In the simulator it now sends nothing meanwhile. On 3,000 real wakers at a load average of 400, five in six rounds of probes had another cause: a guard that was late with its welcome or its acknowledgment. There the change showed no gain.
 
 For any run, set `net.core.rmem_max` and `wmem_max` to 8 MiB or more.
 
 ## The question for `fleet-sites`
 When one site of five burns in the middle of the storm, 400 nodes are replaced at once while 60,000 read one group. Is any saved mail lost, how long do workers wait, and does repair starve mail?
 One machine holds neither 2,000 nodes nor that many readers. The machines are those of `fleet-real`.
+
+## `fleet-sites`, the first time
+On the third run's build. **No saved mail was lost and no promise broke**, and all 963,957 sends were acknowledged. The run was invalid, since one process of workers ran 1.9 s late: some were full, and their hosts stole up to 56%.
+
+| s | median | p99 |
+|---|---|---|
+| wakers' catch-up; their own newest mail | 30.7; 5.0 | 57.7; 20.7 |
+| a post to `online` | 0.72 | 19.7 |
+| `online`'s sends: before; in the fire's 2 s; 10 s later; during repair | 0.56; 2.2; 0.70; 0.56 | 1.2; 10.6; 4.5; 1.5 |
+
+Repair starved nothing. It began after 60 s and copied 1.3 GB, nearly all within 30 s. But **the large group's swarm collapsed for 40 s**, and went 8.6 s without an acknowledgment.
+It had 157,000 of the 158,000 refusals for want of a quorum. [Its entry](one-large-group.md#the-swarm-that-collapsed) has the two bugs behind that.
+
+## The question for the fourth run
+With changes 4 and 5 and those to the large group, does the wakers' p99 come down to what the read guards' machines allow, and do six machines of send guards and five of middles still keep sends under 1.8 s?
+On one machine all duties share the same cores, so it cannot say. The build has the release profile as users get it.
