@@ -60,8 +60,8 @@ Each stood in the guard's line anew and drew a member anew, so seven readers in 
 
 | change | alone, in the simulator | price |
 |---|---|---|
-| A poller with under eight groups asks for up to 48 KiB, by its link's rate | 40 long posts take one onion, not three | Its own backlog starts up to a second later for each such group. Followers keep 12 KiB, since live posts wait behind it |
-| A reader that has been queued for 1.5 s asks one other member, and keeps its place | With one member of five 14 s behind, every reader is served within 3 s | If all are behind, one more onion to peel. Nobody asks a third |
+| A poller with under eight groups asks for up to 48 KiB, by its link's rate | 40 long posts take one onion, not four | Its own backlog starts up to a second later for each such group. Followers keep 12 KiB, since live posts wait behind it |
+| A reader that has been queued for 1.5 s asks one other member, and keeps its place | With one member of five 14 s behind, every reader is served within 3 s, not 9.4 | If all are behind, one more onion to peel. Nobody asks a third |
 | Behind 32 peeled reads, a member peels only every 40 ms | Under 20 of 100 turns peel, not 92 | A neighbour's read waits up to 40 ms more |
 | A device keeps the group's authors in memory, and reads the roll in one pass | Not timed. Decoding and decrypting their 600 kB for each page was up to a fifth of the workers' CPU in `fleet-sites`, and the roll 6% of the storm's | 600 kB of memory |
 
@@ -77,10 +77,10 @@ The first guess was starvation. But they had half a core, and **one after anothe
    The run's own stalls were not traced, but fit this in length and in memory. A checkpoint has the record too, and is now written in pieces.
    Cutting the row into pieces would also shorten a batch's one long write, but needs a new format and a way to delete old pieces.
 2. **A leader that kept stalling kept the lead.** A stall of 1.1 s is just short of the silence after which it is replaced, and after a longer one it was handed its shards back. A node that has stood still three times in 15 s now declines to lead.
-   STUTTER
+   In the simulator, with one member gone and a leader that stalls for 1.1 s at a time, the others saved none of 40 sends within 0.8 s, and ended 8 reads. Now they save all and end 39.
 
 
 ## Left
-Neither CPU target is met, and `fleet-sites` was not run with these changes. The lab cannot drive 0.4.0's relays, so there is no paired ratio to it.
+Neither CPU target is met, and `fleet-sites` has not run since those two were fixed. The lab cannot drive 0.4.0's relays, so there is no paired ratio to it.
 A push is a system call, an acknowledgment and two visits to a connection's state, with no function above 3% outside the kernel.
 Copies for reading were not built. They are what a crowd of followers needs when all members are starved, and `open_k30_…` still fails.

@@ -99,10 +99,10 @@ Three things were wrong in the earlier reading of that run:
 
 Two more changes followed:
 
-4. **Further relay hosts are dealt 4 : 3 : 2**, once each duty has four, so twenty make 9, 6 and 5. No path is chosen otherwise. A send guard's host sees a sixth of the senders, not a seventh, and a middle's a fifth of the onions, not a sixth.
-   A network's first duties follow from its file, and no host may ever change duty. So a new file says `weighted_duties`, and one without it is dealt as before.
+4. **Further relay hosts were dealt 4 : 3 : 2**, once each duty had four ([patch](whole-fleet-duties.patch)). It was taken back after the fourth run.
+   A network's first duties follow from its file, and no host may ever change duty, so this needs a new line in that file. Six new hosts also no longer make two of each duty, which a test of replacing all relays found.
 5. **A held onion is no pause in a download.** Once its own mail had come, a worker took silence on its groups for a download that had stopped, though the guard had said that it held them. It probed and knocked until they came.
-   In the simulator it now sends nothing meanwhile. On 3,000 real wakers at a load average of 400, five in six rounds of probes had another cause: a guard that was late with its welcome or its acknowledgment. There the change showed no gain.
+   In the simulator it now sends nothing in 7 s of that, not 2.6 kB. On 3,000 real wakers at a load average of 400, five in six rounds of probes had another cause: a guard that was late with its welcome or its acknowledgment. There the change showed no gain.
 
 For any run, set `net.core.rmem_max` and `wmem_max` to 8 MiB or more.
 
@@ -123,5 +123,29 @@ Repair starved nothing. It began after 60 s and copied 1.3 GB, nearly all within
 It had 157,000 of the 158,000 refusals for want of a quorum. [Its entry](one-large-group.md#the-swarm-that-collapsed) has the two bugs behind that.
 
 ## The question for the fourth run
-With changes 4 and 5 and those to the large group, does the wakers' p99 come down to what the read guards' machines allow, and do six machines of send guards and five of middles still keep sends under 1.8 s?
+With changes 4 and 5 and those to the large group, does the wakers' p99 come down to what the read guards' machines allow, and do fewer machines of send guards and middles still keep sends under 1.8 s?
 On one machine all duties share the same cores, so it cannot say. The build has the release profile as users get it.
+
+## The fourth run: worse, and it failed
+One worker [never finished a photo](bug-N1300-lost-request-on-tcp-never-times-out.md), by an older bug. The build also had sketches, which add to each photo.
+
+| | third | fourth |
+|---|---|---|
+| machines with read guards; send guards; middles | 7; 7; 6 | 9; 7; 4 |
+| wakers' catch-up, median / p99, s | 8.9 / 17.0 | 12.5 / 23.9 |
+| `online`'s send wait, p99 | 1.2 | 5.1 |
+| CPU for a send; a node's peak memory | 17 ms; 52 MB | 20 ms; 51 MB |
+| a first read of the large group; of others, at the 90th percentile, s | 10.0; 5.6 | 10.7; 10.3 |
+| the longest queue at one of its members; onions that each peeled in 18 s | 2,500; 8,000 | 147; 3,000 |
+| datagrams into a read guards' machine, a second: at the peak; 4 s later | 42,000; 23,000 | 27,000; 7,000 |
+
+**The large group is no longer the tail. But the middles became the limit.** The deal was meant to be 9, 6 and 5, as it is with sites; without, a tie fell the other way, which no test had looked at.
+Three of the four middles' machines moved 55 MB a second each way and dropped packets. The fourth lost 33 to 43% to its host, and had round trips of seconds for most of a minute. With a quarter of all onions through it, one send in ten took over 3 s.
+**A wrong guess:** that a middle's cores measure its load. Its machine carries every byte twice, and the tunnels' time is in no node's count. So the duties stay even. The run cannot tell how much of the harm was that one host's.
+
+## Next, best first
+1. **A slow middle keeps its share.** Only a slow site is avoided, and a guard's one window shrinks for all middles when some are late.
+2. **The first four seconds.** Each waker still sends six datagrams a second then, with few replies. By the small run they are probes and knocks at guards that are late with a welcome, and one waker in six leaves its guard. A guard could say that it is crowded.
+3. **Members are about four fifths of the CPU**, and half of theirs is the kernel's, mostly for wakings.
+4. **The crowd's polls come in waves**, from 2,500 to 12,000 a second, since their beat covers only half an interval. They have no spare, so they are most of the failed fetches.
+5. A read with no proof after 2 s is still refused, though its shard has a leader. That was at most 391 reads of the third run's two million.
