@@ -596,3 +596,4 @@ Each entry argues why the rest is a limit.
 - [N1149: a command that is resumed just as another wakes it stays stopped](bug-N1149-resumed-command-is-stopped-again.md)
 - [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)
 - [A drop took an invitation before its group was on the list](bug-drop-takes-an-unlisted-invitation.md)
+- [N1300: a request that was lost on TCP never timed out](bug-N1300-lost-request-on-tcp-never-times-out.md)

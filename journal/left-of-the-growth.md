@@ -15,12 +15,12 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 | area | next, best first |
 |---|---|
-| [The whole fleet](whole-fleet.md) | The wakers' tail is [the group of 20,000](one-large-group.md), whose swarm is uneven rather than full: let a reader that has been queued for 2 s ask a second member. Then the read guards' CPU. A read with no proof after 2 s is refused, though its shard has a leader. After a whole fleet stops, each waker fetches about 100 kB of map. `fleet-sites` has never run at full size; split its posts' delivery at the author's acknowledgment |
+| [The whole fleet](whole-fleet.md) | A slow middle keeps its share of onions. In a storm's first seconds wakers probe and leave guards that are only late. `fleet-sites` has had one run, which was invalid, before [its two bugs](one-large-group.md#the-swarm-that-collapsed) were fixed. A batch still writes a large record in one piece. After a whole fleet stops, each waker fetches about 100 kB of map |
 | [Catch-up](thin-way-up.md#what-is-left-and-why) | Two ways to [a false cap](tails-of-bad-links.md#false-caps) are closed, but nothing refutes one that is believed. Failover makes most tails. A request for files that is asked again goes to the back. `throttled`'s median rose from 24 to 26.5 s, untraced. Quiet groups cost an onion each. The handshake's last packet, if both copies are lost, waits 1.9 s |
 | [Sends](one-trip-sends.md) | A send in a catch-up's first seconds waits for its handshake, behind the groups' requests. A waking browser may still probe. One swarm that is out sets the whole fleet probing |
 | [Sketches](sketches.md) | Every reader fetches them, even on a fast link, which adds 11 to 16% to everything. PNG and WebP have none |
 | [Overload](overload.md) | A small storm is at 0.96 of 0.4.0, against 0.6. A starved guard misses all three targets, and its slower reading has no test. `overload-greeting.patch` and `waking-spare-link.patch` gain, but break tests of bad links |
-| [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: thin LTO, and a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
+| [Members](members-cpu.md) | Wakings are most of the cost at the fleet's rate. Untried: a pool for fsyncs that reuses its warmest thread. A version that admits a node still rebuilds the peers and writes both copies. Unsaved heads may reach 24 MB |
 | [Obstacles](obstacles.md) | N167: send a handshake's repeats one packet at a time. N520's rest. A guard's state is still four tables |
 | [Hostile links](hostile-links.md) | The targets are met only in rehearsal. K46's tail remains on real processes. Over TCP a sharp fall still costs sound guards. `doctor` makes no trial of its own. Each process learns caps afresh. The TLS hello can be fingerprinted |
 | [Depth](depth-of-0.5.0.md) | This release's deepest swarm had 3.6 GB a member, of 27. A refill on a shared disk makes the p99 send wait 7.3 times as long, against 1.5. A cold catch-up read four times its bytes. One starved fill had 954 `unknown` sends, untraced |
@@ -41,3 +41,4 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 About 4,500 more of the nodes' seeds and 1,000 of the groups' have passed, before headcounts. A core runs about 175 and 50 a minute: `cargo run -p swarmpost-sim --example seeds -- [groups] FIRST END`.
 Sweep with `SWARMPOST_SEED_SHIFT` and `STAFF_SEEDS` too: 35 of the staff's seeds showed two bugs in two minutes.
+With headcounts and the guards' pings, the nodes' seeds 9004500..9005480, the groups' 931000..931296 and the staff's 7000..7040 have passed.
