@@ -143,6 +143,9 @@ One worker [never finished a photo](bug-N1300-lost-request-on-tcp-never-times-ou
 Three of the four middles' machines moved 55 MB a second each way and dropped packets. The fourth lost 33 to 43% to its host, and had round trips of seconds for most of a minute. With a quarter of all onions through it, one send in ten took over 3 s.
 **A wrong guess:** that a middle's cores measure its load. Its machine carries every byte twice, and the tunnels' time is in no node's count. So the duties stay even. The run cannot tell how much of the harm was that one host's.
 
+## The question for the fifth run
+With even duties again and that bug fixed, does every catch-up end, and what do the large group's changes take off the wakers' p99?
+
 ## Next, best first
 1. **A slow middle keeps its share.** Only a slow site is avoided, and a guard's one window shrinks for all middles when some are late.
 2. **The first four seconds.** Each waker still sends six datagrams a second then, with few replies. By the small run they are probes and knocks at guards that are late with a welcome, and one waker in six leaves its guard. A guard could say that it is crowded.
