@@ -69,12 +69,12 @@ N521's targets are **still missed.**
 
 | [`fleet-real`](whole-fleet.md), real, 2,000 nodes | before | target | measured |
 |---|---|---|---|
-| Catch-up of 39,800 who wake | 31 | 8 | **17.0** |
-| Three days on `geo`: newest 50; overview; everything | 27; 58; 168 | 6; 30; 150 | **12.7; 36; 152** |
+| Catch-up of 39,800 who wake | 31 | 8 | **11.3** |
+| Three days on `geo`: newest 50; overview; everything | 27; 58; 168 | 6; 30; 150 | **8.2; 31; 168** |
 | Send wait | 6.7 | 1.8 | 1.2 |
 | Its median in a join or leave, over the calm one | 1.9 | 1.1 | 1.04 |
-| Failed fetches; attempts | 10.3%; 1.25 | 5%; 1.10 | 4.4%; 1.094 |
-| Nodes' CPU for a send; peak memory | 31 ms; 76 MB | 14 ms; 50 MB | **17 ms; 52 MB** |
+| Failed fetches; attempts | 10.3%; 1.25 | 5%; 1.10 | 4.7%; 1.099 |
+| Nodes' CPU for a send; peak memory | 31 ms; 76 MB | 14 ms; 50 MB | **18 ms; 52 MB** |
 
 | One machine, real. Ratios are to 0.4.0 | target | measured |
 |---|---|---|
@@ -84,7 +84,7 @@ N521's targets are **still missed.**
 | For an idle node | 0.5 | **0.68** |
 | Sends a second over NATS JetStream's, at 2; 11 KiB | 1.3; 2 | **1.03;** 2.08 |
 | Three times saturation: answered in 1 s; of the peak; normal after | 99%; 0.9; 3 s | Middles meet it. Guards: **75 to 81%; 0.36 to 0.39; 3.2 to over 5.6 s.** Members keep **0.70 to 0.94** of their sends |
-| `fleet-sites`: a post reaches 99% of followers | 3 | not measured |
+| `fleet-sites`: a post reaches 99% of followers | 3 | **19.7**, with the fire counted, in an invalid run before its two bugs were fixed |
 | [A member's depth](depth-of-0.5.0.md) | 27 GB | **3.6 GB** |
 
 ## Phones and laptops

@@ -146,6 +146,25 @@ Three of the four middles' machines moved 55 MB a second each way and dropped pa
 ## The question for the fifth run
 With even duties again and that bug fixed, does every catch-up end, and what do the large group's changes take off the wakers' p99?
 
+## The fifth run
+It passed and was valid, on the release profile with thin LTO. It also had sketches, and the latest changes to workers' links, so again no gain belongs to one change.
+
+| | third | fifth | target |
+|---|---|---|---|
+| wakers' catch-up, median / p99, s | 8.9 / 17.0 | 7.2 / **11.3** | 8 |
+| their own newest mail; all their text, p99 | 8.8; 17.0 | 6.1; 9.8 | |
+| a first read of the large group; of others, p99 | 14.5; 8.6 | 9.2; 7.9 | |
+| `geo`: newest 50; overview; everything | 12.7; 36; 152 | **8.2; 31; 168** | 6; 30; 150 |
+| `online`: a send; a post, p99 | 1.2; 2.4 | 1.2; 1.6 | 1.8 |
+| median send in the join; the leave, over that just before | 1.0; 1.04 | 0.99; 1.04 | 1.1 |
+| failed fetches; attempts | 4.4%; 1.094 | 4.7%; 1.099 | 5%; 1.10 |
+| reads refused for want of a quorum; ended with their link | 391; 13,500 | 162; 8,437 | |
+| a swarm's longest time with no acknowledgment, s | 1.2 | 2.7 | |
+| CPU for a send; a node's peak memory | 17 ms; 52 MB | **18 ms; 52 MB** | 14; 50 |
+
+No member of the large group had over 133 reads queued. The read guards' machines were 84 to 91% busy, so they are the limit, at about 1.5 times the floor above.
+`geo`'s everything rose by about what sketches add. The rise in CPU was not traced: the third run had fat LTO, and 8% fewer bytes between nodes. Nor were the 2.7 s, though one host stole up to 62%.
+
 ## Next, best first
 1. **A slow middle keeps its share.** Only a slow site is avoided, and a guard's one window shrinks for all middles when some are late.
 2. **The first four seconds.** Each waker still sends six datagrams a second then, with few replies. By the small run they are probes and knocks at guards that are late with a welcome, and one waker in six leaves its guard. A guard could say that it is crowded.
