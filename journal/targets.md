@@ -36,16 +36,16 @@ Repair does not yield to mail on the wire. Two of six ordinary failures still wa
 
 | [`hostile-links`](hostile-links.md) | target | [rehearsed](tails-of-bad-links.md) | real, 6 workers |
 |---|---|---|---|
-| `policed`; `bloated`; `reordered`, over `control` | 1.3 | 1.00; 1.02; 1.13 | 0.82; 0.84; **1.51** |
-| `udp-throttled`; `udp-capped`, after `tcp-only` | 10 | None, but only because one stalled read put `tcp-only` at 80. Before that, 8.0; 5.3 | 2.4; none |
-| `all-capped` finishes | all | **The slowest of 75 did not** | p99 20.1 |
+| `policed`; `bloated`; `reordered`, over `control` | 1.3 | 1.01; 1.00; 1.11 | 0.82; 0.84; **1.51** |
+| `udp-throttled`; `udp-capped`, after `tcp-only` | 10 | 6.3; none | 2.4; none |
+| `all-capped` finishes | all | All 75, with a p99 of 37 | p99 20.1 |
 | Most bytes down, over `control` | 1.5 | 1.23 | not measured |
 
-Those stalls resemble [a bug since fixed](bug-N1300-lost-request-on-tcp-never-times-out.md). Other scenarios were to get no worse, and **`throttled`'s median rose from 25.4 to 28.5.** [The budget for retries](obstacles.md) was to hold always, and **links cut every second cost 2.6 MB an hour, of 1.** N167 and K46 are open.
+The rehearsal has half the scenario's workers. Other scenarios were to get no worse, and **`throttled`'s median rose from 25.4 to 28.5.** [The budget for retries](obstacles.md) was to hold always, and **links cut every second cost 2.6 MB an hour, of 1.** N167 and K46 are open.
 
 ## Catching up
 
-[Rehearsed](../docs/performance.md#the-figures). Real processes confirm only single workers, with no groups or faults. A cell has the value, and the target in brackets.
+[Rehearsed](../docs/performance.md#the-figures). [On real processes](against-0.4.0.md), with the lab short of cores, most p99s are higher and miss their targets. A cell has the value, and the target in brackets.
 
 | | `homecoming-real`: `geo` | `edge` | `homecoming-text`: `geo` | `edge` | cell |
 |---|---|---|---|---|---|
@@ -57,11 +57,11 @@ Those stalls resemble [a bug since fixed](bug-N1300-lost-request-on-tcp-never-ti
 | a send meanwhile | **3.8** (3) | **4.3** (3.5) | **4.0** (3.5) | **5.3** (4) | 7.6 (8) |
 | urgent | | | **9.8** (8) | 13.8 (14) | 29.1 (33) |
 
-| [`peak`](one-trip-sends.md), real, cut to 45 nodes | target | measured |
+| [`peak`](against-0.4.0.md), real | target | measured |
 |---|---|---|
-| Send wait on `geo`: median; p99 | 1.2; 2.0 | 0.97; **2.08** |
-| On `mobile` | 0.6; 1.1 | 0.41; **1.24** |
-| Attempts | 1.10 | 1.093 |
+| Send wait on `geo`: median; p99 | 1.2; 2.0 | 0.98; **2.2** |
+| On `mobile` | 0.6; 1.1 | 0.42; 1.04 |
+| Attempts | 1.10 | 1.086 |
 
 N521's targets are **still missed.**
 
