@@ -61,8 +61,14 @@ Asking that one round trip in eight jitters did. The worst of 100 short download
 ## The timed scripts
 - `file_passes_backlog` failed through its proxy, whose sleeps added up to 27 s where it had asked for 23.3. It now keeps to deadlines.
 - `sender_after_hang` did not fail again: the longest of 288 waits was 4 s, against 15.
-- `long_round_trip_costs_when_idle` has nine pings and at most 42 pulses, which is 2,217 bytes against 2,222. Any further packet fails it.
-- At load averages over 250, `drop_loop_slows_others` failed four runs of five. `same_name_slows_fetch`, `handover_loop`, `gateway_mailboxes_never_read`, `refused_crowd_blocks_outbox` and the set-up of `stale_member_serves_gone_mail` each failed once. None was traced.
+- `long_round_trip_costs_when_idle` has nine pings and at most 42 pulses, which is 2,217 bytes against 2,222. Any further packet fails it, and it failed once, with 42 kB at a load of 234.
+  At loads of 170 to 390, 100 followers on four networks all spent 2,216 or 2,217, and 12 runs of the script passed. The latest of 900 answers to pings was 90 ms late.
+  With one packet held back on each of 72 links: a ping that is 90 ms late costs nothing, and from 130 to 200 ms QUIC may send two more (43 or 44 kB). A pulse may be 300 ms late, and at 450 ms draws a probe (41 kB).
+  The failure left no packets to read. Its figure is nearer the probe's.
+  [A grace of 250 ms for the ping](tails-of-bad-links-ping-grace.patch) passes at 200 ms, and not at 300. It was left out: it does nothing for a late pulse, and it acts in at least two simulated tests, whose draws it may move.
+- At load averages over 250, `drop_loop_slows_others` failed four runs of six. `same_name_slows_fetch`, `handover_loop`, `gateway_mailboxes_never_read`, `refused_crowd_blocks_outbox` and the set-up of `stale_member_serves_gone_mail` each failed once.
+  Four more runs of `drop_loop_slows_others`, at loads of 77 to 312, had no send over 2 s among 1,932, and the worst took 0.3 to 1.4 s. At a load of 190, with 100 texts waiting, the worst took 1.1 s with no drops and 1.5 s with them, and the nodes waited for a core about ten times as long as they ran.
+  `handover_loop` gave 0.15 s against 1 at a load of 61. At the lowest priority on three busy cores it failed twice, and then all 60 mailboxes were slow (0.65 to 1.53 s), not one shard's. `same_name_slows_fetch` took 0.4 and 0.6 s against 5. The other three passed twice each, and were not traced.
 
 ## Rehearsed
 Each class of `hostile-links` in a file of its own, seeds 0..3, 25 workers each. With 75 workers the p99 is the worst.
