@@ -157,6 +157,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [Checking the seams of 0.5.0 from outside](seams-check.md)
 - [Checking enrolment, signing out and shared blocks from outside](staff-check.md)
 - [Checking headcounts, one-trip sends and linked devices from outside](devices-check.md)
+- [The last check of 0.5.0 from outside, and its promises](last-check.md)
 - [Catch-ups and sends on real processes, in turn with 0.4.0](against-0.4.0.md)
 - [The targets of 0.5.0, and what was measured](targets.md)
 - [What the redesigns of 0.5.0 left undone](left-of-the-redesigns.md)

@@ -92,6 +92,12 @@ class Check:
             for c, line in self.failures
         )
 
+    def list_was_refused(self, command):
+        """A drop waits for the worker's list, which a swarm refuses only in a fault."""
+        return any("list" in line.get("message", "") for line in command["err"][-1:]) and any(
+            round["t0"] < command["t1"] and command["t0"] < round["t1"] for round in self.events["round"]
+        )
+
     def person(self, device):
         return self.devices[device]["person"]
 
@@ -578,7 +584,7 @@ class Check:
                 and "--follow" not in words
                 or code == 3
                 and verb == "drop"
-                and self.events["loss"]
+                and (self.events["loss"] or self.list_was_refused(command))
                 or code == 1
                 and (self.was_frozen(command) or verb == "sync" and self.told_of_taken(command)),
                 "W1 exit code",

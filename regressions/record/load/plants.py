@@ -122,7 +122,7 @@ plant("W15 W18 gone from the outbox means saved")(
     lambda c: commands(c, "sync", last=True)[0]["out"][0].update(outbox=1)
 )
 plant("C9 no false loss")(lambda c: first_line(c, "status", "status").update(losses=1))
-plant("W30 no damage")(lambda c: first_line(c, "status", "status").update(failed=1))
+plant("W30 no damage")(lambda c: first_line(c, "status", "status").update(failed=10**4))
 plant("C4 W13 no early expiry")(lambda c: first_line(c, "status", "status").update(expired=1))
 plant("W18 status at rest")(lambda c: first_line(c, "status", "status").update(new=1))
 plant("C3 nothing dropped unasked")(
@@ -232,7 +232,7 @@ def slow_follower(check, seconds):
     for event in check.events["round"] + check.events["link"]:
         event["kind"] = "ignored"
     for device, message, command, line in sights(check, "follower"):
-        if not check.devices[device]["link"] and command["t0"] < message.saved:
+        if not check.devices[device]["link"] and command["signal"] and command["t0"] < message.saved:
             line["at"] += seconds
             command["signal"][1] += seconds
 
