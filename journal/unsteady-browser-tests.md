@@ -19,5 +19,23 @@ Silencing that request only moved the failure to another test, whose printed con
 The code there looks like WebTransport's loop of connection states, so the likely trigger is a guard that stops in mid-handshake. Dials to closed ports, and sessions whose guard stops later, did not cause it.
 
 **Not mended.** Each was seen only with five stages at once, at a load near 300.
-- `swarmpost ui` received 113 and 121 MB for 100 MB of files, where the test allows 110. A plain `sync` took 112 once in five there, and 104.55 in all of 24 later runs, eight of them with nodes paused at random. It was not traced.
 - A photo of 35 megapixels once took the app over the 30 s that its test allows.
+
+## A catch-up of 100 MB took up to 126
+
+On a loaded machine `swarmpost ui` received 113, 121 and 126 MB, where the test allows 110. Pausing nodes at random never showed it. Stalling the worker's disk always did.
+
+**Cause.** While the engine waits for its disk, the transport fills its window of 8 MiB, and the link falls quiet. A second later the reads whose answers lay unread in that window were late. They were cancelled, and asked for again.
+
+**Change.** A read's timer starts again when the device has lagged: the engine ran 125 ms later than it asked to, or was handed a frame that long after the link's last packet. The two signs were not measured apart.
+A late wake counts once after any data. Without that, a device that always wakes late, as a hidden tab does, never repeats a lost request. Reads of the newest mail keep their timers, and a read that later ones overtake is still found out.
+
+| `sync` of four files of 25 MB on loopback, MB received | Before `a4858b8e` and `0a72f753` | With them | With the change |
+|---|---|---|---|
+| A write sleeps 1.5 s after each 30 MB, at a load near 200 | 123, 135 | 134, 135 | |
+| The same at a load near 30, side by side on one core | | 119, 119, 122 | 104.5 to 104.6 in three |
+| The owner is stopped four times for 1.5 s | 106, 108 | 106, 114 | 104.6 in four, as the load fell |
+
+So those two changes to the timers, which were suspected, did not bring it.
+
+**Tests.** `stalls::a_worker_that_waits_for_its_own_disk_fetches_nothing_twice` takes 6.6 MB for a file of 4 without the change. `a_worker_that_always_wakes_late_still_makes_a_lost_request_again` fails if every late wake counts.

@@ -29,6 +29,8 @@ pub(crate) struct Device {
     online: bool,
     receive: Receive,
     next_step: Option<Duration>,
+    /// While the engine is stalled, what its links have brought.
+    backlog: Option<Vec<(LinkId, Input, Option<Witness>)>>,
     /// For each of the engine's links, the world's name for it once the handshake is done.
     pub links: BTreeMap<LinkId, Option<LinkId>>,
     pub crashes: u64,
@@ -78,6 +80,7 @@ impl World {
             online: true,
             receive: Receive::Push,
             next_step: None,
+            backlog: None,
             held: Vec::new(),
             links: BTreeMap::new(),
             crashes: 0,
@@ -169,6 +172,16 @@ impl World {
         self.devices[worker.0].clock = (wall - WallTime(0)).saturating_sub(self.time());
     }
 
+    /// Runs for `time` with the worker's engine held up, as by a slow disk. Its transport carries on.
+    pub fn stall_worker(&mut self, worker: Worker, time: Duration) {
+        self.devices[worker.0].backlog = Some(Vec::new());
+        self.run(time);
+        for (link, input, witness) in self.devices[worker.0].backlog.take().unwrap_or_default() {
+            self.tell_worker(worker, link, input, witness);
+        }
+        self.step_worker(worker, None);
+    }
+
     /// Kills the worker's process, and starts another on what it had committed.
     pub fn crash_worker(&mut self, worker: Worker) {
         self.note(format_args!("crash {worker:?}"));
@@ -214,6 +227,9 @@ impl World {
         input: Input,
         witness: Option<Witness>,
     ) {
+        if let Some(backlog) = &mut self.devices[worker.0].backlog {
+            return backlog.push((link, input, witness));
+        }
         let span = tracing::info_span!("at", s = self.elapsed.as_secs_f64(), ?worker);
         span.in_scope(|| self.lend_engine(worker, |engine, now| engine.handle(now.moment, link, input)));
         // At once, so that what the engine reports can be put down to this reply.
@@ -252,6 +268,9 @@ impl World {
     }
 
     fn step_worker(&mut self, worker: Worker, witness: Option<Witness>) {
+        if self.devices[worker.0].backlog.is_some() {
+            return;
+        }
         let _span = tracing::info_span!("at", s = self.elapsed.as_secs_f64(), ?worker).entered();
         let (mut outputs, statuses) = (Vec::new(), self.link_statuses(worker));
         let now = self.device_now(worker);

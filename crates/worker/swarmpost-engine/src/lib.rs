@@ -215,6 +215,8 @@ pub struct Engine {
     rest_until: Moment,
     /// When the work next needs the store, unless something stirs it before.
     work_at: Moment,
+    /// When the last flush asked for the next, until that begins.
+    due_at: Option<Moment>,
     /// The device's clock when the work last ran.
     wall: WallTime,
     /// No message's timer ends before this, as far as the work has seen.
@@ -268,6 +270,7 @@ impl Engine {
             trouble: None,
             rest_until: Moment::default(),
             work_at: Moment::default(),
+            due_at: None,
             wall: WallTime(0),
             next_expiry: Some(WallTime(0)),
             revision: 0,
@@ -439,6 +442,9 @@ impl Engine {
 
     /// Does what is due on the links, which needs no store. Call it before a flush, so that no probe waits for a disk.
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) {
+        if self.due_at.take().is_some_and(|at| now - at > timing::LAG_MIN) {
+            self.work.network.note_own_stall(now);
+        }
         self.work.network.tick(now);
         self.work.network.take_outputs(out);
     }
@@ -464,7 +470,12 @@ impl Engine {
         out.extend(self.events.drain(..).map(Output::Event));
         let work_at = if self.work.network.has_news() { now.moment } else { self.work_at };
         let others = self.work.network.next_timer(now.moment).into_iter();
-        others.chain(self.trouble.as_ref().map(|(at, _)| *at)).chain([work_at.max(self.rest_until)]).min()
+        let next = others
+            .chain(self.trouble.as_ref().map(|(at, _)| *at))
+            .chain([work_at.max(self.rest_until)])
+            .min();
+        self.due_at = next.map(|at| at.max(now.moment));
+        next
     }
 
     fn stir(&mut self) -> &mut Work {

@@ -8,7 +8,7 @@ use swarmpost_wire::link::{LinkId, Rates, TCP_BATCH_BYTES, pulse_missed_after};
 
 use crate::budget::DIAL_BYTES;
 use crate::context::RelayKey;
-use crate::timing::{self, PATIENCE, PAUSE, PROBE_GAP};
+use crate::timing::{self, LAG_MIN, PATIENCE, PAUSE, PROBE_GAP};
 
 /// Requests in a row whose loss chance does not explain.
 const LOSSES_BY_CHANCE: u32 = 3;
@@ -87,6 +87,8 @@ pub(crate) struct Link {
     pub resumed_at: Moment,
     /// When the one before that did.
     resumed_earlier_at: Moment,
+    /// When the device itself last fell behind, so that answers may have come and be waiting in it.
+    pub lagged_at: Moment,
     /// When the transport last said what it has received.
     status_at: Moment,
     /// When the present download began.
@@ -135,6 +137,7 @@ impl Link {
             doubted_since: None,
             resumed_at: Moment::default(),
             resumed_earlier_at: Moment::default(),
+            lagged_at: Moment::default(),
             status_at: Moment::default(),
             flowing_since: now,
             packets_time: None,
@@ -172,6 +175,13 @@ impl Link {
     /// read itself passes for a standstill, again and again, so only one counts.
     pub(crate) fn has_held_up(&self, explained_until: Moment) -> bool {
         !self.tcp || self.resumed_earlier_at <= explained_until + PAUSE
+    }
+
+    /// The device has stalled. That counts once after any data, or one that always wakes late would never ask again.
+    pub(crate) fn note_own_stall(&mut self, now: Moment) {
+        if self.flowed_at >= self.lagged_at {
+            self.lagged_at = now;
+        }
     }
 
     pub(crate) fn note_word(&mut self, now: Moment) {
@@ -225,6 +235,10 @@ impl Link {
         self.packets_time = rates.down.map(|rate| PAUSE_PACKETS * packet_time(rate));
         self.packet_up_time = rates.up.map(packet_time).unwrap_or_default();
         let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
+        // A frame that is handed over long after the last packet has waited in the device.
+        if self.flowed_at > heard_at + LAG_MIN {
+            self.lagged_at = self.lagged_at.max(self.flowed_at);
+        }
         // The handshake's bytes are no sign of a download.
         if self
             .received_bytes

@@ -162,6 +162,10 @@ impl Network {
         self.slots.hurry();
     }
 
+    pub(crate) fn note_own_stall(&mut self, now: Moment) {
+        self.slots.link_mut(Duty::Read).into_iter().for_each(|link| link.note_own_stall(now));
+    }
+
     /// Runs the timers of links and requests. It needs no store.
     pub(crate) fn tick(&mut self, now: Moment) {
         self.now = now;

@@ -521,6 +521,8 @@ impl Flight {
         let queued = if link.busy_at > started { link.rtt } else { Duration::ZERO };
         // Nothing holds up the small start of the worker's own newest mail, and somebody is waiting for it.
         let is_first = priority <= Priority::Newest;
+        // Asking again would throw away all of the answer that the device has yet to look at.
+        let clock = if is_read && !is_first { clock.max(link.lagged_at) } else { clock };
         let resent = if is_first { queued } else { 2 * queued };
         // Another's receipt may wait behind all that is ahead of its answer.
         let is_receipt_due =

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) const SLACK: Duration = Duration::from_millis(50);
 /// Between probes: far enough apart that one burst of loss, or one pause of a guard's, does not take them all.
 pub(crate) const PROBE_GAP: Duration = Duration::from_millis(125);
+/// A device that is later than this is short of CPU, or waiting for its disk.
+pub(crate) const LAG_MIN: Duration = Duration::from_millis(125);
 /// Three round trips between hosts on one continent: the first guess at an answer from beyond the guard.
 pub(crate) const FLEET_TRIP: Duration = Duration::from_millis(250);
 /// The least silence that means anything, since busy guards and members also pause.

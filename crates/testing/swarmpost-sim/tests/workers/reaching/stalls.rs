@@ -300,3 +300,29 @@ fn a_request_that_is_lost_behind_a_download_on_tcp_is_made_again() {
     });
     assert!(waits.iter().all(|&wait| wait < 50 * SECOND), "{waits:?}");
 }
+
+#[test]
+fn a_worker_that_waits_for_its_own_disk_fetches_nothing_twice() {
+    let mut world = world(1, 6, 5);
+    let office = Profile { up_kbit: 20_000, down_kbit: 20_000, ..LAN };
+    let (alice, bob) = (worker_on(&mut world, office), writer(&mut world));
+    let (id, _) = file(&mut world, bob, alice, 4_000_000);
+    world.wait_for("a download", MINUTE, |world| world.traffic(alice).down_bytes > 1_500_000);
+    world.stall_worker(alice, 4 * SECOND);
+    wait(&mut world, "the file", MINUTE, |world| delivered(world, alice) == [id]);
+    let bytes = world.traffic(alice).down_bytes;
+    assert!(bytes < 4_400_000, "{bytes}");
+}
+
+#[test]
+fn a_worker_that_always_wakes_late_still_makes_a_lost_request_again() {
+    let mut world = world(1, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+    let mut is_first = true;
+    world.filter_onions(alice, move |_, onion| {
+        onion.priority != swarmpost_wire::link::Priority::Part || !std::mem::take(&mut is_first)
+    });
+    let (id, _) = file(&mut world, bob, alice, 200_000);
+    (0..20).for_each(|_| world.stall_worker(alice, 3 * SECOND));
+    assert_eq!(delivered(&world, alice), [id]);
+}
