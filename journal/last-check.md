@@ -103,9 +103,10 @@ Three that 0.4.0 had weakened are kept again. A resent file is called saved only
 The rewritten manual had dropped or blurred 16 statements, which are back. Among them: no relay can forge an acknowledgment; a second device is told that its ID is taken; a seized site holds every swarm's mail if there are six or fewer;
 and `delete` does not reach what an earlier release freed. No upgrade step was missing. The changelog lacked a restored device's wait.
 
-Each test that changed from 581b612f to 89dedb4d was read again. None has a looser limit or another seed. Two are not the same test:
+Each test that changed from 581b612f to 89dedb4d was read again. None that had landed has a looser limit or another seed. Two are not the same test:
 
 - The web app's catch-up of 100 MB now runs in a lasting profile. In a private window it took from 65 to over 120 s, and nothing tests that any more.
 - An outsider's call for help is now listed, with a remark, where a test wanted it hidden. That follows from the third find.
 
 CI also runs its timed stages, and `readers_that_take_nothing`, beside less other work than before.
+The new test of a leader that keeps stalling had its wait raised from 0.8 to 1 s before it landed, after one case served 36 of 40 where 38 are wanted. At 1 s it still fails without its fix. It shows nothing about 0.8.
