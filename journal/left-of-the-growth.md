@@ -5,10 +5,11 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 ## First
 
-- [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail. It ran before the last changes to reading and pushes, and tried neither the page nor the web app.
+- [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail.
 - [Two tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). `a_slow_upload_is_never_taken_…` allows no dial in 64 runs, and had one on two shifts of four. The one that was traced was over TCP.
-- On a starved machine, a catch-up of 100 MB has taken up to 121 MB, which fails a test of the page. [It was not traced](unsteady-browser-tests.md).
-- [Seven timed scripts](tails-of-bad-links.md#the-timed-scripts) have failed on an overloaded machine, untraced, and another passes by five bytes.
+- [The last check](last-check.md) lists its two open finds, and the earlier promises that are not kept. Nobody has tried a revoked sender's leaves.
+- A restored device can show the posts of a group from 0.1 out of order, [if no device of 0.5.0 has written its list](unsteady-tests.md#every-stage-at-a-load-average-of-300).
+- [Seven timed scripts](tails-of-bad-links.md#the-timed-scripts) have failed on an overloaded machine, probably for want of a core. `long_round_trip_costs_when_idle` fails if one ping is 130 ms late.
 - `live::a_second_backlog_…` has two safeguards, and fails only without both.
 
 ## The main job
