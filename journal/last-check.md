@@ -34,10 +34,12 @@ Each run makes three records: two by the **load**, and one of an organisation's 
 |---|---|---|---|---|
 | f211f48b | 2 | 4,004 | 36 | Six posts that a fetch lacked, which is the twelfth find. Three for SIGHUP |
 | 831f12c9, with the changes for large groups | 3 | 3,066 | 50 | None |
-| **89dedb4d, after the last fixes** | 2 | 2,911 | 38 | **No wrong answer. Two of time** |
+| 89dedb4d | 2 | 2,911 | 38 | No wrong answer. Two of time |
 
-In the last run, two `send --timeout 0` took 4.3 and 6.1 s, against a limit of 4, so the command exited with 1. It was not repeated.
+In the run on 89dedb4d, two `send --timeout 0` took 4.3 and 6.1 s, against a limit of 4, so the command exited with 1.
 The three networks and two browsers had three cores, at the lowest priority. The two sends were in different networks and began in the same second, which points to the machine, though nothing proves it.
+
+**After the last change to code,** the same command and seed ran on 27af9ccb, with 16 cores at a load average of about 10. It raised no alarm, missed no plant, and exited with 0.
 
 The last records show all 83 planted violations. Four plants had to be mended first: one wrote the value that was there already, and three failed on a fetch that nobody had interrupted. Seven of the load's rules that these runs use have no plant.
 

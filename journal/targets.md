@@ -120,7 +120,7 @@ A restore of every node undoes a revocation until somebody who holds it connects
 
 | | target | measured |
 |---|---|---|
-| [CI](ci.md) from a clean clone | 20 minutes, or 30 with other platforms | **22.6 minutes,** before the other platforms, on a busy machine. [Some tests were unsteady](unsteady-tests.md) |
+| [CI](ci.md) from a clean clone | 20 minutes, or 30 with other platforms | **About 37 minutes,** by the sum of its stages, since the timed ones run last. Side by side they took 22. [Some tests were unsteady](unsteady-tests.md) |
 | [The upgrade](upgrade-check.md) under load, with kills | nothing lost | Nothing lost in 1,151 sends and 211 kills, real. Not run under systemd |
 | The 27 scripts that showed faults of 0.4.0 | all right | All right, in one real run near `f41cfb0a` |
 | Data of all four releases | opens whole | Met, through 824 kills |
