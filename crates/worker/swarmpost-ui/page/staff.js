@@ -53,11 +53,13 @@ async function list() {
   const found = await call("ListStaff", { search: wanted, limit: PEOPLE_SHOWN + 1 });
   if (wanted !== search.value) return;
   find("p", "staff-more").hidden = found.length <= PEOPLE_SHOWN;
-  showAll(find("ul", "staff-list"), found.slice(0, PEOPLE_SHOWN), draw);
+  // A first import can be listed before the page knows that it is the registrar's. Its rows must then be drawn again.
+  const rows = found.slice(0, PEOPLE_SHOWN).map((colleague) => ({ ...colleague, isRegistrar }));
+  showAll(find("ul", "staff-list"), rows, draw);
 }
 
-/** @param {Colleague} colleague */
-function draw({ id, called, office, address, state, teams, contested }) {
+/** @param {Colleague & {isRegistrar: boolean}} row */
+function draw({ id, called, office, address, state, teams, contested, isRegistrar }) {
   const name = isolated(called);
   /** @type {(label: string, work: () => Promise<unknown>) => HTMLElement} */
   const button = (label, work) => make("button", { ariaLabel: `${label}: ${called}`, onclick: attempt(work) }, label);
