@@ -39,3 +39,8 @@ A late wake counts once after any data. Without that, a device that always wakes
 So those two changes to the timers, which were suspected, did not bring it.
 
 **Tests.** `stalls::a_worker_that_waits_for_its_own_disk_fetches_nothing_twice` takes 6.6 MB for a file of 4 without the change. `a_worker_that_always_wakes_late_still_makes_a_lost_request_again` fails if every late wake counts.
+
+## A registrar's rows without buttons
+
+On a quiet machine, `a registrar imports and revokes` once found no Invite button. The page had listed the first import before it heard that it was the registrar's, and `showAll` keeps a row whose item is unchanged.
+Whether it is the registrar's is now part of the item. A test holds that news back, and fails without the fix.

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { browser, file, newWorker, world } from "./setting.js";
-import { hands, run } from "./world.js";
+import { hands, run, UI_ONLY } from "./world.js";
 
 /**
  * @param {import("node:test").TestContext} context
@@ -66,6 +66,40 @@ test("a registrar imports and revokes on the page, and a worker's page follows",
   assert.match(await worker.message("Still here").innerText(), /revoked\. It was that of .*<b>Amina<\/b>/);
   await worker.screenshot("revoked");
 });
+
+test(
+  "people who are listed before the page hears that it is the registrar's can be invited",
+  UI_ONLY,
+  async (context) => {
+    const registrar = newWorker();
+    registrar.run(
+      "staff",
+      "import",
+      file("one.csv", "id,name,office,teams\nE1,Amina,Goma,Water\n"),
+      "--invites",
+      `${registrar.home}-invites`,
+    );
+    const { page, button } = await open(context, registrar.home);
+    let isBehind = true;
+    await page.route(/api\/state/, async (route) => {
+      // The test ends with a request open.
+      const state = await route
+        .fetch({ timeout: 0 })
+        .then((answer) => answer.json())
+        .catch(() => null);
+      if (!state) return;
+      if (isBehind) state.standing.enrolment = { state: "none" };
+      await route.fulfill({ json: state }).catch(() => {});
+    });
+    await page.reload();
+    await button("Me").click();
+    await button("Organisation").click();
+    await page.locator("#staff-list").getByText("Amina").waitFor();
+    isBehind = false;
+    registrar.run("contact", "add", "Jonas", newWorker().address);
+    await button("Invite: Amina").waitFor();
+  },
+);
 
 test("the phrase signs out a thief who was first", async (context) => {
   const me = newWorker();
