@@ -5,8 +5,9 @@ single runs on a machine with a load average of 25 to 400, so repeat them on a q
 
 ## First
 
-- `links/repeated_hangs_deafen_tcp_follower` failed once at 27af9ccb, at a load average of 9, with two waits of 9.3 s against 5. That breaks a promise, and can fail CI. It is not traced.
-  Side by side at a load of 40, that build then passed 11 of 11, and 8ae93085 passed 8 of 8, so nothing shows whether it is new.
+- `links/repeated_hangs_deafen_tcp_follower` failed 2 of 96 runs at 27af9ccb, and once in CI, with waits of 9.3 s against the promised 5. Nothing shows whether that is new: 8ae93085 passed its only 8 runs.
+  In a trace, a dial that sat through the hang came up with a round trip of 9.9 s. The guard then said nothing on it, as on 4 of 745 such links, for no known reason. `Link::silent_at` waits one such round trip for the welcome.
+  Untried: bound that wait by `timing::REST`, and check that links with a true round trip of 13 s still come up.
 - [The check of linked devices](devices-check.md) left two small finds: a killed `backup` leaves its temporary file, and a linked device gives dropped history later rows than newer mail.
 - [Two tests of bad links are looser than they were](limits-and-luck.md#a-second-reading). `a_slow_upload_is_never_taken_…` allows no dial in 64 runs, and had one on two shifts of four. The one that was traced was over TCP.
 - [The last check](last-check.md) lists its two open finds, and the earlier promises that are not kept. Nobody has tried a revoked sender's leaves.
