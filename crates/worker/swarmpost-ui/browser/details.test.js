@@ -227,21 +227,25 @@ test("a click is not lost to a redraw between press and release", async (context
   await message("Survey").getByRole("button", { name: "Fetch" }).waitFor();
   await button("Delete").hover();
   // The press sets no timer, so it lasts for as long as the file takes.
-  await page.evaluate(() => {
+  const pressed = await page.evaluateHandle(() => {
     const start = window.setTimeout;
-    const onPress = () => {
+    /** @type {Element[]} A redraw just before the press is harmless, so the press itself names its button. */
+    const targets = [];
+    /** @param {Event} event */
+    const onPress = ({ target }) => {
+      if (target instanceof Element) targets.push(target);
       window.setTimeout = /** @type {any} */ (() => 0);
       start(() => (window.setTimeout = start));
     };
     window.addEventListener("pointerdown", onPress, { capture: true, once: true });
+    return targets;
   });
-  const pressed = await button("Delete").elementHandle();
   await page.mouse.down();
   me.run("low-data", "off");
   me.run("sync");
   await page.locator("#used", { hasNotText: "Low-data" }).waitFor();
   await page.waitForTimeout(1500);
-  assert.ok(await pressed?.evaluate((element) => element.isConnected));
+  assert.deepEqual(await pressed.evaluate(([one]) => [one.textContent, one.isConnected]), ["Delete", true]);
   await page.mouse.up();
   await page.getByRole("alertdialog").waitFor();
   await message("Survey").locator(".save").waitFor();
