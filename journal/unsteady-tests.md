@@ -51,3 +51,16 @@ A list that no device of 0.5.0 has written lacks the mark, so the old race remai
 **The disk starves tests, and `taskset` does not share it out.** Some task was waiting for it 50 to 96% of the time. `forked_record` took 77 s on the disk, and about 35 s in memory.
 So the stages that measure time now start after the scripts and the audit have ended, and at most 16 of the Rust tests' networks run at once. By the stages' earlier times, that adds about twelve minutes.
 Keeping every test's folder in memory would be quicker, but no test would then meet a real `fsync`.
+
+## A guard that sheds links kept their pages
+
+Once `readers_that_take_nothing` ran alone, it ended in 11 s, and its guard peaked at 1,038 MiB against a limit of 1,024. The guard holds at most 512 MiB of replies, but jemalloc keeps freed pages for 10 s.
+
+| option | the guard's peak in the second half, MiB |
+|---|---|
+| as it was | 726, 741, 818 side by side; 803, 822 and 1,038 alone |
+| shedding at 320 or 448 MiB | No run got that far. In the one that was read, too few readers were left for the member to reset one |
+| four arenas | 735, 736, 906 side by side |
+| **freed pages kept for 1 s** | 612, 612, 620 side by side; 619, 629, 702 alone |
+
+What the last costs in page faults is not measured. Every figure for CPU and memory in the manual predates it.

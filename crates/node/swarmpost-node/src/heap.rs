@@ -1,4 +1,4 @@
-//! Keeps job threads from hoarding memory.
+//! Keeps a node from hoarding memory.
 //!
 //! jemalloc gives each thread an arena and a cache, and tidies them only as that thread allocates. One that mostly
 //! fsyncs would keep the garbage of its largest job for good.
@@ -25,3 +25,9 @@ fn set<T: Copy>(name: &CStr, mut value: T) {
     };
     debug_assert_eq!(error, 0);
 }
+
+/// jemalloc reads this as it starts. By default it keeps freed pages for 10 s, which doubles a guard that sheds links.
+#[expect(unsafe_code, reason = "jemalloc takes its settings from this symbol")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+#[used]
+static SETTINGS: &[u8; 20] = b"dirty_decay_ms:1000\0";
