@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, functions::FunctionFlags, types::ValueRef};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::migrations::{STEPS, Step, VERSION_5};
+use crate::migrations::{STEPS, Step, VERSION_5, version_after};
 use crate::{Error, Result, Transaction};
 
 /// The header's application ID is this plus the version, so that a flipped bit does not pass for a later release.
@@ -25,7 +25,7 @@ pub(crate) struct Layout {
     pub steps: &'static [Step],
 }
 
-pub(crate) const CURRENT: Layout = Layout { version: 7, steps: STEPS, ..VERSION_5 };
+pub(crate) const CURRENT: Layout = Layout::after(STEPS);
 
 /// A table's name, and its columns other than `sum`.
 #[derive(PartialEq)]
@@ -90,6 +90,10 @@ fn checksum<'a>(values: impl Iterator<Item = ValueRef<'a>>) -> i64 {
 }
 
 impl Layout {
+    pub(crate) const fn after(steps: &'static [Step]) -> Self {
+        Self { version: version_after(steps.len()), steps, ..VERSION_5 }
+    }
+
     /// Makes the tables, empty.
     pub(crate) fn create(&self, sql: &Connection) -> Result<()> {
         sql.execute_batch(self.schema)?;

@@ -79,7 +79,8 @@ impl Transaction<'_> {
             [ValueRef::Text(b"steps"), ValueRef::Integer(steps)] => Some(steps as usize),
             _ => None,
         });
-        let counted = counts.max().map(|steps| (CURRENT.version, steps.min(STEPS.len())));
+        let counted = counts.max().map(|steps| steps.min(STEPS.len()));
+        let counted = counted.map(|steps| (migrations::version_after(steps), steps));
         let mut layouts = migrations::all().rev().map(|step| step.to).peekable();
         while let Some(layout) = layouts.next() {
             if counted == Some((layout.version, layout.steps.len())) {
@@ -92,7 +93,7 @@ impl Transaction<'_> {
                 return Ok(layout);
             }
         }
-        Ok(Layout { steps: &[], ..CURRENT })
+        Ok(Layout::after(&[]))
     }
 
     fn recognise<'a>(

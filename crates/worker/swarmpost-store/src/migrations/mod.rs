@@ -3,6 +3,7 @@
 //! A step leaves alone each table whose definition is the same, so files are never copied. Any other is set aside as
 //! `old_NAME`. What the step's `convert` does not drop is then copied, column by column.
 
+mod steps;
 mod to_3;
 mod to_4;
 mod to_5;
@@ -13,7 +14,7 @@ use rusqlite::Connection;
 use crate::layout::{self, APPLICATION, CURRENT, Layout};
 use crate::{Database, Error, Result, Transaction};
 
-pub(crate) use to_7::{STEPS, Step};
+pub(crate) use steps::{STEPS, Step, version_after};
 
 /// The way to one layout from the one before.
 pub(crate) struct Migration {
@@ -84,12 +85,9 @@ const MIGRATIONS: [Migration; 5] = [
 
 /// Every migration, oldest first. Version 7 begins with the tables of version 6, and then takes its steps.
 pub(crate) fn all() -> impl DoubleEndedIterator<Item = Migration> {
-    let begun = Migration { to: Layout { steps: &[], ..CURRENT }, convert: |_| Ok(()) };
+    let begun = Migration { to: Layout::after(&[]), convert: |_| Ok(()) };
     let steps = STEPS.iter().enumerate();
-    let steps = steps.map(|(at, step)| Migration {
-        to: Layout { steps: &STEPS[..=at], ..CURRENT },
-        convert: step.convert,
-    });
+    let steps = steps.map(|(at, step)| Migration { to: Layout::after(&STEPS[..=at]), convert: step.convert });
     // No browser has a store from before version 7, and the web app's first load is spared the code.
     let earlier = if cfg!(target_family = "wasm") { Vec::new() } else { MIGRATIONS.into() };
     earlier.into_iter().chain([begun]).chain(steps)

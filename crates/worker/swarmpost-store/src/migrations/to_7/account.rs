@@ -2,5 +2,5 @@
 
 use super::Step;
 
-pub(super) const STEP: Step =
+pub(crate) const STEP: Step =
     Step { schema: include_str!("account.sql"), tallied: &["account"], convert: |_| Ok(()) };

@@ -3,7 +3,7 @@
 use super::Step;
 use crate::{Result, Transaction};
 
-pub(super) const STEP: Step = Step { schema: include_str!("deliveries.sql"), tallied: &[], convert };
+pub(crate) const STEP: Step = Step { schema: include_str!("deliveries.sql"), tallied: &[], convert };
 
 /// Any file that waits may be one that its reader has dropped, and has asked for again.
 fn convert(tx: &Transaction) -> Result<()> {

@@ -3,7 +3,7 @@
 use super::Step;
 use crate::{Result, Transaction};
 
-pub(super) const STEP: Step = Step { schema: include_str!("feed.sql"), tallied: &[], convert };
+pub(crate) const STEP: Step = Step { schema: include_str!("feed.sql"), tallied: &[], convert };
 
 /// The feed begins with the mail that no program has had yet.
 fn convert(tx: &Transaction) -> Result<()> {

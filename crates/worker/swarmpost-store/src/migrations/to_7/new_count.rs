@@ -3,7 +3,7 @@
 use super::Step;
 use crate::{Result, Transaction};
 
-pub(super) const STEP: Step = Step { schema: include_str!("new_count.sql"), tallied: &[], convert };
+pub(crate) const STEP: Step = Step { schema: include_str!("new_count.sql"), tallied: &[], convert };
 
 fn convert(tx: &Transaction) -> Result<()> {
     tx.run("UPDATE tally SET count = (SELECT count(*) FROM messages WHERE new) WHERE name = 'new'", [])

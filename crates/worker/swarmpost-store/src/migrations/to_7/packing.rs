@@ -5,7 +5,7 @@ use swarmpost_base::PublicKey;
 use super::Step;
 use crate::{Result, Setting, Transaction};
 
-pub(super) const STEP: Step = Step { schema: include_str!("packing.sql"), tallied: &["originals"], convert };
+pub(crate) const STEP: Step = Step { schema: include_str!("packing.sql"), tallied: &["originals"], convert };
 
 type Listed = (u64, PublicKey, String, Option<String>, bool, u64, u32, u8, Option<(String, bool)>);
 

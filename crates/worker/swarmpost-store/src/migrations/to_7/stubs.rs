@@ -2,4 +2,4 @@
 
 use super::Step;
 
-pub(super) const STEP: Step = Step { schema: include_str!("stubs.sql"), tallied: &[], convert: |_| Ok(()) };
+pub(crate) const STEP: Step = Step { schema: include_str!("stubs.sql"), tallied: &[], convert: |_| Ok(()) };
