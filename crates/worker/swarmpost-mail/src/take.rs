@@ -46,7 +46,9 @@ impl Tx<'_> {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
                 return self
-                    .unless_rejected(|| self.groups().hear_letter(&mailbox, id, &opened, event))
+                    .unless_rejected(|| {
+                        self.groups().hear_letter(&mailbox, id, arrival.saved_at, &opened, event)
+                    })
                     .map(drop);
             }
             Content::Chat { manifest: Some(_), .. } => self.mend_file(arrival, &opened)?,
@@ -114,8 +116,9 @@ impl Tx<'_> {
         if !opened.stamp.has_checked_address {
             self.write_plainly_if_new(&opened.from)?;
         }
-        let conversation =
-            self.unless_rejected(|| social::admit(self, &mailbox, (id, number), &opened))?.flatten();
+        let conversation = self
+            .unless_rejected(|| social::admit(self, &mailbox, (id, number), arrival.saved_at, &opened))?
+            .flatten();
         let Opened { from, stamp, content, .. } = opened;
         let (body, device, sequence, written_at, stored_at) =
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());

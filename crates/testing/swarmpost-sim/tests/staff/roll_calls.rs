@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use swarmpost_client::Event;
 use swarmpost_client::social::Safety::{self, HasIt, NeedsHelp, Safe, Silent};
-use swarmpost_client::social::testing::{add_unlisted_contact, backup_of, safety_reply, take_backup};
+use swarmpost_client::social::testing::{
+    add_unlisted_contact, backup_of, hear_notice, safety_reply, take_backup,
+};
 use swarmpost_client::social::{Answer, AnswerState, Board, SafetyCall};
 
 use super::devices::link;
@@ -385,4 +387,94 @@ fn a_board_counts_everybody_and_lists_as_many_as_asked() {
     timed("the CSV", &|tx| {
         tx.safety_calls().export(1).map(|it| assert_eq!(it.lines().count(), people.len() + 1))
     });
+}
+
+fn help_at(note: &str) -> Answer {
+    Answer { note: note.into(), ..HELP }
+}
+
+/// Bosco calls the team's roll, and Amina fetches it.
+fn called_by_bosco(seed: u64) -> (Org, [Worker; 2]) {
+    let (mut org, [amina, bosco]) = Org::of(seed, 1);
+    let him = org.world.address(bosco);
+    org.order(|tx| tx.add_admins(&tx.look_up(TEAM)?, &[him]));
+    org.visit(bosco);
+    org.world.command(bosco, |tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER)).unwrap();
+    [bosco, amina].into_iter().for_each(|worker| org.visit(worker));
+    (org, [amina, bosco])
+}
+
+#[test]
+fn a_call_for_help_to_one_caller_leaves_another_the_note_that_they_were_given() {
+    let (mut org, [amina, bosco]) = called_by_bosco(92);
+    let own =
+        org.world.command(org.registrar, |tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER)).unwrap();
+    [org.registrar, amina].into_iter().for_each(|worker| org.visit(worker));
+    let mut boards_after = |number, answer: Answer| {
+        org.world.command(amina, |tx| tx.safety_calls().answer(number, &answer)).unwrap();
+        [amina, bosco, org.registrar].into_iter().for_each(|worker| org.visit(worker));
+        [(bosco, 1), (org.registrar, own)].map(|(caller, number)| {
+            org.world.look(caller, |tx| tx.safety_calls().board(number, "Amina", 9)).people.remove(0)
+        })
+    };
+    assert_eq!(boards_after(1, help_at("bridge")).map(|it| it.note), ["bridge", ""]);
+    assert_eq!(boards_after(2, help_at("two hurt")).map(|it| it.note), ["bridge", "two hurt"]);
+    assert_eq!(boards_after(2, Answer::default()).map(|it| it.state), [Safe; 2]);
+}
+
+#[test]
+fn answers_that_were_saved_before_a_revocation_count_when_they_are_fetched_after_it() {
+    for (last, state) in [(help_at("bridge"), NeedsHelp), (Answer::default(), Safe)] {
+        let (mut org, [amina]) = Org::of(93, 1);
+        org.call_roll();
+        org.try_sync(amina);
+        if last.needs_help {
+            org.answer(amina, true);
+        }
+        org.world.command(amina, |tx| tx.safety_calls().answer(1, &last)).unwrap();
+        org.visit(amina);
+        org.world.run(Duration::from_secs(5));
+        org.world.set_device_clock(org.registrar, clock(&org.world));
+        org.order(|tx| tx.revoke_staff("0"));
+        let Board { people, incomplete, .. } = org.board_on(org.registrar);
+        let shown = Vec::from_iter(people.into_iter().map(|it| (it.state, it.note, it.revoked)));
+        assert_eq!((shown, incomplete), (vec![(state, last.note, true)], false));
+    }
+}
+
+#[test]
+fn a_lost_phones_call_for_help_counts_after_its_sign_out_and_its_later_word_does_not() {
+    let (mut org, [phone]) = Org::of(94, 1);
+    let (laptop, registrar) = (link(&mut org, phone).unwrap(), org.registrar);
+    org.call_roll();
+    let (label, her) = (org.label(), org.world.engine(phone).store().identity().clone());
+    org.try_sync(phone);
+    org.world.command(phone, |tx| tx.safety_calls().answer(1, &help_at("bridge"))).unwrap();
+    org.visit(phone);
+    org.world.run(Duration::from_secs(5));
+    assert!(org.sign_out(laptop, false));
+    org.world.run(Duration::from_secs(5));
+    org.put_replies(&label, [(&her, Some(help_at("trap")))]);
+
+    // Word of the sign-out overtakes the replies, as it does behind a backlog.
+    let moved = [2, 6, 2, 0];
+    org.world.command(registrar, |tx| hear_notice(tx, her.address(), &moved)).unwrap();
+    org.world.set_online(registrar, true);
+    org.world.run(Duration::from_secs(20));
+    assert_eq!(org.calls(registrar)[0].in_need, 0);
+
+    let Board { people, incomplete, .. } = org.board_on(registrar);
+    assert_eq!((people[0].state, people[0].note.as_str(), incomplete), (NeedsHelp, "bridge", false));
+}
+
+#[test]
+fn a_call_for_help_does_not_spread_to_a_caller_who_has_been_revoked() {
+    let (mut org, [amina, _]) = called_by_bosco(95);
+    org.answer(amina, false);
+    org.order(|tx| tx.revoke_staff("1"));
+    org.call_roll();
+    org.visit(amina);
+    org.world.command(amina, |tx| tx.safety_calls().answer(2, &HELP)).unwrap();
+    org.visit(amina);
+    assert_eq!(org.world.look(amina, |tx| tx.owed(None)), []);
 }

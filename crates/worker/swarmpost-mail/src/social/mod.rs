@@ -22,7 +22,7 @@ pub mod testing;
 mod tests;
 mod timers;
 
-use swarmpost_base::{MailboxId, MessageId, PublicKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
 use swarmpost_store::Keys;
 
@@ -121,10 +121,11 @@ pub(crate) fn admit(
     tx: &Tx,
     mailbox: &MailboxId,
     (id, number): (MessageId, u64),
+    saved_at: Option<WallTime>,
     opened: &Opened,
 ) -> Result<Option<PublicKey>> {
     if *mailbox == tx.identity().mailbox() {
-        return admit_personal(tx, id, opened);
+        return admit_personal(tx, id, saved_at, opened);
     }
     let group = match (tx.db.mailboxes().get(mailbox)?.keys, tx.groups().released_at(mailbox)?) {
         (Keys::Group(group), _) if tx.groups().is_after_end(&group, &opened.from, number)? => {
@@ -148,11 +149,16 @@ pub(crate) fn admit(
     Ok(shown.then_some(group))
 }
 
-fn admit_personal(tx: &Tx, id: MessageId, opened: &Opened) -> Result<Option<PublicKey>> {
+fn admit_personal(
+    tx: &Tx,
+    id: MessageId,
+    saved_at: Option<WallTime>,
+    opened: &Opened,
+) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
     match (&opened.content, tx.about(&conversation)?) {
         (Content::Group(event), _) => {
-            tx.groups().hear_letter(&tx.identity().mailbox(), id, opened, event).map(|()| None)
+            tx.groups().hear_letter(&tx.identity().mailbox(), id, saved_at, opened, event).map(|()| None)
         }
         (Content::Chat { .. }, Some(_)) => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {

@@ -38,6 +38,7 @@ pub(super) enum Kind {
     NeedTakenBack,
     MissedBeforeCall,
     TimerSetters,
+    UndatedReplies,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -14,7 +14,10 @@ use crate::{Result, Tx};
 
 /// Acts on a message as if it had arrived in `mailbox`. Nothing that a sender wrote should make it fail.
 pub fn hear(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Result<()> {
-    tx.db.mailboxes().find(mailbox)?.map_or(Ok(()), |_| super::admit(tx, mailbox, (id, 0), opened).map(drop))
+    tx.db
+        .mailboxes()
+        .find(mailbox)?
+        .map_or(Ok(()), |_| super::admit(tx, mailbox, (id, 0), None, opened).map(drop))
 }
 
 /// Whether any key that the device has kept of a group opens `post`.

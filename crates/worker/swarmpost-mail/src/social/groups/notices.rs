@@ -16,7 +16,7 @@ use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 use super::claims::{Letter, Mark};
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::safety_calls::Reply;
+use crate::social::safety_calls::{Reply, SavedReply};
 use crate::social::{Grant, Membership, is_request, staff};
 
 const VERSION: u8 = 2;
@@ -300,6 +300,7 @@ impl Groups<'_> {
         self,
         mailbox: &MailboxId,
         id: MessageId,
+        saved_at: Option<WallTime>,
         letter: &Opened,
         notice: &[u8],
     ) -> Result<()> {
@@ -318,8 +319,13 @@ impl Groups<'_> {
             }
             // These rest on an invite's code, on the swarm's lock, or on a registrar, whom no sign-out limits.
             Ok(Notice::Staff(_)) => return self.hear(mailbox, from, notice),
-            Ok(Notice::SafetyReply(reply)) if is_endorsed => {
-                return self.0.safety_calls().hear(from, reply, self.0.first_sight(mailbox, id)?);
+            Ok(Notice::SafetyReply(reply)) => {
+                let (saved_at, is_new) =
+                    (saved_at.unwrap_or(self.0.wall()), self.0.first_sight(mailbox, id)?);
+                self.0.safety_calls().judge(from, SavedReply { id, saved_at, endorser, is_new, reply })?;
+                if is_endorsed {
+                    return Ok(());
+                }
             }
             _ if is_endorsed => return self.hear(mailbox, from, notice),
             // No claim may come, if it was the lost device that sent it.
@@ -346,7 +352,7 @@ impl Groups<'_> {
             Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
             Ok(Notice::Claim(_)) => Ok(()),
             Ok(Notice::Grant(grant)) => self.0.devices().hear_grant(from, &grant),
-            Ok(Notice::SafetyReply(reply)) => self.0.safety_calls().hear(from, reply, true),
+            Ok(Notice::SafetyReply(reply)) => self.0.safety_calls().hear_undated(from, reply, true),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

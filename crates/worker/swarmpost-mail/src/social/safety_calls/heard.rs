@@ -51,21 +51,23 @@ impl Heard {
 }
 
 impl SafetyCalls<'_> {
-    /// Takes a reply, whose signature has been checked. Hearing one twice does no harm.
-    pub(in crate::social) fn hear(
-        self,
-        from: Address,
-        Reply { call: id, given }: Reply,
-        is_new: bool,
-    ) -> Result<()> {
-        let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
-        given.into_iter().for_each(|given| heard.answers.add(given));
-        let needs_help = heard.answers.needs_help();
+    /// Takes an endorsed reply that is not known to have been saved before any revocation.
+    pub(in crate::social) fn hear_undated(self, from: Address, reply: Reply, is_new: bool) -> Result<()> {
+        let (tx, id) = (self.0, reply.call);
+        let needs_help = reply.given.as_ref().is_some_and(|given| given.needs_help);
         // Whoever has a revoked person's device must not call them safe, or say that they are elsewhere.
         let has_asked = || IN_NEED.within(tx, &id.0).get(tx, from.as_bytes()).map(|it| it.is_some());
         if id != self.sealed(id.0) || tx.staff().has_revoked(&from)? && (!needs_help || has_asked()?) {
             return Ok(());
         }
+        self.hear(from, reply, is_new)
+    }
+
+    /// Takes a reply that counts. Hearing one twice does no harm.
+    pub(super) fn hear(self, from: Address, Reply { call: id, given }: Reply, is_new: bool) -> Result<()> {
+        let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
+        given.into_iter().for_each(|given| heard.answers.add(given));
+        let needs_help = heard.answers.needs_help();
         match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
             // Its sender has been told that it is saved, and must not wait for somebody who never sees it.
             Some(call) if needs_help && is_new => self.put(&Call { is_deleted: false, ..call })?,
@@ -191,7 +193,7 @@ impl SafetyCalls<'_> {
 
     /// A device that did not make the call cannot tell whether what it missed came before.
     pub(super) fn may_have_missed(self, id: CallId) -> Result<bool> {
-        Ok(self.missed()? > MISSED_BEFORE.get(self.0, &id.0)?.unwrap_or(0))
+        Ok(self.missed()? > MISSED_BEFORE.get(self.0, &id.0)?.unwrap_or(0) || self.has_unjudged(id)?)
     }
 
     /// How much of the worker's own mail has expired, or been dropped, before this device fetched it.

@@ -4,6 +4,7 @@
 
 mod board;
 mod carrying;
+mod doubted;
 mod heard;
 mod listing;
 mod replies;
@@ -19,6 +20,7 @@ use swarmpost_store::{Body, Record, Setting};
 
 pub use board::{Board, BoardEntry, Headcount, Safety};
 pub(super) use carrying::Shared;
+pub(super) use doubted::SavedReply;
 pub use listing::{AnswerState, OwnAnswer, SafetyCall};
 use replies::Answers;
 pub(super) use replies::Reply;

@@ -63,8 +63,12 @@ impl SafetyCalls<'_> {
                 }
                 None => self.describe(&other)?.open,
             };
-            if is_meant {
-                self.give(if other.caller == call.caller { answer } else { &bare }, other)?;
+            if is_meant && other.caller == call.caller {
+                self.give(answer, other)?;
+            } else if is_meant && !tx.staff().has_revoked(&other.caller)? {
+                // What that caller has been told of the same need stays on their board.
+                let told = other.answers.in_force().filter(|given| given.needs_help && answer.needs_help);
+                self.give(&told.map_or_else(|| bare.clone(), Given::answer), other)?;
             }
         }
         Ok(())

@@ -70,20 +70,36 @@ impl Staff<'_> {
         id: MessageId,
         saved: WallTime,
     ) -> Result<Option<Doubt>> {
-        Ok(match self.doubt_by_known_dates(from, id, saved)? {
+        let has_word_of = |key| Ok(self.0.db.seen().contains(&endorsement(from, id, &key))?);
+        Ok(match self.doubt_by_known_dates(from, saved, has_word_of)? {
             Some(_) if self.0.locks().is_open(from)? && !self.is_dated(from)? => Some(Doubt::Unchecked),
             doubt => doubt,
         })
     }
 
-    fn doubt_by_known_dates(self, from: &Address, id: MessageId, saved: WallTime) -> Result<Option<Doubt>> {
+    /// Whether a notice that was `saved` then may be from a device that was shut out already.
+    pub(in crate::social) fn doubts_notice(
+        self,
+        from: &Address,
+        endorser: Option<PublicKey>,
+        saved: WallTime,
+    ) -> Result<bool> {
+        Ok(self.doubt_by_known_dates(from, saved, |key| Ok(endorser == Some(key)))?.is_some())
+    }
+
+    fn doubt_by_known_dates(
+        self,
+        from: &Address,
+        saved: WallTime,
+        has_word_of: impl Fn(PublicKey) -> Result<bool>,
+    ) -> Result<Option<Doubt>> {
         let dates = self.dated(from)?.dates;
         if self.has_revoked(from)? && dates.revoked.is_none_or(|since| since <= saved) {
             return Ok(Some(Doubt::Revoked));
         }
         let mut doubt = None;
         for key in self.0.locks().moves(from)?.endorsers(&dates, saved) {
-            if self.0.db.seen().contains(&endorsement(from, id, &key))? {
+            if has_word_of(key)? {
                 return Ok(None);
             }
             doubt = Some(Doubt::SignedOut);
@@ -99,11 +115,17 @@ impl Staff<'_> {
     /// Hears of a new message. Its sender's lock is fetched if its name depends on that.
     pub(crate) fn note_letter(self, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
         let from = Address(record.from);
-        if !self.has_written(&from)? {
-            self.0.db.seen().add(&writer(&from), None)?;
-        }
+        self.note_writer(&from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
+    }
+
+    pub(in crate::social) fn want_dates_of_writer(self, from: Address) -> Result<()> {
+        self.note_writer(&from).and_then(|()| self.want_dates(from))
+    }
+
+    fn note_writer(self, from: &Address) -> Result<()> {
+        if self.has_written(from)? { Ok(()) } else { Ok(self.0.db.seen().add(&writer(from), None)?) }
     }
 
     /// Has the lock of somebody who has moved or been revoked fetched, if they have written to this device.
@@ -140,7 +162,7 @@ impl Staff<'_> {
         DATES.put(self.0, person.as_bytes(), &new)
     }
 
-    fn is_dated(self, person: &Address) -> Result<bool> {
+    pub(in crate::social) fn is_dated(self, person: &Address) -> Result<bool> {
         let (dated, moved) = (self.dated(person)?, self.0.locks().moves(person)?.latest());
         let ruling = self.person_at(person)?.map(|it| it.entry.ruling_for(person)).filter(|it| it.is_revoked);
         Ok(ruling <= Some(dated.ruling) && moved.is_none_or(|(rank, _)| rank <= dated.rank))
