@@ -95,7 +95,13 @@ impl Lost {
         let after = shared.map_or(unlisted.min(new.held.id().number), |id| id.number);
         let mut steps = Vec::new();
         for Step { number, by, mut events, intents, .. } in old.steps() {
-            events.iter_mut().filter(|event| event.kind == Closed).for_each(|event| event.people.push(by));
+            for event in events.iter_mut().filter(|event| event.kind == Closed) {
+                event.people.push(by);
+                // Whoever was alone has not agreed to close the group for anybody else.
+                if old.state.count == 1 {
+                    event.kind = Left;
+                }
+            }
             let id = ids.get(&number).filter(|_| number > after).map(name_of);
             steps.extend(id.map(|id| LostStep { id, after, events, intents }));
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use swarmpost_client::{Address, Tx};
+use swarmpost_client::Address;
 
 use super::story::{Kind, Story};
 use crate::Worker;
@@ -102,11 +102,7 @@ impl Story {
             }
         }
         self.world.sync(&self.present());
-        let is_announced =
-            |tx: &Tx| Ok(tx.conversations()?.iter().flat_map(|one| &one.group).any(|it| it.announce));
-        if !self.roll.members.contains(&person)
-            || kind == Kind::Promote && self.world.look(device, is_announced)
-        {
+        if !self.roll.members.contains(&person) || kind == Kind::Promote && self.announce {
             // The loss takes their right to post, until an admin has merged this.
             self.ever_out.insert(person);
         }

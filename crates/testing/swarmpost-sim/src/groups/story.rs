@@ -64,6 +64,8 @@ pub(super) struct Post {
 pub(super) struct Story {
     pub world: World,
     pub group: PublicKey,
+    /// Whether only admins may post. A device from an early backup does not know.
+    pub announce: bool,
     pub people: Vec<Address>,
     pub devices: Vec<Worker>,
     /// Devices that stay offline.
@@ -152,6 +154,7 @@ impl Story {
             admins: people[..admins].iter().copied().collect(),
         };
         let mut story = Self {
+            announce,
             world,
             group,
             people,
@@ -371,12 +374,8 @@ impl Story {
             Kind::Leave => tx.leave_group(&group),
         };
         self.attempt(device, work)?;
-        let is_announced =
-            |tx: &Tx| Ok(tx.conversations()?.iter().flat_map(|one| &one.group).any(|it| it.announce));
         // Only admins may post announcements.
-        if matches!(kind, Kind::Remove | Kind::Leave)
-            || kind == Kind::Demote && self.world.look(device, is_announced)
-        {
+        if matches!(kind, Kind::Remove | Kind::Leave) || kind == Kind::Demote && self.announce {
             self.ever_out.insert(person);
         }
         let number = self.people.iter().position(|one| *one == person);

@@ -158,8 +158,8 @@ impl Tracker {
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
             _ if group.is_exposed() => Some(if is_waived { Chore::RekeyWaived } else { Chore::Rekey }),
-            _ => (group.is_admin() && group.needs_record() || group.has_outdated_leaves(cx.keys))
-                .then_some(Chore::Renew),
+            _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
+            _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
         };
         if group.is_admin() {
             let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);

@@ -92,7 +92,7 @@ enum Chore {
     Renew,
     /// It lacks steps that were lost. Nothing is posted meanwhile.
     Merge,
-    /// A leaver still has the key. Nothing is posted meanwhile.
+    /// A leaver, or a device that has been signed out, still has the key. Nothing is posted meanwhile.
     Rekey,
     /// The same, for a member who has chosen to post regardless.
     RekeyWaived,

@@ -29,7 +29,7 @@ impl Task {
 }
 
 impl Kept {
-    fn is_administered(&self) -> bool {
+    pub(super) fn is_administered(&self) -> bool {
         self.tracker.standing() == Standing::Member
             && self.tracker.view.as_ref().is_some_and(|view| view.is_admin)
     }
@@ -149,7 +149,7 @@ impl Groups<'_> {
     }
 
     /// The groups that the worker has taken up and administers, and that have any of `people`.
-    fn with_any(self, people: &BTreeSet<Address>) -> Result<Vec<PublicKey>> {
+    pub(super) fn with_any(self, people: &BTreeSet<Address>) -> Result<Vec<PublicKey>> {
         let mut keys = Vec::new();
         for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
             let key = kept.key();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
 use swarmpost_group::{Entry, MembershipId, Wish};
 use swarmpost_store::Setting;
@@ -18,7 +18,7 @@ const EARLY_MAX: usize = 1024;
 /// Leaves that wait in one group until its record shows whether they are members'. Any more count as early.
 const UNPROVEN_MAX: usize = 64;
 
-/// For each group: the leavers whose locks its next record waits for, and how often the record has been fetched meanwhile.
+/// For each group: the people whose locks its posts and its next record wait for, and how often the record has been fetched meanwhile.
 const CHECKED: Setting<(BTreeSet<Address>, u8)> = Setting::new("leavers checked in");
 /// After so many, a leaver's swarm is taken to be down. Answers are counted and not time, which also passes offline.
 const POLLS_MAX: u8 = 6;
@@ -30,9 +30,7 @@ type Leave = (PublicKey, Address, u32);
 impl Groups<'_> {
     /// Has a leaver's lock read, since their word of a sign-out may be late, or never have left their device.
     pub(super) fn check_leaver(self, key: &PublicKey, person: Address) -> Result<()> {
-        let mut people = self.0.setting(setting(CHECKED, key))?.unwrap_or_default().0;
-        people.insert(person);
-        self.0.set_setting(setting(CHECKED, key), &(people, 0))?;
+        self.await_locks(key, [person])?;
         if self.0.locks().is_open(&person)? { Ok(()) } else { self.0.locks().look(person) }
     }
 
@@ -45,8 +43,21 @@ impl Groups<'_> {
         if matters { self.check_leaver(key, from) } else { Ok(()) }
     }
 
-    /// Whether the next record waits for a leaver's lock, after so many `more` fetches of this one.
-    pub(super) fn awaits_leavers(self, kept: &Kept, more: u8) -> Result<bool> {
+    /// Has a group's posts and its next record wait a while for locks that are being read.
+    pub(super) fn await_locks(self, key: &PublicKey, more: impl IntoIterator<Item = Address>) -> Result<()> {
+        let mut people = self.0.setting(setting(CHECKED, key))?.unwrap_or_default().0;
+        people.extend(more);
+        self.0.changes.borrow_mut().groups = true;
+        self.0.set_setting(setting(CHECKED, key), &(people, 0))
+    }
+
+    /// Whether that wait has yet to be ended by [`Groups::awaits_locks`].
+    pub(super) fn is_checking_locks(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.setting(setting(CHECKED, key))?.is_some())
+    }
+
+    /// Whether a post or the next record waits for somebody's lock, after so many `more` fetches of this one.
+    pub(super) fn awaits_locks(self, kept: &Kept, more: u8) -> Result<bool> {
         let (tx, key) = (self.0, kept.key());
         let Some((people, polls)) = tx.setting(setting(CHECKED, &key))? else { return Ok(false) };
         let is_open =
@@ -54,9 +65,13 @@ impl Groups<'_> {
         if !is_open
             || polls + more >= if kept.tracker.is_removing() { POLLS_BEFORE_REMOVAL } else { POLLS_MAX }
         {
+            tx.changes.borrow_mut().outbox.push(MailboxId(key));
             return Ok(tx.db.remove_setting(setting(CHECKED, &key)).map(|()| false)?);
         }
-        tx.set_setting(setting(CHECKED, &key), &(people, polls + more)).map(|()| kept.tracker.is_changing())
+        if more > 0 {
+            tx.set_setting(setting(CHECKED, &key), &(people, polls + more))?;
+        }
+        Ok(kept.tracker.is_changing() || tx.outgoing().has_mail(&MailboxId(key))?)
     }
 
     pub(super) fn hear_leave(self, from: Address, key: &PublicKey, membership: MembershipId) -> Result<()> {

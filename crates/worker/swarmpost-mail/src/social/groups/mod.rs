@@ -21,6 +21,7 @@ mod released;
 mod released_list;
 mod room;
 mod route;
+mod sign_outs;
 mod stored;
 mod strangers;
 mod suspicion;
@@ -337,7 +338,7 @@ impl Groups<'_> {
             }
             Keys::Group(_) => Ok(()),
             Keys::Shared(_) => self.epoch_ended(&mailbox.name),
-            Keys::Person(_) => self.move_released(),
+            Keys::Person(_) => self.seek_missed_sign_outs(mailbox).and_then(|()| self.move_released()),
         }
     }
 

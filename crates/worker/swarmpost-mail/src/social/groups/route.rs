@@ -55,7 +55,12 @@ impl Groups<'_> {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
                 Some(signer) => {
-                    Ok(self.unproved_route(&kept)?.or(Some(Route::Open(keys, view.known.id, signer))))
+                    let wait = self.is_checking_locks(&queue.0)?.then_some(Route::Wait);
+                    Ok(self.unproved_route(&kept)?.or(wait).or(Some(Route::Open(
+                        keys,
+                        view.known.id,
+                        signer,
+                    ))))
                 }
                 None if view.state.closed => held("the group is closed"),
                 None => held("only the group's admins may post"),

@@ -130,7 +130,8 @@ impl Groups<'_> {
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
-            if kept.tracker.is_due(self.0.wall()) && !self.must_post_first(&kept)? {
+            let is_due = self.awaits_locks(&kept, 0)? || kept.tracker.is_due(self.0.wall());
+            if is_due && !self.must_post_first(&kept)? {
                 let urgency = match &kept.tracker {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
@@ -201,7 +202,7 @@ impl Groups<'_> {
                     tracker.awaits_mirror() && !tracker.is_busy() || tracker.gives_admins_time(self.0.wall())
                 };
                 if let Some(kept) = self.get(&key)?
-                    && (self.awaits_leavers(&kept, 1)? || is_polling(&kept.tracker))
+                    && (self.awaits_locks(&kept, 1)? || is_polling(&kept.tracker))
                 {
                     return Ok(Answered::Again);
                 }
@@ -341,6 +342,8 @@ impl Groups<'_> {
         if let Some(kept) = self.get(key)?.filter(|_| has_gone_back) {
             self.suspect(&kept, Evidence::Record)?;
         }
+        let was_plain_member =
+            self.get(key)?.and_then(|kept| kept.tracker.view).is_some_and(|view| !view.is_admin);
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
         if let Some(kept) = self.get(key)? {
             self.recheck_authors(&kept.tracker)?;
@@ -351,6 +354,7 @@ impl Groups<'_> {
         }
         self.hear_early_words(key)?;
         self.share_words(key)?;
+        self.get(key)?.map_or(Ok(()), |kept| self.place_sign_outs(&kept, was_plain_member))?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 
@@ -368,11 +372,11 @@ impl Groups<'_> {
         let posts_wait = is_announced
             && (kept.tracker.awaits_admins() || self.is_suspected(&kept)?)
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
-        let awaits_leavers = self.awaits_leavers(&kept, 0)?;
+        let awaits_locks = self.awaits_locks(&kept, 0)?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
             if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
                 || tracker.waits_for_admin() && !tracker.is_due(cx.now)
-                || awaits_leavers && !tracker.is_in_doubt()
+                || awaits_locks && !tracker.is_in_doubt()
             {
                 tracker.doubt();
             }

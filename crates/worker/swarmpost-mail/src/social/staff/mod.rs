@@ -143,11 +143,7 @@ impl Staff<'_> {
         match notice {
             Notice::Enrol(request) => self.hear_request(from, request.0, request.1),
             Notice::Rebuffed(id, generation, why) => self.hear_rebuff(from, &id, generation, why),
-            Notice::Moved { group } => {
-                let is_admin = group.map_or(Ok(false), |group| tx.groups().administers(&group))?;
-                let is_heard = is_admin || !super::is_stranger(tx, &from)?;
-                if is_heard { tx.locks().look(from) } else { Ok(()) }
-            }
+            Notice::Moved { group } => tx.groups().hear_sign_out(from, group),
         }
     }
 
