@@ -17,6 +17,8 @@ const ID_CHARACTERS_MAX: usize = 64;
 const NAME_CHARACTERS_MAX: usize = 100;
 /// That of any group's name.
 const TEAM_CHARACTERS_MAX: usize = 48;
+/// What programs write for an empty cell, folded. Some could be a team's name, so none is guessed at.
+const MISSING_VALUES: [&str; 7] = ["0", "0.0", "na", "nan", "<na>", "#nv", "\\n"];
 const PROBLEMS_SHOWN: usize = 20;
 /// Read after the file. If it does not come back as a row, a quote was left open and has swallowed the rest.
 const END: &str = "\0";
@@ -73,7 +75,7 @@ pub fn parse(text: &str) -> Result<Vec<Row>, Problems> {
     let (layout, records) = find_headings(&text)?;
     let (mut rows, mut problems, mut ids, mut teams) =
         (Vec::new(), Vec::new(), BTreeMap::new(), BTreeMap::new());
-    let mut records = records.peekable();
+    let (mut records, mut overlong) = (records.peekable(), Vec::new());
     while let Some((line, record)) = records.next() {
         if records.peek().is_none() {
             let is_open = record.get(0) != Some(END);
@@ -87,11 +89,17 @@ pub fn parse(text: &str) -> Result<Vec<Row>, Problems> {
                 }
                 Ok(row) => {
                     ids.insert(fold(&row.id), line);
+                    overlong.extend(layout.is_overlong(&record).then_some((line, !row.teams.is_empty())));
                     rows.push(row);
                 }
                 Err(problem) => problems.push((Some(line), problem)),
             }
         }
+    }
+    // Some programs end every row with a separator. Where only some rows are too long, their cells may have shifted.
+    if overlong.len() < rows.len() {
+        let with_teams = overlong.into_iter().filter(|(_, has_teams)| *has_teams);
+        problems.extend(with_teams.map(|(line, _)| (Some(line), layout.too_many_cells())));
     }
     // Mail for a typed name must not go to a team, nor the other way round.
     for row in &rows {
@@ -168,6 +176,22 @@ impl Layout {
             .all(|(&at, column)| record.get(at).is_some_and(|cell| fold(cell) == column))
     }
 
+    /// Whether cells past the last heading are more teams.
+    fn do_teams_run_on(&self) -> bool {
+        self.separator == b';' && self.places[3] + 1 == self.width
+    }
+
+    fn is_overlong(&self, record: &StringRecord) -> bool {
+        record.len() > self.width && !self.has_unheaded && !self.do_teams_run_on()
+    }
+
+    fn too_many_cells(&self) -> String {
+        format!(
+            "it has more cells than there are headings. Put quotes around any that holds a \"{}\"",
+            char::from(self.separator).escape_default()
+        )
+    }
+
     /// `spellings` has each team so far.
     fn row(
         &self,
@@ -180,13 +204,10 @@ impl Layout {
         let rest = Vec::from_iter(record.iter().skip(self.width).filter(|cell| !tidy(cell).is_empty()));
         if self.has_unheaded && !rest.is_empty() {
             return Err(format!("\"{}\" is in a column that has no heading. Give it one", tidy(rest[0])));
-        } else if self.separator == b';' && self.places[3] + 1 == self.width {
+        } else if self.do_teams_run_on() {
             teams.extend(rest);
         } else if !rest.is_empty() {
-            return Err(format!(
-                "it has more cells than there are headings. Put quotes around any that holds a \"{}\"",
-                char::from(self.separator).escape_default()
-            ));
+            return Err(self.too_many_cells());
         }
         let (id, name) = (cell("id", id, ID_CHARACTERS_MAX)?, cell("name", name, NAME_CHARACTERS_MAX)?);
         check_id(&id)?;
@@ -206,6 +227,9 @@ impl Layout {
             let team = cell("team", team, TEAM_CHARACTERS_MAX)?;
             if team.starts_with('#') && (team.ends_with(['!', '?']) || team.contains('/')) {
                 return Err(format!("the team \"{team}\" is a formula's error"));
+            }
+            if MISSING_VALUES.contains(&fold(&team).as_str()) {
+                return Err(format!("the team \"{team}\" may mean none. Empty the cell, or rename the team"));
             }
             if !is_nothing(&team) && fold(&team) != ALL_STAFF {
                 row.teams.insert(spellings.entry(fold(&team)).or_insert(team).clone());

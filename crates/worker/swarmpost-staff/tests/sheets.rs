@@ -92,3 +92,21 @@ fn placeholders_errors_and_unheaded_columns_make_no_team() {
         assert!(teams(rest).unwrap_err().to_string().contains(why), "{rest}");
     }
 }
+
+#[test]
+fn what_programs_write_for_an_empty_cell_makes_no_team() {
+    for team in ["0", "0.0", "NA", "nan", "<NA>", "#NV", "\\N"] {
+        assert!(problems(&format!("1,Ann,Goma,{team}\n")).contains("line 2: the team"), "{team}");
+    }
+}
+
+#[test]
+fn an_unquoted_comma_is_refused_though_the_surplus_cell_is_empty() {
+    for row in ["2,Dupré, Zoé,Bukavu,\n", "2,Dupré,Zoé,Bukavu,\n", "2,Zoé,Goma, Kivu,\n"] {
+        assert!(
+            problems(&format!("1,Ann,Goma,Bukavu\n{row}")).contains("line 3: it has more cells"),
+            "{row}"
+        );
+    }
+    assert_eq!(people("id,name,office,teams\n1,Ann,Goma,Water,\n2,Bob,Goma,Water,\n").len(), 2);
+}
