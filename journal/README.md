@@ -599,3 +599,22 @@ Each entry argues why the rest is a limit.
 - [N1270: mail that `fetch` had printed was new to a library program](bug-N1270-printed-mail-is-new-to-a-program.md)
 - [A drop took an invitation before its group was on the list](bug-drop-takes-an-unlisted-invitation.md)
 - [N1300: a request that was lost on TCP never timed out](bug-N1300-lost-request-on-tcp-never-times-out.md)
+
+## Bugs of 0.5.0
+
+Six are fixed, and three partly. Four are new, of which none came from a fix. Most open ones have no entry yet.
+
+- [N1840: answering one caller erased another's note and position](bug-N1840-second-caller-loses-the-position.md)
+- [N1841: signing a phone out hid its saved call for help](bug-N1841-sign-out-hides-a-call-for-help.md)
+- [N1842: revoking somebody dropped the answers that they had saved](bug-N1842-revoking-drops-saved-answers.md)
+- [Posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
+- [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
+- [N1850: a call for help stayed owed to a revoked caller (partly fixed)](bug-N1850-help-owed-to-a-revoked-caller.md)
+- [An admin threw away word of a sign-out](bug-N1852-admin-discards-sign-out.md)
+- [Word of a sign-out expired while the admin was away](bug-N1853-word-of-sign-out-expires.md)
+- [An admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
+- [A lone admin's lost leave closed the group for a newcomer](bug-N1855-lone-leave-closes-for-others.md)
+- [N2100: freed file loses its text (open)](bug-N2100-freed-file-loses-its-text.md)
+- [N2101: loss hides later expiry (open)](bug-N2101-loss-hides-later-expiry.md)
+- [N2102: second message takes a lost id (open)](bug-N2102-second-message-takes-a-lost-id.md)
+- [N2103: restore revives expired mail (open)](bug-N2103-restore-revives-expired-mail.md)
