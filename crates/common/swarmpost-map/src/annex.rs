@@ -24,6 +24,11 @@ impl<V> Column<V> {
 pub struct Annex(pub(crate) BTreeMap<Cell, Bytes>);
 
 impl Annex {
+    /// Whether it has no row, and so leaves the format as it was before there were annexes.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// One row's value.
     pub fn get<V: DeserializeOwned>(&self, column: Column<V>, row: u64) -> Option<V> {
         codec::decode(self.0.get(&(column.0, row))?).ok()

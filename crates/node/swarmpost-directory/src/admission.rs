@@ -101,6 +101,12 @@ fn record(
     let id = id.unwrap_or(roster.next_host_id());
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
+    // A new name at the same address is the same machine, which stands where it stood.
+    let is_same_machine =
+        old.as_ref().is_some_and(|old| old.contact.address.ip() == card.contact.address.ip());
+    if let Some(site) = roster.site(node).filter(|_| is_same_machine && roster.site_of_host(id).is_none()) {
+        roster.set_site(id, &roster.site_name(site));
+    }
     roster.take_site(id, card)?;
     host.take(card, || bound.unwrap_or_else(|| free_duty(roster, roster.site_of_host(id))));
     // A host that ever saw a worker's address must never hold mail, nor the other way round.

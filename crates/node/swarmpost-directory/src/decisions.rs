@@ -53,7 +53,10 @@ impl Draft {
                 Decision::RevokePass(pass) if pass.epoch >= self.roster.newest_pass_epoch() => {
                     return Err("the newest pass cannot be revoked; rotate it first".to_owned());
                 }
-                Decision::SetSite { site, .. } => swarmpost_map::check_site_name(&site)?,
+                Decision::SetSite { site, hosts } => {
+                    swarmpost_map::check_site_name(&site)?;
+                    swarmpost_facts::reopen_sites(&hosts, &mut self.roster);
+                }
                 Decision::Set { setting, .. } => setting.apply(&mut self.map.about, &mut self.roster)?,
                 _ => {}
             }
@@ -73,8 +76,10 @@ impl Draft {
                 .up()
                 .filter_map(|node| fleet.report(node))
                 .all(|report| report.feature_level >= FACTS_LEVEL);
-        let is_setting = |fact: &Fact| fact.decision().is_some_and(|decision| decision.is_setting());
-        self.take_in(facts.iter().filter(|fact| can_compare || !is_setting(fact)).cloned());
+        let can_use_annex = keeps_facts(&self.roster) || self.deaf_to_annex(fleet).is_empty();
+        // The folder offers these again with each command.
+        let must_wait = |it: Decision| it.is_setting() && !can_compare || it.needs_annex() && !can_use_annex;
+        self.take_in(facts.iter().filter(|fact| !fact.decision().is_some_and(must_wait)).cloned());
         self.enforce(signers, fleet);
         Ok(())
     }

@@ -9,7 +9,8 @@ use crate::state::Draft;
 
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
-const SITES_FEATURE_LEVEL: u32 = 2;
+/// The feature level of the first release that can read a roster with an annex.
+const ANNEX_LEVEL: u32 = 2;
 
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
@@ -41,18 +42,33 @@ impl Draft {
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
         }
-        let is_old = |node: &NodeId| {
-            fleet.last_sighting(*node).is_some_and(|seen| seen.report.feature_level < SITES_FEATURE_LEVEL)
-        };
-        let old = Vec::from_iter(fleet.up().filter(is_old));
-        if self.roster.sites().count() < draft.roster.sites().count() && !old.is_empty() {
-            return Err(format!(
-                "upgrade {} first: earlier releases cannot read a map with sites",
-                crate::status::some(old)
-            ));
+        let is_first_annex = self.roster.annex.is_empty() && !draft.roster.annex.is_empty();
+        if is_first_annex || self.roster.sites().count() < draft.roster.sites().count() {
+            let old = self.deaf_to_annex(fleet);
+            if !old.is_empty() {
+                return Err(format!(
+                    "upgrade {} first: earlier releases cannot read a map with sites",
+                    crate::status::some(old)
+                ));
+            }
         }
         *self = draft;
         Ok(response)
+    }
+
+    /// The nodes that may be unable to read a roster with an annex. One that is off counts, unless it is lost.
+    pub fn deaf_to_annex(&self, fleet: &Fleet) -> Vec<NodeId> {
+        let roster = &self.roster;
+        let is_upgrading =
+            roster.founded && roster.policy.feature_level < ANNEX_LEVEL && roster.annex.is_empty();
+        let may_be_old = |node: &NodeId| {
+            fleet.last_sighting(*node).map_or(is_upgrading, |seen| seen.report.feature_level < ANNEX_LEVEL)
+        };
+        let living = roster
+            .nodes
+            .iter()
+            .filter(|(node, record)| record.state != NodeState::Lost || fleet.is_up(**node));
+        living.map(|(&node, _)| node).filter(may_be_old).collect()
     }
 
     pub fn record(&mut self, node: NodeId) -> Result<&mut NodeRecord, String> {

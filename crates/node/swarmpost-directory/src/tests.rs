@@ -17,6 +17,7 @@ use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 mod departures;
 mod losses;
 mod outlook;
+mod sites;
 
 const SECOND: Duration = Duration::from_secs(1);
 const FIRST_STORAGE: u32 = 10;

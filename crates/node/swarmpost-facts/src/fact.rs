@@ -67,6 +67,13 @@ pub enum Decision {
         /// Their names, in any letter case.
         hosts: BTreeSet<String>,
     },
+    /// A map had this host in this site. No fact in hand said why.
+    SawSite {
+        /// The site's name.
+        site: String,
+        /// The host's name, in lower case.
+        host: String,
+    },
 }
 
 /// The first bytes of a node's key, which are all that a roster keeps once it has left.
@@ -154,6 +161,16 @@ impl Decision {
     /// Whether it may take a node off a roster.
     pub fn evicts(&self) -> bool {
         matches!(self, Self::Evict(_) | Self::EvictRetired(..))
+    }
+
+    /// Whether it takes effect in the roster's annex, which releases before 0.5.0 cannot read.
+    pub fn needs_annex(&self) -> bool {
+        match self {
+            Self::Set { setting, .. } | Self::SawSetting(_, setting) => {
+                matches!(setting, Setting::SiteCopyBytesPerSecond(_))
+            }
+            _ => matches!(self, Self::SetSite { .. } | Self::SawSite { .. }),
+        }
     }
 
     /// Whether it gives a [`Setting`] a value.

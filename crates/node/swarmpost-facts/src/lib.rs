@@ -9,9 +9,11 @@ pub mod released;
 mod rulings;
 mod set;
 mod settings;
+mod sites;
 mod witness;
 
 pub use fact::{Decision, Fact, FactId, HostUse, KeyStart, Listing, Name};
 pub use rulings::Rulings;
 pub use set::Facts;
 pub use settings::{Setting, published_in};
+pub use sites::reopen_sites;

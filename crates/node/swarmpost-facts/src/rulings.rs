@@ -7,6 +7,7 @@ use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_map::{About, Departure, Host, Network, PassRecord, Roster};
 
 use crate::settings::{self, Claim};
+use crate::sites::Sites;
 use crate::{Decision, Facts, HostUse, KeyStart, Listing, Name, Setting};
 
 /// The evictions, passes, settings and operator's key that follow from some [`Facts`].
@@ -19,8 +20,7 @@ pub struct Rulings {
     pub(crate) listings: BTreeMap<KeyStart, Vec<Listing>>,
     /// For each name in lower case, oldest first.
     pub(crate) hosts: BTreeMap<String, Vec<HostUse>>,
-    /// By the name of the host, in lower case.
-    sites: BTreeMap<String, String>,
+    pub(crate) sites: Sites,
     /// By rising number.
     started: Vec<PassRecord>,
     /// Their numbers, by their digests.
@@ -46,9 +46,11 @@ impl Rulings {
                 Decision::Succeed(earlier) if all.line_from(fact.signer).any(|key| key == earlier) => {}
                 Decision::Succeed(earlier) => _ = all.successors.insert(earlier, fact.signer),
                 Decision::SawNode(listing) => all.listings.entry(listing.key).or_default().push(listing),
-                Decision::SetSite { site, hosts } => {
-                    all.sites.extend(hosts.iter().map(|host| (host.to_ascii_lowercase(), site.clone())))
-                }
+                Decision::SetSite { site, hosts } => all
+                    .sites
+                    .decided
+                    .extend(hosts.iter().map(|host| (host.to_ascii_lowercase(), (fact.at, site.clone())))),
+                Decision::SawSite { site, host } => _ = all.sites.seen.insert(host, site),
                 Decision::SawRetired(key) => _ = all.retired.insert(key),
                 Decision::SawHost(host) => {
                     all.hosts.entry(host.name.to_ascii_lowercase()).or_default().push(host)
@@ -71,9 +73,7 @@ impl Rulings {
         about.operator = about.operator.map(|key| self.heir_of(key));
         self.bar_keys(roster);
         self.bind_hosts(roster);
-        for (name, host) in roster.hosts_by_name() {
-            self.sites.get(&name).into_iter().for_each(|site| roster.set_site(host, site));
-        }
+        self.sites.apply(roster);
         roster.passes = self.passes_after(&roster.passes);
         for kind in Setting::all(about, roster) {
             if let Some(claim) = settings::winner(self.claims_about(&kind)) {

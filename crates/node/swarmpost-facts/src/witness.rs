@@ -36,12 +36,13 @@ impl Rulings {
                 || self.hosts.get(&host.name.to_ascii_lowercase()).is_some_and(|uses| uses.contains(&used));
             (!is_known && !host.name.starts_with(Host::NAMELESS)).then_some(Decision::SawHost(used))
         });
+        let sites = self.sites.witness(first, roster);
         let passes = &roster.passes;
         let expected = self.passes_after(&first.passes);
         let is_unexplained = expected.iter().any(|pass| roster.has_revoked(pass))
             || passes.iter().any(|pass| !expected.contains(pass) && !self.revokes(pass));
         let passes = is_unexplained.then(|| Decision::SawPasses(passes.clone()));
-        nodes.map(Decision::SawNode).chain(departures).chain(hosts).chain(passes).collect()
+        nodes.map(Decision::SawNode).chain(departures).chain(hosts).chain(sites).chain(passes).collect()
     }
 
     fn news_of(&self, node: NodeId, first: &Roster, roster: &Roster) -> Option<Listing> {

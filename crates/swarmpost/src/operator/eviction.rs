@@ -17,10 +17,10 @@ use crate::{exit::Exit, output::Output};
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open_to_remove(output).await?;
     let (network, rulings) = (session.network().await?, session.facts.rulings());
-    let hosts =
-        selection.given().filter_map(|name| if let Name::Host(host) = name { Some(host) } else { None });
+    let given = selection.given(&network.roster);
+    let hosts = given.iter().filter_map(|name| if let Name::Host(host) = name { Some(host) } else { None });
     let mut decisions: Vec<_> =
-        hosts.flat_map(|host| rulings.evict_forgotten(&host, &network.roster)).collect();
+        hosts.flat_map(|host| rulings.evict_forgotten(host, &network.roster)).collect();
     if nodes.is_empty() && !decisions.is_empty() && !confirmed {
         return Err(Exit::Refused.because(
             "A node there joined after the backup. Barring its key cannot be undone.\nTo go ahead, add --yes.",
@@ -30,7 +30,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
         if !decisions.is_empty() {
             output.note("Barring the keys of the nodes that joined there after the backup.");
         }
-        decisions.extend(selection.given().filter_map(|name| rulings.evict_retired(&name, &network)));
+        decisions.extend(given.iter().filter_map(|name| rulings.evict_retired(name, &network)));
     }
     if nodes.is_empty() {
         // Even with nothing to decide: an earlier run may have ended before every node had the map.

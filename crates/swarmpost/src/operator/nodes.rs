@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
 use swarmpost_facts::Name;
-use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState, Roster};
 
 use super::session::{Folder, Session};
 use super::{orphans, overview, sites, words};
@@ -43,9 +43,13 @@ impl Selection {
         self.select(true, output).await
     }
 
-    /// Each node and host that was given.
-    pub fn given(&self) -> impl Iterator<Item = Name> {
-        self.nodes.iter().copied().map(Name::Node).chain(self.host.iter().cloned().map(Name::Host))
+    /// Each node and host that was given. A site stands for all its hosts, even those that have no node now.
+    pub fn given(&self, roster: &Roster) -> Vec<Name> {
+        let sites = Vec::from_iter(self.site.iter().filter_map(|name| roster.site_named(name)));
+        let is_there = |host| roster.site_of_host(host).is_some_and(|site| sites.contains(&site));
+        let there = roster.hosts.iter().filter(|(id, _)| is_there(**id)).map(|(_, host)| &host.name);
+        let hosts = self.host.iter().chain(there).cloned().map(Name::Host);
+        self.nodes.iter().copied().map(Name::Node).chain(hosts).collect()
     }
 
     /// Whether `host` was given by name.
