@@ -116,6 +116,7 @@ fn restore_key(
                 ));
             }
             home.set_passphrase(passphrase.as_deref())?;
+            session.connect(&home)?.renew_identity(&home)?;
             call(session, &home, ask::NoteRestored {})?;
             let lock = if passphrase.is_some() { "under the new passphrase" } else { "without a passphrase" };
             (

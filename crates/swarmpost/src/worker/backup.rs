@@ -16,13 +16,7 @@ use crate::{exit::Exit, output::Output};
 /// An earlier backup under that name stays until the new one is whole.
 pub fn write(session: &Session, path: &Path) -> anyhow::Result<()> {
     let (client, name) = (session.offline()?, path.display());
-    if path.exists()
-        && !(path.is_file() && window(path, 0).is_ok_and(|start| start.is_empty() || is_backup(&start)))
-    {
-        return Err(
-            Exit::BadInput.because(format!("{name} is there already, and is no backup; choose another name"))
-        );
-    }
+    check_replaceable(&client, path)?;
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let (folder, failure) = (path.parent().unwrap_or(&path), || format!("cannot write {name}"));
     let mut file = tempfile::NamedTempFile::new_in(folder).with_context(failure)?;
@@ -36,10 +30,28 @@ pub fn write(session: &Session, path: &Path) -> anyhow::Result<()> {
         }
     };
     file.as_file().sync_all().with_context(failure)?;
+    // Somebody else may have taken the name meanwhile.
+    check_replaceable(&client, &path)?;
     file.persist(&path).with_context(failure)?;
     swarmpost_system::sync(folder).with_context(failure)?;
     let text = format!("{name} has {}. Only your recovery phrase opens it.", describe(tally));
     session.output.result("backed_up", &tally, text)
+}
+
+fn check_replaceable(client: &Handle, path: &Path) -> anyhow::Result<()> {
+    let what = match path.is_file().then(|| window(path, 0)) {
+        None if !path.exists() => return Ok(()),
+        Some(Ok(start)) if start.is_empty() => return Ok(()),
+        Some(Ok(start)) if is_backup(&start) => {
+            if client.call(ask::IsOwnBackup { data: BASE64.encode(&start) })? {
+                return Ok(());
+            }
+            "may be somebody else's backup"
+        }
+        _ => "is no backup",
+    };
+    Err(Exit::BadInput
+        .because(format!("{} is there already, and {what}; choose another name", path.display())))
 }
 
 /// Fails unless the phrase opens the backup. Returns the invite in it.

@@ -99,3 +99,53 @@ fn a_backup_brings_back_history_and_files_and_nothing_that_was_deleted_or_has_di
     bob.send(&laptop.address, "later");
     assert_eq!(new.fetch(), ["later"]);
 }
+
+#[test]
+fn a_backup_replaces_only_its_own_identitys_even_from_a_device_without_the_phrase() {
+    let world = World::running();
+    let ([laptop, bob], backup) = (pair(&world), world.path("mail.backup"));
+    laptop.ok(&["backup", &backup]);
+    let first = fs::read(&backup).unwrap();
+    bob.fails(&["backup", &backup], 2, "somebody else's");
+    assert_eq!(fs::read(&backup).unwrap(), first);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    phone.ok(&["backup", &backup]);
+    assert_ne!(fs::read(&backup).unwrap(), first);
+}
+
+#[test]
+fn nothing_goes_by_a_backups_name_until_the_list_has_been_read() {
+    let world = World::running();
+    let ([laptop, former], backup) = (pair(&world), world.path("mail.backup"));
+    let (bob, new) = (world.worker("new bob"), world.newcomer("new"));
+    laptop.ok(&["backup", &backup]);
+    laptop.ok(&["contact", "remove", "Bob"]);
+    laptop.ok(&["contact", "add", "Bob", &bob.address]);
+    laptop.ok(&["sync"]);
+    assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
+    new.fails(&["send", "Bob", "route", "--wait"], 2, "sync first");
+    new.fails(&["group", "create", "team", "Bob"], 2, "sync first");
+    new.ok(&["sync"]);
+    new.send("Bob", "route");
+    assert_eq!([former.fetch(), bob.fetch()], [["one"], ["route"]]);
+}
+
+#[test]
+fn a_running_owner_forgets_the_phrase_and_takes_it_back() {
+    let world = World::running();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.worker(name));
+    let (phrase, follower) = (ann.ok(&["phrase"]), ann.start(&["fetch", "--follow"]));
+    let follows = |text: &str| {
+        bob.send(&ann.address, text);
+        while follower.next_line()["text"] != text {}
+    };
+    follows("before");
+    let invite = world.invite_file();
+    for (command, holds) in [(&["phrase", "--forget"][..], false), (&["restore", "--invite", &invite], true)]
+    {
+        assert_eq!(ann.run_with_input(command, &phrase).code, 0);
+        assert_eq!(ann.status()["holds_phrase"], holds);
+    }
+    follows("after");
+}

@@ -166,6 +166,11 @@ impl Handle {
         self.order(Order::EndTurn).map(drop)
     }
 
+    /// Has the owner hold the phrase or forget it, as `home` does. Call it after writing the key anew.
+    pub fn renew_identity(&self, home: &Home) -> Result<()> {
+        self.order(Order::RenewIdentity(home.identity().clone().into())).map(drop)
+    }
+
     /// Notes that a message of the feed has been handed on, and is new to nobody from now on. It waits for no commit.
     pub fn note_printed(&self, mark: Mark) -> Result<()> {
         self.order(Order::Printed(mark)).map(drop)

@@ -110,6 +110,9 @@ impl Host {
             Order::Wish(wish) => {
                 self.with_callers(|callers| callers.change_wish(caller, |old| *old = wish))?
             }
+            Order::RenewIdentity(identity) => {
+                self.with_driver(|driver| driver.core.engine.store_mut().renew_identity(*identity))?
+            }
             Order::Ping | Order::Leave => {}
         }
         // A wish may have ended this owner.

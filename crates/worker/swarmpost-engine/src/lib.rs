@@ -282,6 +282,11 @@ impl Engine {
         self.store
     }
 
+    /// The store, for [`Store::renew_identity`].
+    pub fn store_mut(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
     /// The store, for reading.
     pub fn store(&self) -> &Store {
         &self.store

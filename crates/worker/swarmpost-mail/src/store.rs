@@ -147,6 +147,13 @@ impl Store {
         &self.identity
     }
 
+    /// Takes the same identity with or without its phrase. Any other is ignored.
+    pub fn renew_identity(&mut self, identity: Identity) {
+        if identity.address() == self.identity.address() {
+            self.identity = identity;
+        }
+    }
+
     /// The database beneath it.
     pub fn database(&self) -> &Database {
         &self.database

@@ -10,7 +10,7 @@ use swarmpost_base::codec;
 use swarmpost_core::{Call, feed::Mark};
 
 use super::{Route, Wish};
-use crate::Home;
+use crate::{Home, Identity};
 
 /// For an end that has yet to show that it holds the key.
 pub(super) const STRANGER_BYTES_MAX: u32 = 4096;
@@ -51,6 +51,8 @@ pub(crate) enum Order {
     EndTurn,
     /// The last caller is answered only once the store is closed.
     Leave,
+    /// The key files have gained or lost the phrase.
+    RenewIdentity(Box<Identity>),
 }
 
 /// What only a holder of the home's key knows, and so of its passphrase. It differs for a copy of the home.

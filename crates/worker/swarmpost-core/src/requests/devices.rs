@@ -59,6 +59,11 @@ queries!(
         Ok(tx.devices().grant()?.map(|grant| to_text(&grant)))
     }
 
+    /// Whether the file that starts with `data` is known to be a backup of this identity's.
+    fn IsOwnBackup(tx: &Tx, data: String) -> Result<bool> {
+        Ok(BASE64.decode(data.as_bytes()).is_ok_and(|start| tx.devices().is_own_backup(&start)))
+    }
+
     /// The next part of a backup. The first call has no `place`.
     fn BackUp(tx: &Tx, place: Option<String>) -> Result<BackupStep> {
         let (bytes, place) = tx.devices().back_up(place.as_deref().map(from_text).transpose()?)?;

@@ -146,6 +146,9 @@ pub enum InputError {
     /// The device has just heard of the group, or been restored or repaired.
     #[error("this device does not have the group's keys yet; sync first")]
     KeysLost,
+    /// The name came from a backup, and the worker's list has yet to be read.
+    #[error("the name {0:?} is from a backup, and may be another's by now; sync first")]
+    NameUnchecked(String),
     /// Past [`GROUPS_MAX`].
     #[error("a device can be in {GROUPS_MAX} groups; leave one first")]
     TooManyGroups,

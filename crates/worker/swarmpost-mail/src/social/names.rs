@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError, DeviceKeys, WrittenAddress};
-use swarmpost_group::account::{NOBODY, NameHash, Use};
-use swarmpost_store::Among;
+use swarmpost_group::account::{Fact, NOBODY, NameHash, Use};
+use swarmpost_store::{Among, Setting};
 use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
@@ -18,13 +18,15 @@ use crate::{Error, Result, Tx};
 
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
+/// The names that a backup brought before the worker's list was read. They may have moved since it was made.
+const UNCHECKED: Setting<BTreeSet<NameHash>> = Setting::new("names from a backup");
 
 impl Tx<'_> {
     /// The conversation that a contact's name, a group's name or an address stands for.
     ///
     /// A group that is a request is refused, unless the worker chose its name: see [`Tx::join_group`].
     pub fn resolve(&self, text: &str) -> Result<PublicKey> {
-        let key = self.look_up(text)?;
+        let key = self.look_up_current(text)?;
         match self.group(&key)? {
             // By their address or a contact's name, mail is queued, and waits in case they are reinstated.
             None if self.staff().has_revoked(&Address(key))?
@@ -70,8 +72,31 @@ impl Tx<'_> {
 
     /// Like [`Tx::resolve`], where a group will not do.
     pub fn resolve_person(&self, text: &str) -> Result<Address> {
-        let key = self.look_up(text)?;
+        let key = self.look_up_current(text)?;
         self.person(&key).map(|_| Address(key))
+    }
+
+    /// [`Tx::look_up`], unless only a backup says whose the name is.
+    fn look_up_current(&self, text: &str) -> Result<PublicKey> {
+        let key = self.look_up(text)?;
+        if self.unchecked_names()?.is_some_and(|names| names.contains(&self.name_hash(text))) {
+            return Err(InputError::NameUnchecked(tidy(text)).into());
+        }
+        Ok(key)
+    }
+
+    /// `None` once the list has been read.
+    fn unchecked_names(&self) -> Result<Option<BTreeSet<NameHash>>> {
+        let is_unread = self.groups().is_list_unread()?;
+        Ok(if is_unread { Some(self.setting(UNCHECKED)?.unwrap_or_default()) } else { None })
+    }
+
+    /// Keeps the names among a backup's `facts` from being acted on until the list has been read.
+    pub(super) fn doubt_names(&self, facts: &[Fact]) -> Result<()> {
+        let Some(mut names) = self.unchecked_names()? else { return Ok(()) };
+        names
+            .extend(facts.iter().filter_map(|it| if let Fact::Name(it) = it { Some(it.name) } else { None }));
+        self.set_setting(UNCHECKED, &names)
     }
 
     /// [`Tx::resolve_person`] for each of a list. An error says which one is at fault.

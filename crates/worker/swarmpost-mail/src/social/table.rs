@@ -39,6 +39,7 @@ pub(super) enum Kind {
     MissedBeforeCall,
     TimerSetters,
     UndatedReplies,
+    Untimed,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -21,7 +21,9 @@ use crate::{Result, Row};
 pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
 
 const MAGIC: &[u8] = b"swarmpost backup\0";
-const VERSION: u8 = 1;
+/// Version 1 has no [`owners_mark`].
+const VERSION: u8 = 2;
+const MARK_BYTES: usize = 32;
 /// A frame ends with the change that passes this. No change is as large as a window less that.
 const FRAME_BYTES: usize = 128 * 1024;
 const STEP_BYTES: usize = 2 << 20;
@@ -113,6 +115,11 @@ pub fn is_backup(start: &[u8]) -> bool {
     start.starts_with(MAGIC)
 }
 
+/// Lets a device that lacks the phrase know its identity's backups. To anybody else, no two are alike.
+fn owners_mark(me: &DeviceKeys, sealed_header: &[u8]) -> [u8; MARK_BYTES] {
+    me.derive_secret("swarmpost 6 backup's owner", sealed_header)
+}
+
 impl BackupPlace {
     /// Whether the file is whole.
     pub fn is_done(&self) -> bool {
@@ -123,13 +130,15 @@ impl BackupPlace {
 impl Restoring {
     /// Opens a backup by its first window. Returns the invite that its device had, too.
     pub fn begin(phrase: &Account, window: &[u8]) -> Result<(Self, Invite)> {
-        let rest = match window.strip_prefix(MAGIC) {
-            Some([VERSION, rest @ ..]) => rest,
+        let (rest, mark_bytes) = match window.strip_prefix(MAGIC) {
+            Some([1, rest @ ..]) => (rest, 0),
+            Some([VERSION, rest @ ..]) => (rest, MARK_BYTES),
             Some([version, ..]) if *version > VERSION => return Err(DeviceError::NewerBackup.into()),
             _ => return Err(DeviceError::NotABackup.into()),
         };
         let open = || {
             let (sealed, rest) = codec::decode_prefix::<&[u8]>(rest).ok()?;
+            let rest = rest.get(mark_bytes..)?;
             let header = phrase.rescue_keys().opening_key().open(MAGIC, sealed).ok()?;
             let (secret, invite): ([u8; 32], &[u8]) = codec::decode(&header).ok()?;
             let mut frames = Frames::new(&phrase.device_keys(), &secret);
@@ -143,6 +152,16 @@ impl Restoring {
 }
 
 impl Devices<'_> {
+    /// Whether a file that has this `start` is known to be a backup of this identity's.
+    pub fn is_own_backup(self, start: &[u8]) -> bool {
+        let me = self.0.identity();
+        match start.strip_prefix(MAGIC) {
+            Some([VERSION, rest @ ..]) => codec::decode_prefix::<&[u8]>(rest)
+                .is_ok_and(|(sealed, rest)| rest.starts_with(&owners_mark(me, sealed))),
+            _ => me.account().is_some_and(|phrase| Restoring::begin(phrase, start).is_ok()),
+        }
+    }
+
     /// The next bytes of a backup, and where to go on. It changes nothing.
     pub fn back_up(self, place: Option<BackupPlace>) -> Result<(Vec<u8>, BackupPlace)> {
         let (mut file, mut changes) = (Vec::new(), Changes::default());
@@ -205,6 +224,7 @@ impl Devices<'_> {
         let header = codec::encode(&(secret, cipher.seal(nonce, &[], tx.invite()?.to_string().into_bytes())));
         let sealed = key.and_then(|key| key.seal(MAGIC, &header).ok()).ok_or(DeviceError::NoBackupKey)?;
         file.extend([MAGIC, &[VERSION], &codec::encode(&sealed)].concat());
+        file.extend(owners_mark(tx.identity(), &sealed));
 
         self.carry_account(changes)?;
         Ok(BackupPlace { frames, stage: Stage::Messages(Row(0)), tally: Tally::default() })

@@ -126,7 +126,10 @@ impl Devices<'_> {
             Change::Moves(person, moves, dated) => {
                 tx.locks().hear_moves(person, &moves).and_then(|_| tx.staff().take_dated(&person, &dated))
             }
-            Change::Facts(facts) => tx.groups().take_news(&tx.merge_facts(facts)?),
+            Change::Facts(facts) => {
+                tx.doubt_names(&facts)?;
+                tx.groups().take_news(&tx.merge_facts(facts)?)
+            }
             Change::Keys(seeds, lock) => tx.locks().take_backed_up(seeds, *lock),
             Change::Forgotten(names) => {
                 Ok(names.iter().try_for_each(|name| tx.db.carrying().add_forgotten(name))?)

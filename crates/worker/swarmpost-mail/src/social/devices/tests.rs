@@ -164,3 +164,29 @@ fn pieces_are_as_published_and_join_though_another_batch_comes_between() {
     assert!(joined.len() == 2 && joined[1].starts_with(&[7; 2500]));
     assert!(CopyKeys::of(&person(2)).join(&mut unfinished, &short[0]).is_none());
 }
+
+/// What the letter of the last message to person 2 would say now.
+fn last_timer(tx: &Tx) -> Result<Option<swarmpost_envelope::Timer>> {
+    let row = *tx.rows_of(&person(2).address().0)?.last().unwrap();
+    tx.timers().to_send(row, &tx.listed(row)?.record)
+}
+
+#[test]
+fn a_message_written_with_the_timer_off_says_so_though_it_is_on_again() {
+    let key = person(2).address().0;
+    let timer = at(&store(1), 0, |tx| {
+        tx.set_timer(&key, 5).and_then(|()| tx.set_timer(&key, 0))?;
+        tx.post(&key, Message::text("stays"), None)?;
+        tx.set_timer(&key, 5).and_then(|()| last_timer(tx))
+    });
+    assert_eq!(timer.map(|timer| timer.seconds), Some(0));
+}
+
+#[test]
+fn a_timer_counts_elsewhere_though_an_earlier_one_was_set_on_a_fast_clock() {
+    let (fast, other, key) = (store(1), store(1), person(2).address().0);
+    at(&other, 0, |tx| tx.set_timer(&key, 5));
+    at(&fast, 20 * 365 * 24, |tx| tx.set_timer(&key, 60));
+    let off = at(&fast, 1, |tx| tx.set_timer(&key, 0).and_then(|()| tx.timers().in_force(&key))).unwrap();
+    assert_eq!(at(&other, 2, |tx| tx.timers().merge(&key, off).and_then(|()| tx.timer(&key))), None);
+}

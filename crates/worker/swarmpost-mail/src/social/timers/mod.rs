@@ -21,8 +21,11 @@ const TIMED: Table<Timed> = Table::new(Kind::Timed);
 const UNSTARTED: Table<Row> = Table::new(Kind::Unstarted);
 /// No message is due before it.
 const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
-/// A timer that claims to be set later than that could not be changed again.
-const AHEAD_SECONDS_MAX: u64 = 24 * 60 * 60;
+/// The "off" under which a message was written, since a timer may be on again by the time that it leaves.
+const UNTIMED: Table<(MessageId, Timer)> = Table::new(Kind::Untimed);
+/// Each change is dated after the one that it replaces, so one fast clock dates all later ones ahead, and they must count.
+/// The limit only leaves room for a next date.
+const AHEAD_SECONDS_MAX: u64 = 500 * 365 * 24 * 60 * 60;
 
 #[derive(Serialize, Deserialize)]
 struct Timed {
@@ -99,9 +102,10 @@ impl Timers<'_> {
 
     /// What a message's letter says. One that was queued before a timer was set says nothing.
     pub(crate) fn to_send(self, row: Row, record: &Record) -> Result<Option<Timer>> {
-        match self.timed(row, record.id)? {
-            Some(timed) => Ok(Some(timed.timer)),
-            None => Ok(self.in_force(&record.mailbox.0)?.filter(|timer| timer.seconds == 0)),
+        match (self.timed(row, record.id)?, UNTIMED.get(self.0, &subject(row))?) {
+            (Some(timed), _) => Ok(Some(timed.timer)),
+            (None, Some((id, off))) if id == record.id => Ok(Some(off)),
+            _ => Ok(self.in_force(&record.mailbox.0)?.filter(|timer| timer.seconds == 0)),
         }
     }
 
@@ -113,8 +117,11 @@ impl Timers<'_> {
     }
 
     fn give(self, row: Row, id: MessageId, timer: Option<Timer>) -> Result<()> {
-        let timer = timer.filter(|timer| timer.seconds > 0);
-        timer.map_or(Ok(()), |timer| self.add(Timed { row, id, timer, ends_at: None }))
+        match timer {
+            None => Ok(()),
+            Some(off @ Timer { seconds: 0, .. }) => UNTIMED.put(self.0, &subject(row), &(id, off)),
+            Some(timer) => self.add(Timed { row, id, timer, ends_at: None }),
+        }
     }
 
     /// A message gets the shorter of the timer that it has `brought` and its conversation's.
@@ -206,6 +213,7 @@ impl Timers<'_> {
 
     pub(crate) fn forget(self, row: Row) -> Result<()> {
         TIMED.remove(self.0, &subject(row))?;
+        UNTIMED.remove(self.0, &subject(row))?;
         UNSTARTED.remove(self.0, &subject(row))
     }
 
