@@ -49,7 +49,9 @@ find("button", "show-devices").onclick = attempt(async () => {
   dialog.showModal();
   await call("ReadList");
 });
-find("button", "copy-invite").onclick = attempt(async () => navigator.clipboard.writeText(await call("GetInvite")));
+find("button", "copy-network-invite").onclick = attempt(async () =>
+  navigator.clipboard.writeText(await call("GetInvite")),
+);
 
 submitsOnce(linkForm, async () => {
   const question = "Is that device yours, and in front of you? Whoever has it will read your mail and write as you.";
