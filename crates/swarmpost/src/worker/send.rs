@@ -1,7 +1,7 @@
 //! `send`, and the outbox.
 
 use std::io::{self, Read};
-use std::{fs::File, path::Path, path::PathBuf, time::Duration};
+use std::{ffi::OsString, fs::File, path::Path, path::PathBuf, time::Duration};
 
 use clap::Args;
 use serde::Serialize;
@@ -109,9 +109,15 @@ pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
     }
     // `--file PATH TEXT`.
     if let (None, [first, last]) = (&send.text, &send.file[..])
-        && (last == first || last.symlink_metadata().is_err())
+        && !has_option_for_each_file()
         && let Some(text) = last.to_str()
     {
+        if last != first && last.symlink_metadata().is_ok() {
+            return Err(Exit::BadInput.because(format!(
+                "{text:?} could be the text or a second file, so nothing was sent. Put a text before --file. \
+                 For two files, give each its own --file, or put \"\" before --file"
+            )));
+        }
         session.output.note("The last word after --file names no other file, so it is taken as the text.");
         send.text = Some(text.to_owned());
         send.file.pop();
@@ -119,6 +125,12 @@ pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
     let messages = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
     let mut rows = Vec::new();
     queue_and_report(session, &send, &messages, &mut rows).await.map_err(|error| tell_queued(&rows, error))
+}
+
+/// Whether two files were given as `--file A --file B`, where neither can be the text.
+fn has_option_for_each_file() -> bool {
+    let is_option = |word: &OsString| word == "--file" || word.as_encoded_bytes().starts_with(b"--file=");
+    std::env::args_os().filter(is_option).count() > 1
 }
 
 /// For a failure that came after the commit. Its reader would otherwise send the messages again.

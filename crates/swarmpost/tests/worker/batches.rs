@@ -61,6 +61,7 @@ fn several_files_all_go_or_none_does() {
             2
         );
     }
+    ann.fails(&["send", &bob.address, "--file", &one, &two], 2, "the text or a second file");
     ann.ok(&["send", &bob.address, "--file", &one, "a caption", "--wait"]);
     let got = bob.json(&["fetch"]);
     assert_eq!(texts(&got), ["days", "", "a caption"]);
@@ -76,7 +77,7 @@ fn files_of_one_name_from_two_folders_go_once_each_under_one_id() {
         [("day.csv", 100), ("monday/day.csv", 200)].map(|(name, bytes)| world.file(name, bytes));
     for _ in 0..2 {
         assert_eq!(
-            ann.json(&["send", &bob.address, "--id", "week", "--wait", "--file", &one, &two]).len(),
+            ann.json(&["send", &bob.address, "--id", "week", "--wait", "--file", &one, "--file", &two]).len(),
             2
         );
     }

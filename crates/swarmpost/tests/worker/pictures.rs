@@ -67,7 +67,11 @@ fn a_document_with_a_photos_position_goes_only_when_told_to() {
     let (plain, located, cut) =
         (format!("{samples}/plain.docx"), format!("{samples}/located.docx"), world.path("cut.docx"));
     fs::write(&cut, &fs::read(&plain).unwrap()[..9000]).unwrap();
-    alice.fails(&["send", &bob.address, "--file", &plain, &cut], 2, "cut.docx has parts that cannot be read");
+    alice.fails(
+        &["send", &bob.address, "", "--file", &plain, &cut],
+        2,
+        "cut.docx has parts that cannot be read",
+    );
     assert!(alice.json(&["outbox"]).is_empty());
 
     alice.ok(&["send", &bob.address, "--file", &plain, "--wait"]);
