@@ -95,10 +95,10 @@ class Client:
         """Like `follow`, but ends once it has caught up."""
         return self._read(options(after=after, downloads=downloads, timeout=timeout), endless=False)
 
-    def save(self, row: int, *, downloads: StrPath | None = None, timeout: int | None = None) -> Path:
-        """Writes a message's file, fetching it if it is held."""
+    def save(self, row: int, *, downloads: StrPath | None = None, timeout: int | None = None) -> Path | None:
+        """Writes a message's file, fetching it if it is held. A long text is only fetched, and has no path."""
         outcome = self._program.run("save", *options(downloads=downloads, timeout=timeout), "--", str(row))
-        return Path(outcome.lines[-1]["path"])
+        return next((Path(line["path"]) for line in reversed(outcome.lines) if line.get("path")), None)
 
     def outbox(self) -> list[Message]:
         """The messages that are not saved, each with its state. They go at any later call that connects."""

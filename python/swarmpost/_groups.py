@@ -1,13 +1,12 @@
 """The `group` commands."""
 
+import json
 from collections.abc import Iterable
 
 from ._program import Program, options
 from ._values import Group, GroupChange, GroupEvent, Member, typed
 
 People = str | Iterable[str]
-# More could pass Windows' limit on a command line, so they go as a list on standard input.
-ARGUMENTS_MAX = 200
 
 
 class Groups:
@@ -65,8 +64,8 @@ class Groups:
         return self._change(["cancel"], [group], wait=wait, timeout=timeout)
 
     def _change(self, command: list[str], names: list[str], people: People = (), **given: object) -> GroupChange:
-        people, listed = [people] if isinstance(people, str) else list(people), ""
-        if len(people) > ARGUMENTS_MAX:
-            people, listed, given["from"] = [], "\n".join(people), "-"
-        outcome = self._program.run("group", *command, *options(**given), "--", *names, *people, stdin=listed)
+        people = [people] if isinstance(people, str) else list(people)
+        # A command line has a limit, and other users can read it.
+        words = ["group", *command, *options(json_people=bool(people), **given), "--", *names]
+        outcome = self._program.run(*words, stdin=json.dumps(people) if people else "")
         return typed(GroupChange, outcome.of("group_changed")[0])

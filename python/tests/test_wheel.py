@@ -111,8 +111,25 @@ class Wheel(unittest.TestCase):
         self.ann.send_many([Draft("Bob", "the survey", file=path)])
         [held] = mail(self.bob, 1)
         self.assertEqual((held.preview, held.text, held.path), (True, "the survey", None))
-        self.assertEqual(self.bob.save(held.row).read_bytes(), data)
+        assert (saved := self.bob.save(held.row))
+        self.assertEqual(saved.read_bytes(), data)
         self.assertEqual([(one.row, one.preview) for one in self.bob.fetch(held.token)], [(held.row, False)])
+
+    def test_a_held_long_text_is_fetched_and_has_no_path(self) -> None:
+        command(self.bob_home, "low-data", "on")
+        self.ann.send("Bob", text := os.urandom(15_000).hex())
+        [held] = mail(self.bob, 1)
+        self.assertTrue(held.preview)
+        self.assertIsNone(self.bob.save(held.row))
+        self.assertEqual([one.text for one in self.bob.fetch(held.token)], [text])
+
+    def test_no_name_in_a_long_list_is_taken_for_a_comment_or_heading(self) -> None:
+        for number, name in enumerate(["# 4 driver", "Address"]):
+            self.ann.add_contact(name, Client.create(f"{self.id()}/{number}", INVITE).address())
+        self.ann.groups.create("Convoy", ["Address", "# 4 driver", "Bob"])
+        self.assertEqual(len(self.ann.groups.members("Convoy")), 4)
+        self.ann.groups.remove("Convoy", ["Address", "# 4 driver", *["Bob"] * 200])
+        self.assertEqual([one.address for one in self.ann.groups.members("Convoy")], [self.ann.address()])
 
     def test_bad_input_changes_nothing_and_a_bad_draft_costs_no_other(self) -> None:
         self.ann.send("Bob", "first", id="one")

@@ -92,7 +92,7 @@ pub enum AdminCommand {
 }
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("whom").args(["people", "from"]).multiple(true).required(true))]
+#[command(group = ArgGroup::new("whom").args(["people", "from", "json_people"]).multiple(true).required(true))]
 pub struct Change {
     group: String,
     #[command(flatten)]

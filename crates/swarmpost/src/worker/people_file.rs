@@ -21,6 +21,9 @@ pub struct People {
     /// A file of more: a name or address on each line, or a table with one address in each row. `-` is standard input
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
+    /// For the Python package: standard input is a JSON array of the people, so that no name is taken for a comment or heading
+    #[arg(long, hide = true, conflicts_with_all = ["people", "from"])]
+    json_people: bool,
 }
 
 /// For each person, the line of the file that names them.
@@ -29,6 +32,11 @@ pub struct Lines(Vec<Option<usize>>);
 
 impl People {
     pub fn read(self) -> anyhow::Result<(Lines, Vec<String>)> {
+        if self.json_people {
+            let people = serde_json::from_reader(std::io::stdin().lock())
+                .map_err(|error| Exit::BadInput.because(format!("cannot read the people: {error}")))?;
+            return Ok((Lines::default(), people));
+        }
         let text = match &self.from {
             None => return Ok((Lines::default(), self.people)),
             Some(path) if path == "-" => {
