@@ -36,7 +36,7 @@ STORIES = {
     for story in module.STORIES
 }
 UPGRADES = {story.__name__: story for story in story_upgrade.STORIES}
-ROLLING = {story.__name__: story for story in story_rolling.STORIES}
+ROLLING = ("rolling_upgrade", "rolling_upgrade_from_latest")
 
 
 def play(binary: Path, first: Path, name: str, seed: int) -> int:
@@ -49,7 +49,7 @@ def play(binary: Path, first: Path, name: str, seed: int) -> int:
             UPGRADES[name](town, binary)
         elif name in ROLLING:
             fleet.found()
-            ROLLING[name](town, binary, random.Random(seed))
+            story_rolling.rolling_upgrade(town, binary, random.Random(seed))
         else:
             fleet.found()
             STORIES[name](town, random.Random(seed))
@@ -73,7 +73,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--released", type=Path, help="release 0.1.0's, for the upgrades")
-    parser.add_argument("--previous", type=Path, help="release 0.4.0's, for the rolling upgrade")
+    parser.add_argument("--previous", type=Path, help="release 0.4.0's, for a rolling upgrade")
+    parser.add_argument("--latest", type=Path, help="release 0.5.0's, for another")
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
     parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
     parser.add_argument(
@@ -84,12 +85,12 @@ def main() -> int:
     founders = {
         **dict.fromkeys(STORIES, options.binary),
         **dict.fromkeys(UPGRADES, options.released),
-        **dict.fromkeys(ROLLING, options.previous),
+        **dict(zip(ROLLING, (options.previous, options.latest), strict=True)),
     }
     names = options.only or [name for name, founder in founders.items() if founder]
     names = [name for name in names if name not in options.but]
     if not all(founders[name] for name in names):
-        parser.error("an upgrade needs --released or --previous")
+        parser.error("an upgrade needs --released, --previous or --latest")
     if len(names) == 1:
         return play(options.binary.resolve(), founders[names[0]].resolve(), names[0], options.seed)
     return side_by_side({name: [*sys.argv, "--only", name] for name in names}, options.jobs)

@@ -1,4 +1,4 @@
-"""The upgrade from release 0.4.0, one node and then one device at a time, while mail flows."""
+"""The upgrade from 0.4.0 or later, one node and then one device at a time, while mail flows."""
 
 import random
 import signal
@@ -31,7 +31,7 @@ def rolling_upgrade(town: Town, new: Path, draw: random.Random) -> None:
     (fleet.root / "photo").write_bytes(photo)
     away.must("send", bob.address, "queued", "--file", "photo", "--timeout", 0)
     queued = away.send("team", 0)
-    # This device stays on 0.4.0, and meets the new nodes with a backlog that is read newest first.
+    # This device is not upgraded, and meets the new nodes with a backlog, read newest first.
     sleeper = bob.restored()
     sleeper.program = (old,)
     boxes: list[Person | str] = [bob, "team"]
@@ -98,6 +98,3 @@ def rolling_upgrade(town: Town, new: Path, draw: random.Random) -> None:
     town.must("check")
     for node in fleet.nodes:
         fleet.search_running(node)
-
-
-STORIES = [rolling_upgrade]

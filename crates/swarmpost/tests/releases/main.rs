@@ -20,13 +20,13 @@ use tempfile::TempDir;
 
 use crate::nodes::Nodes;
 
-const RELEASES: [&str; 5] = ["0.1.0-pre", "0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 6] = ["0.1.0-pre", "0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
 /// The duties of a release's relays, in the order of their numbers.
 fn duties(release: &str) -> Vec<Duty> {
     match release {
-        "0.2.0" | "0.3.0" | "0.4.0" => [Duty::GUARDS[0], Duty::GUARDS[1], Duty::Middle].repeat(3),
-        _ => Duty::GUARDS.repeat(2),
+        "0.1.0-pre" | "0.1.0" => Duty::GUARDS.repeat(2),
+        _ => [Duty::GUARDS[0], Duty::GUARDS[1], Duty::Middle].repeat(3),
     }
 }
 

@@ -97,7 +97,7 @@ fn state(worker: &Worker, name: &str) -> (String, u64) {
 #[test]
 fn groups_with_records_keep_their_posts_and_queued_changes() {
     std::thread::scope(|scope| {
-        for release in ["0.2.0", "0.3.0", "0.4.0"] {
+        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
             scope.spawn(|| assert_that_posts_and_changes_are_kept(release));
         }
     });
@@ -116,7 +116,7 @@ fn assert_that_posts_and_changes_are_kept(release: &str) {
     assert_eq!(erin.fetch(), ["queued by ann"]);
     assert!(!carol.fetch().iter().any(|text| text == "three" || text.starts_with("queued")));
     // Since 0.4.0 a home knows when it has been copied, as by unpacking, and asks before it removes anybody.
-    if release == "0.4.0" {
+    if release >= "0.4.0" {
         bob.fails(&["sync"], 3, "1 change held");
         bob.ok(&["group", "confirm", "Trimmed", "--wait"]);
     }

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use super::{state, unpack, upgraded};
 use crate::harness::*;
 
-const ARCHIVE: &str = "0.4.0-seasoned";
+const ARCHIVES: [&str; 2] = ["0.4.0-seasoned", "0.5.0-seasoned"];
 const DEVICES: [&str; 5] = ["ann", "spare", "bob", "carol", "dan"];
 
 fn device(folder: &TempDir, name: &str) -> Worker {
@@ -21,8 +21,8 @@ fn device(folder: &TempDir, name: &str) -> Worker {
     Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
 }
 
-fn running() -> (TempDir, TempDir, LocalNetwork) {
-    let (folder, memory) = (unpack(ARCHIVE), TempDir::new_in("/dev/shm").unwrap());
+fn running(archive: &str) -> (TempDir, TempDir, LocalNetwork) {
+    let (folder, memory) = (unpack(archive), TempDir::new_in("/dev/shm").unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let network = runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), false));
     (folder, memory, network)
@@ -57,7 +57,11 @@ fn assert_kept(then: &Value, now: &Value, place: &str) {
 
 #[test]
 fn each_device_shows_what_the_release_showed() {
-    let folder = unpack(ARCHIVE);
+    ARCHIVES.into_iter().for_each(assert_that_devices_show_the_same);
+}
+
+fn assert_that_devices_show_the_same(archive: &str) {
+    let folder = unpack(archive);
     for name in DEVICES {
         let device = device(&folder, name);
         for said in folder.path().join("said").join(name).read_dir().unwrap().map(Result::unwrap) {
@@ -70,8 +74,38 @@ fn each_device_shows_what_the_release_showed() {
 }
 
 #[test]
+fn a_released_backup_brings_back_the_saved_mail_and_the_contacts() {
+    let folder = unpack("0.5.0-seasoned");
+    let path = |name: &str| folder.path().join(name);
+    let restored = Worker { home: path("restored"), ..device(&folder, "ann") };
+    let (phrase, backup) = (fs::read_to_string(path("ann.phrase")).unwrap(), path("ann.backup"));
+    let done = restored.run_with_input(&["restore", "--backup", backup.to_str().unwrap()], &phrase);
+    assert_eq!(done.code, 0, "{}", done.stderr);
+    let said = |command| lines(&fs::read(path(&format!("said/ann/{command}"))).unwrap());
+    let saved = |lines: Vec<Value>| Vec::from_iter(lines.into_iter().filter(|line| line["state"] == "saved"));
+    let (then, now) =
+        (saved(said("history Bob")), saved(restored.json(&["history", &device(&folder, "bob").address])));
+    assert!(then.len() > 3);
+    assert_eq!(texts(&now), texts(&then));
+    let names = |lines: Vec<Value>| {
+        Vec::from_iter(
+            lines.iter().map(|line| ["name", "address"].map(|field| line.get(field).unwrap().clone())),
+        )
+    };
+    assert_eq!(names(restored.json(&["contact", "list"])), names(said("contact list")));
+}
+
+#[test]
 fn what_was_owed_arrives_once_and_ids_blocks_and_removals_still_hold() {
-    let (folder, _memory, network) = running();
+    std::thread::scope(|scope| {
+        for archive in ARCHIVES {
+            scope.spawn(|| assert_that_what_was_owed_arrives(archive));
+        }
+    });
+}
+
+fn assert_that_what_was_owed_arrives(archive: &str) {
+    let (folder, _memory, network) = running(archive);
     let [ann, spare, bob, carol, dan] = DEVICES.map(|name| {
         let device = device(&folder, name);
         device.ok(&["rejoin", "--invite", network.invite_file().to_str().unwrap()]);
@@ -109,7 +143,11 @@ fn what_was_owed_arrives_once_and_ids_blocks_and_removals_still_hold() {
 
 #[test]
 fn the_operators_settings_passes_keys_and_eviction_still_hold() {
-    let (folder, _memory, network) = running();
+    ARCHIVES.into_iter().for_each(assert_that_decisions_hold);
+}
+
+fn assert_that_decisions_hold(archive: &str) {
+    let (folder, _memory, network) = running(archive);
     let path = |name: &str| folder.path().join(name);
     let then = |command| lines(&fs::read(path(&format!("said/network/{command}"))).unwrap());
     let now = |operator, command| lines(&operate(&path(operator), command).stdout);
