@@ -71,6 +71,11 @@ impl Network {
         }
     }
 
+    /// Version 0 of this network.
+    pub fn emptied(&self) -> Self {
+        Self::blank(self.first_signers.clone())
+    }
+
     /// Whether a guard lets in the holder of `pass`.
     pub fn accepts(&self, pass: &Pass) -> bool {
         let digest = pass.digest();
@@ -222,14 +227,14 @@ impl Network {
         let (map, roster) = old.upgraded();
         let (version, chain, released) =
             (old.version, old.chain.clone(), Some(Bytes::copy_from_slice(whole)));
-        Self { version, map, roster, chain, released, ..Self::blank(self.first_signers.clone()) }
+        Self { version, map, roster, chain, released, ..self.emptied() }
     }
 
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
         Ok(self.decode_update(update)?.map(|update| {
             let mut next =
-                if update.0.from == 0 { Self::blank(self.first_signers.clone()) } else { self.clone() };
+                if update.0.from == 0 { self.emptied() } else { self.clone() };
             next.patch(update);
             next
         }))
@@ -248,7 +253,7 @@ impl Network {
 
     fn patch(&mut self, (update, tail): (NodeUpdate, AnnexUpdate)) {
         if update.from == 0 {
-            *self = Self::blank(self.first_signers.clone());
+            *self = self.emptied();
         }
         let (known, links, was_released) = (self.version, self.chain.len(), self.is_released());
         let news = changes::news((&update.map, &update.roster, &tail), (&self.map, &self.roster));
@@ -291,7 +296,7 @@ impl Network {
 
     /// As [`Network::next`], with a later number. Whoever holds a number that is skipped gets the whole network.
     pub fn next_at(&self, version: u64, mut map: Map, roster: Roster, handover: Option<Handover>) -> Self {
-        let blank = Self::blank(self.first_signers.clone());
+        let blank = self.emptied();
         // Nothing can be patched onto format 1.
         let base = if self.is_released() { &blank } else { self };
         let mut changes = base.changes.clone();

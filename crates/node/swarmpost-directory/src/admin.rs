@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, io, iter};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, ShardId, codec};
-use swarmpost_facts::Fact;
-use swarmpost_map::{Contact, Duty, History, NodeCard};
+use swarmpost_base::{NodeId, ShardId, SigningKey, codec};
+use swarmpost_facts::{Decision, Fact};
+use swarmpost_map::{Contact, Duty, History, NodeCard, NodeRole};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -284,6 +284,14 @@ impl Request {
                 | Self::Compare(_)
                 | Self::Network { .. }
         )
+    }
+
+    /// What must be asked first, if the directory's signers want the operator's signature on this request.
+    pub fn warrant(&self, key: &SigningKey, salt: &[u8; 32]) -> Option<Self> {
+        let (Self::Admit(cards) | Self::AdmitAs(_, cards)) = self else { return None };
+        let seated = cards.iter().filter(|card| card.role == NodeRole::Directory);
+        let facts = Vec::from_iter(seated.map(|card| Fact::timeless(key, salt, &Decision::Seat(card.contact))));
+        (!facts.is_empty()).then_some(Self::Merge(facts))
     }
 
     /// The bytes of the call, for a driver that cannot use [`ask`].

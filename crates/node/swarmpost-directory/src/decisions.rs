@@ -17,16 +17,30 @@ const FACTS_LEVEL: u32 = 2;
 pub(crate) struct Decided {
     pub facts: Facts,
     pub rulings: Rulings,
+    /// See [`crate::warrant::issuer`]. A seized leader may have put anybody's facts in the log.
+    issuer: Option<PublicKey>,
 }
 
 impl Decided {
+    fn of(facts: Facts, issuer: Option<PublicKey>) -> Arc<Self> {
+        let rulings = issuer.map_or_else(|| facts.rulings(), |key| facts.under(key).rulings());
+        Arc::new(Self { facts, rulings, issuer })
+    }
+
+    /// From now on, only the facts count that `issuer` stands behind.
+    pub fn trust(self: &mut Arc<Self>, issuer: Option<PublicKey>) {
+        if issuer != self.issuer {
+            *self = Self::of(self.facts.clone(), issuer);
+        }
+    }
+
     /// Returns those that were new.
     pub fn add(self: &mut Arc<Self>, facts: impl IntoIterator<Item = Fact>) -> Vec<Fact> {
         let news: Vec<_> = facts.into_iter().filter(|fact| !self.facts.contains(fact)).collect();
         if !news.is_empty() {
             let mut facts = self.facts.clone();
             facts.extend(news.iter().cloned());
-            *self = Arc::new(Self { rulings: facts.rulings(), facts });
+            *self = Self::of(facts, self.issuer);
         }
         news
     }
@@ -35,6 +49,11 @@ impl Decided {
 /// In the middle of an upgrade a fact takes effect, but only the operator's folder keeps it.
 pub(crate) fn keeps_facts(roster: &Roster) -> bool {
     roster.policy.feature_level >= FACTS_LEVEL
+}
+
+/// The refusal of a change that has no warrant.
+pub(crate) fn unsigned(what: &str) -> String {
+    format!("a change to {what} needs the operator's signature; use the program of 0.6.0 or later")
 }
 
 /// The nodes of `roster` that `facts` evict.
@@ -63,6 +82,11 @@ impl Draft {
         }
         self.evict(&evicted_by(facts, &self.roster), signers, fleet)?;
         self.take_in(facts.iter().cloned());
+        if let Some(trusted) = self.decided.issuer.map(|key| self.decided.facts.under(key))
+            && !facts.iter().all(|fact| trusted.contains(fact))
+        {
+            return Err(unsigned("the operator's key"));
+        }
         self.bring_into_line(before, signers, fleet);
         Ok(())
     }

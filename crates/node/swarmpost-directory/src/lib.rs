@@ -36,6 +36,7 @@ mod survey;
 mod tests;
 mod updates;
 mod vigil;
+mod warrant;
 
 use std::{io, sync::Arc};
 

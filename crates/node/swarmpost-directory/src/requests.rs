@@ -6,6 +6,7 @@ use swarmpost_map::{History, Network, NodeRecord, NodeState, Roster};
 use crate::admin::{CARDS_MAX, Request, Response};
 use crate::fleet::Fleet;
 use crate::state::Draft;
+use crate::{decisions, warrant};
 
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
@@ -41,6 +42,9 @@ impl Draft {
         }
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
+        }
+        if let Some(what) = warrant::lacking(base, &draft.map, &draft.roster, &draft.decided.rulings) {
+            return Err(decisions::unsigned(what));
         }
         let is_first_annex = self.roster.annex.is_empty() && !draft.roster.annex.is_empty();
         if is_first_annex || self.roster.sites().count() < draft.roster.sites().count() {

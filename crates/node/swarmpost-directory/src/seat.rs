@@ -1,5 +1,8 @@
 //! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
 
+#[cfg(test)]
+mod tests;
+
 use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
@@ -16,11 +19,11 @@ use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::lookout::Lookout;
 use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
-use crate::seating;
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
 use crate::vigil::Vigil;
+use crate::{seating, warrant};
 
 const GROUP: GroupId = ShardId(0);
 const SEGMENT_BYTES: u32 = 4 << 20;
@@ -41,6 +44,10 @@ pub(crate) struct Seat {
     /// The history of the log that `state` comes from.
     history: Option<u64>,
     applied: u64,
+    /// What `state` changes without a warrant, if anything.
+    unwarranted: Option<&'static str>,
+    /// The log's history and index, and the signed version, for which that was worked out.
+    judged: (Option<u64>, u64, u64),
     compacted: u64,
     plan: Plan,
     /// Directory nodes that the operator declared lost while there was no leader to record it.
@@ -91,6 +98,8 @@ impl Seat {
             genesis,
             history: None,
             applied: 0,
+            unwarranted: None,
+            judged: Default::default(),
             compacted: 0,
             plan: Plan::default(),
             told_lost: BTreeSet::new(),
@@ -118,7 +127,10 @@ impl Seat {
 
     /// The log is ahead of the signed map until a change is signed, and behind it after a restore.
     fn may_ask(&self, cx: &Context<'_>, caller: PublicKey, request: &Request) -> bool {
-        let newest = cmp::max_by_key(&self.state.network, cx.network, |network| network.version);
+        let newest = match self.unwarranted {
+            Some(_) => cx.network,
+            None => cmp::max_by_key(&self.state.network, cx.network, |network| network.version),
+        };
         caller == newest.operator().unwrap_or(self.first_operator)
             || request.only_reads() && Some(caller) == newest.roster.monitor
     }
@@ -325,7 +337,7 @@ impl Seat {
         self.forget_any_former_log();
         if let Some(snapshot) = self.replicas.snapshot(GROUP).filter(|snapshot| snapshot.index > self.applied)
         {
-            self.state.apply(&snapshot.data)?;
+            self.state.apply_snapshot(&snapshot.data, &self.genesis)?;
             (self.applied, self.compacted) = (snapshot.index, snapshot.index);
         }
         while let Some(committed) =
@@ -348,6 +360,14 @@ impl Seat {
         Ok(())
     }
 
+    fn judge(&mut self, cx: &Context<'_>) {
+        let moment = (self.history, self.applied, cx.network.version);
+        self.state.decided.trust(warrant::issuer(cx.network));
+        if std::mem::replace(&mut self.judged, moment) != moment {
+            self.unwarranted = warrant::lacking_in(&self.state, cx.network);
+        }
+    }
+
     fn take_or_leave_office(&mut self, cx: &mut Context<'_>) {
         let term = match self.replicas.lead(cx.now, GROUP) {
             Lead::Here { term, start } if self.applied >= start => Some(term),
@@ -368,6 +388,7 @@ impl Seat {
         let holders: Vec<_> =
             cx.network.roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect();
         let target = match self.office {
+            Some(_) if self.unwarranted.is_some() => Vec::new(),
             Some(_) => self.state.ledger.directory.clone(),
             None if (1..DIRECTORY_NODES_MIN).contains(&self.replicas.voters(GROUP).len()) => {
                 cx.network.signing_nodes().collect()
@@ -394,7 +415,7 @@ impl Seat {
         let State { network, ledger, .. } = &self.state;
         let wanted =
             (network.version > cx.network.version || ledger.next_signers.is_some()) && !network.is_released();
-        let leader = self.leader(cx.now, cx.me).filter(|_| wanted)?;
+        let leader = self.leader(cx.now, cx.me).filter(|_| wanted && self.unwarranted.is_none())?;
         match self.endorsed {
             Some((version, to, again))
                 if (version, to) == (network.version, leader) && cx.now.moment < again =>
@@ -431,10 +452,17 @@ impl Seat {
             if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
                 tracing::error!(%error, "could not record the signed map");
             }
+        } else if applied_all && let Some(what) = self.unwarranted {
+            tracing::warn!(what, "undoing a change that the operator has not signed");
+            let entry = self.state.entry_to_undo(cx.network, cx.now.wall, what);
+            if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
+                tracing::error!(%error, "could not undo it");
+            }
         }
         // A version of format 1 is never signed now. The next one takes its place.
         let State { network, .. } = &self.state;
         let idle = applied_all
+            && self.unwarranted.is_none()
             && (network.version == cx.network.version
                 || network.is_released() && network.version > cx.network.version);
         if idle
@@ -502,6 +530,7 @@ impl Role for Seat {
             cx.out
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
         }
+        self.judge(cx);
         for node in self.lookout.flush(cx) {
             if self.is_fellow(cx, node) {
                 self.told_lost.insert(node);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, WallTime};
+use swarmpost_base::{Extra, NodeId, WallTime};
 use swarmpost_facts::Fact;
 use swarmpost_map::{
     Extras, Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError,
@@ -17,6 +17,8 @@ use crate::planner::Layout;
 use crate::released;
 
 const VERSION: u8 = 2;
+/// In a [`Tail`]: the record's signed network takes the place of one that may have a later number.
+const UNDOES: Extra<()> = Extra::new(0);
 
 /// The version that every directory node works out from the network file. It is never signed.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -29,6 +31,8 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub log: ChangeLog,
     pub decided: Arc<Decided>,
+    /// From the network file, which no entry can change.
+    salt: [u8; 32],
     /// What the log's entries of format 1 come to, until one of this format follows them.
     released: released::State,
 }
@@ -100,6 +104,7 @@ impl State {
             ledger: Ledger { shard_count: genesis.shard_count, directory, ..Ledger::default() },
             log: ChangeLog::default(),
             decided: Arc::default(),
+            salt: genesis.salt,
             released: released::State::default(),
         }
     }
@@ -154,20 +159,30 @@ impl State {
         if signed.version <= self.network.version {
             return None;
         }
+        let what = format!(
+            "the directory was restored; changes since version {} are in force, but not listed here",
+            self.network.version
+        );
+        Some(self.entry_to_take_over(signed, now, what, Extras::default()))
+    }
+
+    /// The entry that goes back to `signed`, from a committed version that nobody will sign for its change to `what`.
+    pub fn entry_to_undo(&self, signed: &Network, now: WallTime, what: &str) -> Bytes {
+        let what = format!("undid a change to {what} that the operator had not signed; a directory node may be seized");
+        self.entry_to_take_over(signed, now, what, Extras::default().with(UNDOES, &()))
+    }
+
+    fn entry_to_take_over(&self, signed: &Network, now: WallTime, what: String, extras: Extras) -> Bytes {
         let (nodes, mut ledger) = (&signed.roster.nodes, self.ledger.clone());
         ledger.leaving.retain(|node| nodes.get(node).is_some_and(|record| record.state != NodeState::Active));
         ledger.leaving.extend(nodes.keys().filter(|node| nodes[node].state == NodeState::Retiring));
         ledger.layout = Layout::nearest(signed, ledger.layout.swarms_formed);
         ledger.directory = signed.signing_nodes().collect();
         ledger.next_signers = None;
-        let what = format!(
-            "the directory was restored; changes since version {} are in force, but not listed here",
-            self.network.version
-        );
         let log = Logged::More(vec![Change { at: now, version: signed.version, what }]);
         // Whole, since a log that was founded again may not lead to it.
         let record = Record { network: signed.update_for_node(0), ledger: Some(ledger), log };
-        Some(encode_with_tail(VERSION, &record, &Tail::default()).into())
+        encode_with_tail(VERSION, &record, &Tail { extras, ..Tail::default() }).into()
     }
 
     /// There is none of a network that is still in format 1.
@@ -182,21 +197,30 @@ impl State {
         })
     }
 
-    /// Applies an entry or a snapshot. One that is no newer changes nothing.
+    /// A snapshot may stand for an entry that undid this state, so its number does not matter.
+    pub fn apply_snapshot(&mut self, snapshot: &[u8], genesis: &Self) -> Result<(), UpdateError> {
+        *self = Self { decided: self.decided.clone(), ..genesis.clone() };
+        self.apply(snapshot)
+    }
+
+    /// Applies an entry. One that is no newer changes nothing, unless it undoes this state.
     pub fn apply(&mut self, record: &[u8]) -> Result<(), UpdateError> {
         if record.first() == Some(&released::VERSION) {
             self.ledger = self.released.apply(record)?;
             self.network = self.released.upgraded(&self.network);
             return Ok(());
         }
-        let (Record { network, ledger, log }, Tail { facts, .. }) = decode_with_tail(VERSION, record)?;
+        let (Record { network, ledger, log }, Tail { facts, extras }) = decode_with_tail(VERSION, record)?;
         let next = match network.first() == Some(&released::VERSION) {
             true => self.released.catch_up(&network)?.then(|| self.released.upgraded(&self.network)),
+            false if extras.get(UNDOES).is_some() => self.network.emptied().patched(&network)?,
             false => self.network.patched(&network)?,
         };
         if let Some(network) = next {
             let facts = facts.iter().filter_map(|bytes| Fact::from_bytes(bytes));
-            self.decided.add(facts.chain(swarmpost_facts::published_in(&network.roster)));
+            let facts = facts.chain(swarmpost_facts::published_in(&network.roster));
+            let news = facts.filter(|fact| !self.decided.facts.contains(fact)).collect();
+            self.decided.add(Fact::genuine(news, &self.salt));
             self.network = network;
             if let Some(ledger) = ledger {
                 self.ledger = ledger;

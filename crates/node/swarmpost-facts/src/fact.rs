@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::IpAddr};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, Signature, SigningKey, WallTime, codec};
-use swarmpost_map::{Duty, NodeRole, PassRecord};
+use swarmpost_map::{Contact, Duty, NodeRole, PassRecord};
 
 use crate::Setting;
 
@@ -74,6 +74,10 @@ pub enum Decision {
         /// The host's name, in lower case.
         host: String,
     },
+    /// The signer lets this key succeed it. Anybody can sign [`Decision::Succeed`], so a directory wants both.
+    Appoint(PublicKey),
+    /// The node with this key and address may be in the directory.
+    Seat(Contact),
 }
 
 /// The first bytes of a node's key, which are all that a roster keeps once it has left.
@@ -117,6 +121,11 @@ impl Fact {
         let decision = Bytes::from(codec::encode(decision));
         let signature = key.sign(PURPOSE, &message(salt, at, &decision));
         Self { signer: key.public(), at, decision, signature }
+    }
+
+    /// Signs a decision that has no rival, and so needs no time. Repeating that makes the same fact.
+    pub fn timeless(key: &SigningKey, salt: &[u8; 32], decision: &Decision) -> Self {
+        Self::sign(key, salt, WallTime(0), decision)
     }
 
     /// Its name in a set.

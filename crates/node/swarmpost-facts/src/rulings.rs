@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{NodeId, PublicKey};
-use swarmpost_map::{About, Departure, Host, Network, PassRecord, Roster};
+use swarmpost_map::{About, Contact, Departure, Host, Network, PassRecord, Roster};
 
 use crate::settings::{self, Claim};
 use crate::sites::Sites;
@@ -28,6 +28,7 @@ pub struct Rulings {
     passes_seen: Vec<Vec<PassRecord>>,
     claims: Vec<Claim>,
     successors: BTreeMap<PublicKey, PublicKey>,
+    seats: Vec<Contact>,
 }
 
 impl Rulings {
@@ -45,6 +46,8 @@ impl Rulings {
                 // No chain of keys may come back to its start.
                 Decision::Succeed(earlier) if all.line_from(fact.signer).any(|key| key == earlier) => {}
                 Decision::Succeed(earlier) => _ = all.successors.insert(earlier, fact.signer),
+                Decision::Appoint(_) => {}
+                Decision::Seat(contact) => all.seats.push(contact),
                 Decision::SawNode(listing) => all.listings.entry(listing.key).or_default().push(listing),
                 Decision::SetSite { site, hosts } => all
                     .sites
@@ -105,6 +108,16 @@ impl Rulings {
     pub fn evicts(&self, key: PublicKey, node: NodeId, host: &str) -> bool {
         let mut names = self.evicted_as.get(&key.into()).into_iter().flatten();
         self.evicted.contains(&key.into()) || names.any(|name| name.fits(node, host))
+    }
+
+    /// Whether the operator has let this node into the directory.
+    pub fn seats(&self, contact: Contact) -> bool {
+        self.seats.contains(&contact)
+    }
+
+    /// Whether this is the value that counts.
+    pub fn chooses(&self, setting: &Setting) -> bool {
+        settings::winner(self.claims_about(setting)).is_some_and(|claim| claim.setting == *setting)
     }
 
     /// Whether guards must never accept `pass`.
@@ -180,7 +193,7 @@ impl Rulings {
     }
 
     /// A pass that is older than the newest of `passes`, and not among them, was revoked, though the fact may be lost.
-    pub(crate) fn passes_after(&self, passes: &[PassRecord]) -> Vec<PassRecord> {
+    pub fn passes_after(&self, passes: &[PassRecord]) -> Vec<PassRecord> {
         let mut passes = passes.to_vec();
         for pass in &self.started {
             if pass.epoch >= newest(&passes) && !self.revokes(pass) && !passes.contains(pass) {
@@ -191,7 +204,8 @@ impl Rulings {
         passes
     }
 
-    fn line_from(&self, key: PublicKey) -> impl Iterator<Item = PublicKey> {
+    /// `key`, and each that has succeeded it in turn.
+    pub fn line_from(&self, key: PublicKey) -> impl Iterator<Item = PublicKey> {
         std::iter::successors(Some(key), |key| self.successors.get(key).copied())
     }
 

@@ -60,19 +60,43 @@ impl Facts {
         keys: impl IntoIterator<Item = PublicKey>,
     ) {
         let news = Fact::genuine(offered.into_iter().filter(|fact| !self.contains(fact)).collect(), salt);
-        let successions =
-            Vec::from_iter(self.iter().chain(&news).filter_map(|fact| match fact.decision()? {
-                Decision::Succeed(earlier) => Some((fact.signer, earlier)),
-                _ => None,
-            }));
-        let (mut trusted, mut next) = (BTreeSet::new(), Vec::from_iter(keys));
-        while let Some(key) = next.pop() {
-            if trusted.insert(key) {
-                next.extend(successions.iter().filter(|(heir, _)| *heir == key).map(|(_, earlier)| earlier));
-            }
-        }
+        let trusted = reached(self.iter().chain(&news), keys, succeeded);
         self.extend(news.into_iter().filter(|fact| trusted.contains(&fact.signer)));
     }
+
+    /// Those that count in a network that `operator` administers: by that key, its appointed heirs and its forerunners.
+    pub fn under(&self, operator: PublicKey) -> Self {
+        let heirs = reached(self.iter(), [operator], appointed);
+        let trusted = reached(self.iter(), heirs.iter().copied(), succeeded);
+        // A key that has been replaced cannot take the network back.
+        let signers = |fact| if succeeded(fact).is_some() { &heirs } else { &trusted };
+        let counting = self.0.iter().filter(|(_, fact)| signers(fact).contains(&fact.signer));
+        Self(counting.map(|(place, fact)| (*place, fact.clone())).collect())
+    }
+}
+
+fn succeeded(fact: &Fact) -> Option<PublicKey> {
+    if let Decision::Succeed(key) = fact.decision()? { Some(key) } else { None }
+}
+
+fn appointed(fact: &Fact) -> Option<PublicKey> {
+    if let Decision::Appoint(key) = fact.decision()? { Some(key) } else { None }
+}
+
+/// `keys`, and every key that is `named` in a fact by one that has been reached.
+fn reached<'a>(
+    facts: impl Iterator<Item = &'a Fact>,
+    keys: impl IntoIterator<Item = PublicKey>,
+    named: fn(&Fact) -> Option<PublicKey>,
+) -> BTreeSet<PublicKey> {
+    let links = Vec::from_iter(facts.filter_map(|fact| Some((fact.signer, named(fact)?))));
+    let (mut reached, mut next) = (BTreeSet::new(), Vec::from_iter(keys));
+    while let Some(key) = next.pop() {
+        if reached.insert(key) {
+            next.extend(links.iter().filter(|(signer, _)| *signer == key).map(|(_, named)| named));
+        }
+    }
+    reached
 }
 
 /// For facts that have been checked.

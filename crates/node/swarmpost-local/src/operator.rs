@@ -188,6 +188,13 @@ impl Operator {
 
     /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.
     pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
+        if let Some(warrant) = request.warrant(&self.key, &self.genesis.salt) {
+            self.inquire(&warrant).await?;
+        }
+        self.inquire(request).await
+    }
+
+    async fn inquire(&mut self, request: &Request) -> Result<Response, AdminError> {
         let (key, mut inquiry) = (&self.key, Inquiry::new(request));
         let call = |contact, bytes| swarmpost_net::call(key, contact, bytes);
         let mut answer = match self.last_to_answer.take() {

@@ -107,6 +107,9 @@ impl Session {
         if rulings.heir_of(answered) != rulings.heir_of(present.public()) {
             self.facts.extend(self.sign(present, [Decision::Succeed(answered)]));
         }
+        // A key that 0.5.0 replaced has appointed nobody.
+        let heirs = Vec::from_iter(self.facts.rulings().line_from(answered).skip(1).map(Decision::Appoint));
+        self.facts.extend(heirs.iter().map(|heir| Fact::timeless(&self.operator.key, &genesis.salt, heir)));
         let mut is_converted = false;
         if let Some(old) = released::read(self)? {
             let network = self.network().await?;

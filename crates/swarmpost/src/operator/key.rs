@@ -4,7 +4,7 @@ use std::fs::File;
 
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, Request};
-use swarmpost_facts::Decision;
+use swarmpost_facts::{Decision, Fact};
 use swarmpost_local::Operator;
 use swarmpost_map::PassRecord;
 use swarmpost_node::files;
@@ -32,6 +32,11 @@ pub async fn replace(mut session: Session, output: Output) -> anyhow::Result<()>
 /// Makes `key` the network's operator, with a pass that derives from it, since it cannot work out the earlier ones.
 async fn hand_over(session: &mut Session, key: &SigningKey) -> anyhow::Result<()> {
     let pass = PassRecord::derive(key, session.network().await?.next_pass_epoch());
+    // Apart, since a directory of 0.5.0 merges kinds that it does not know, but decides none.
+    let Operator { key: present, genesis, .. } = &session.operator;
+    let appointment = Fact::timeless(present, &genesis.salt, &Decision::Appoint(key.public()));
+    session.ask(Request::Merge(vec![appointment.clone()])).await?;
+    session.facts.extend([appointment]);
     let facts =
         session.sign(key, [Decision::Succeed(session.operator.key.public()), Decision::StartPass(pass)]);
     let request = Request::Decide(facts.clone());

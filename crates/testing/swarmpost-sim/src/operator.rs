@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, PublicKey, SigningKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
-use swarmpost_facts::{Decision, Facts, Setting};
+use swarmpost_facts::{Decision, Fact, Facts, Setting};
 use swarmpost_map::{History, NodeRole, NodeState, PassRecord};
 
 use crate::{World, node::Node};
@@ -37,7 +37,13 @@ impl World {
         self.operator.key.public()
     }
 
-    fn decision(&self, key: &SigningKey, decisions: impl IntoIterator<Item = Decision>) -> Request {
+    /// Its secret half.
+    pub fn operator_secret(&self) -> &SigningKey {
+        &self.operator.key
+    }
+
+    /// The request that carries out `decisions`, as signed by `key`.
+    pub fn decision(&self, key: &SigningKey, decisions: impl IntoIterator<Item = Decision>) -> Request {
         Request::Decide(self.operator.facts.sign(key, &self.genesis.salt, self.wall(), decisions))
     }
 
@@ -59,8 +65,11 @@ impl World {
     }
 
     /// The request that hands the network from `earlier` to `key`, with a pass of this epoch.
-    pub fn handover(&self, earlier: PublicKey, key: &SigningKey, epoch: u32) -> Request {
-        self.decision(key, [Decision::Succeed(earlier), Decision::StartPass(PassRecord::derive(key, epoch))])
+    pub fn handover(&self, earlier: &SigningKey, key: &SigningKey, epoch: u32) -> Request {
+        let decisions = [Decision::Succeed(earlier.public()), Decision::StartPass(PassRecord::derive(key, epoch))];
+        let mut facts = self.operator.facts.sign(key, &self.genesis.salt, self.wall(), decisions);
+        facts.push(Fact::timeless(earlier, &self.genesis.salt, &Decision::Appoint(key.public())));
+        Request::Decide(facts)
     }
 
     /// Gives the directory every decision that it has ever confirmed, as any command from the operator's folder does.
@@ -79,8 +88,10 @@ impl World {
                 }
             }
         }
+        let was_idle = self.operator.waiting.is_empty();
+        self.operator.waiting.extend(request.warrant(&self.operator.key, &self.genesis.salt));
         self.operator.waiting.push_back(request);
-        if self.operator.waiting.len() == 1 {
+        if was_idle {
             self.call_directory();
         }
     }

@@ -464,13 +464,13 @@ fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
     let mut world = World::new(30, layout(5, 2));
     let [second, third] = [2, 3].map(|seed| SigningKey::from_seed([seed; 32]));
     let leader = world.status().leader;
-    world.admin(world.handover(world.operator_key(), &second, 2)).unwrap();
+    world.admin(world.handover(world.operator_secret(), &second, 2)).unwrap();
     assert!(world.admin(Request::Status).unwrap_err().contains("operator's key"));
     // The first request starts a round, so the other two wait for the next one together.
     for (call, request) in (1..).zip([
         world.revocation(1),
-        world.handover(second.public(), &third, 3),
-        world.handover(third.public(), &second, 4),
+        world.handover(&second, &third, 3),
+        world.handover(&third, &second, 4),
     ]) {
         let (call, caller) = (CallId(u64::MAX - call), second.public());
         world.inject(leader, Event::Called { call, caller, request: request.to_call() });

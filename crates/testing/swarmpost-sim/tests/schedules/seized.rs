@@ -2,14 +2,14 @@
 
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{Request, Response};
-use swarmpost_facts::Setting;
-use swarmpost_map::NodeRole;
+use swarmpost_facts::{Decision, Setting};
+use swarmpost_map::{Contact, NodeCard, NodeRole};
 use swarmpost_service::{CallId, Event};
 
 use crate::*;
 
 fn hand_over(world: &World) -> Request {
-    world.handover(world.operator_key(), &SigningKey::from_seed([2; 32]), 2)
+    world.handover(world.operator_secret(), &SigningKey::from_seed([2; 32]), 2)
 }
 
 #[test]
@@ -64,19 +64,31 @@ fn no_directory_node_may_stop_that_an_unfinished_eviction_has_left_needed() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a seized leader has taken the network")]
-fn open_k38_a_seized_directory_leader_is_evicted_whatever_it_does_first() {
-    let mut world = World::new(1, Layout::default());
-    // Only the leader sees who called, so a seized one can take any request for the operator's.
+/// Only the leader sees who called, so a seized one can take any request for the operator's.
+fn ask_as_seized_leader(world: &mut World, request: &Request) -> NodeId {
     let (leader, caller) = (world.status().leader, world.operator_key());
-    world.inject(
-        leader,
-        Event::Called { call: CallId(u64::MAX), caller, request: hand_over(&world).to_call() },
-    );
+    world.inject(leader, Event::Called { call: CallId(u64::MAX), caller, request: request.to_call() });
     world.run(seconds(2));
+    leader
+}
+
+#[test]
+fn a_seized_directory_leader_that_names_another_operator_is_evicted() {
+    let mut world = World::new(1, Layout::default());
+    let theft = world.decision(&SigningKey::from_seed([2; 32]), [Decision::Succeed(world.operator_key())]);
+    let leader = ask_as_seized_leader(&mut world, &theft);
     let evicted = world.admin(world.eviction(&[leader]));
     assert!(evicted.is_ok(), "a seized leader has taken the network: {evicted:?}");
+}
+
+#[test]
+#[should_panic(expected = "a seized leader has admitted a node")]
+fn open_k38_a_seized_directory_leader_admits_no_storage_node() {
+    let mut world = World::new(1, Layout::default());
+    let (key, address) = (SigningKey::from_seed([2; 32]).public(), "192.0.2.1:7000".parse().unwrap());
+    let card = NodeCard::new(NodeRole::Storage, "thief", Contact { key, address });
+    ask_as_seized_leader(&mut world, &Request::Admit(vec![card]));
+    assert!(world.network().node_with(key).is_none(), "a seized leader has admitted a node");
 }
 
 #[test]
