@@ -97,6 +97,13 @@ impl Genesis {
         }
     }
 
+    /// Version 0, which trusts the first signers, and any that the first operator's key names in a history.
+    pub fn blank(&self) -> Network {
+        let mut blank = Network::blank(self.signers());
+        blank.map.about.operator = Some(self.operator);
+        blank
+    }
+
     /// As [`Network::advance`], but only to a map of this network.
     pub fn advance(
         &self,

@@ -25,8 +25,18 @@ pub struct History {
 impl History {
     /// A history to follow `network`. Nobody knows how far the lost one went, so it is numbered by the time.
     pub fn new<'a>(network: &Network, now: WallTime, keys: impl IntoIterator<Item = &'a SigningKey>) -> Self {
+        Self::under(network.signers().clone(), network, now, keys)
+    }
+
+    /// As [`History::new`], with these signers. See [`Network::reseated`].
+    pub fn under<'a>(
+        signers: Signers,
+        network: &Network,
+        now: WallTime,
+        keys: impl IntoIterator<Item = &'a SigningKey>,
+    ) -> Self {
         let start = Self::start_at(now).max(network.version + 1);
-        let mut history = Self { start, signers: network.signers().clone(), signatures: Vec::new() };
+        let mut history = Self { start, signers, signatures: Vec::new() };
         let message = history.message(&network.map.salt);
         history.signatures = keys.into_iter().map(|key| key.sign(PURPOSE, &message)).collect();
         history

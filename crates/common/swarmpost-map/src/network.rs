@@ -15,8 +15,8 @@ use crate::pages::NetworkPages;
 use crate::trust::{MAP_PURPOSE, Trust, statement};
 use crate::worker::{WorkerTail, WorkerUpdate};
 use crate::{
-    Endorsement, FORMAT, Handover, History, Invite, Map, News, NodeRole, Pass, Roster, Signers, UpdateError,
-    decode_with_tail, encode_with_tail, released,
+    Endorsement, FORMAT, Handover, History, Invite, Map, News, NodeRole, NodeState, Pass, Roster, Signers,
+    UpdateError, decode_with_tail, encode_with_tail, released,
 };
 
 /// One version of the network, as nodes hold it.
@@ -233,8 +233,7 @@ impl Network {
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
         Ok(self.decode_update(update)?.map(|update| {
-            let mut next =
-                if update.0.from == 0 { self.emptied() } else { self.clone() };
+            let mut next = if update.0.from == 0 { self.emptied() } else { self.clone() };
             next.patch(update);
             next
         }))
@@ -316,6 +315,24 @@ impl Network {
         next.page();
         next.hash();
         next
+    }
+
+    /// The first version of `history`, whose signers take over on the operator's word alone, since too few of today's are left
+    /// to hand over. Those are lost in it.
+    pub fn reseated(&self, history: &History) -> Self {
+        let (mut map, mut roster) = (self.map.clone(), self.roster.clone());
+        map.about.history = Some(history.clone());
+        let is_dropped = |key| self.signers().keys.contains(&key) && !history.signers.keys.contains(&key);
+        for record in roster.nodes.values_mut().filter(|record| is_dropped(record.contact.key)) {
+            record.state = NodeState::Lost;
+        }
+        let handover = Handover { next: history.signers.clone(), endorsements: Vec::new() };
+        self.next_at(history.start, map, roster, Some(handover))
+    }
+
+    /// Whether it descends from [`Network::reseated`], so that only a history leads to it from the first keys.
+    pub fn was_reseated(&self) -> bool {
+        self.chain.iter().any(|(_, handover)| handover.endorsements.is_empty())
     }
 
     /// `key`'s signature on this version, if it is one of the signers.

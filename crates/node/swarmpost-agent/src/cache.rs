@@ -36,7 +36,7 @@ pub(crate) struct Cache {
 impl Cache {
     /// The newer of the copies that still verify, or a blank network.
     pub fn load(disks: &Disks, genesis: &Genesis) -> (Self, Network) {
-        let blank = Network::blank(genesis.signers());
+        let blank = genesis.blank();
         let [main, spare] = [&disks.data, &disks.keys].map(|disk| read(disk.as_ref(), genesis));
         let in_step = matches!((&main, &spare), (Some(main), Some(spare)) if !outdates(main, spare));
         let cache = Self {
@@ -126,7 +126,7 @@ impl Cache {
 pub fn read(disk: &(dyn Disk + 'static), genesis: &Genesis) -> Option<Network> {
     let bytes = disk.read(FILE).ok()??;
     genesis
-        .updated(&Network::blank(genesis.signers()), &bytes)
+        .updated(&genesis.blank(), &bytes)
         .inspect_err(|error| tracing::warn!(%error, "ignoring a cached map"))
         .ok()?
 }

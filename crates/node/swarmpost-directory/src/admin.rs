@@ -1,12 +1,12 @@
 //! What the operator asks of the directory. Only the operator's key is answered. Every request is safe to repeat.
 
-use std::{collections::BTreeMap, io, iter};
+use std::{collections::BTreeMap, io, iter, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, ShardId, SigningKey, codec};
+use swarmpost_base::{NodeId, PublicKey, ShardId, SigningKey, codec};
 use swarmpost_facts::{Decision, Fact};
-use swarmpost_map::{Contact, Duty, History, NodeCard, NodeRole};
+use swarmpost_map::{Contact, Duty, Endorsement, History, NodeCard, NodeRole, PassRecord};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -23,6 +23,9 @@ const BATCH_BYTES: usize = 512 << 10;
 
 /// The refusal of any other key.
 pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
+
+/// The refusal of a history that was made for an earlier map.
+pub const CHANGED_MEANWHILE: &str = "the network has changed meanwhile; ask again";
 
 /// A request. One that changes something is answered once the change is committed and signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,26 +47,26 @@ pub enum Request {
     DeclareLost(Vec<NodeId>),
     /// Lets shards serve again from whatever copies remain. Refused unless each is [`Outlook::Stranded`].
     AcceptLoss(Vec<ShardId>),
-    #[doc(hidden)]
-    Unused7(Unused),
-    #[doc(hidden)]
-    Unused8(Unused),
-    #[doc(hidden)]
-    Unused9(Unused),
+    /// From the program of 0.4.0, which has no facts. Each of its requests is granted only until every node is upgraded.
+    OldAddPass(PassRecord),
+    /// From 0.4.0: the pass's number.
+    OldRevokePass(u32),
+    /// From 0.4.0: the arguments of [`swarmpost_map::Policy::with`].
+    OldSetPolicy(Option<Duration>, Option<Duration>, Option<u64>, Option<u64>),
     /// Lets a directory with too many bad disks elect a leader from whatever logs remain. Every node must hear it.
     AcceptDirectoryLoss,
     /// As [`Request::Status`], once every node has reported afresh or has had two seconds to.
     RollCall,
-    #[doc(hidden)]
-    Unused12(Unused),
-    #[doc(hidden)]
-    Unused13(Unused),
-    #[doc(hidden)]
-    Unused14(Unused),
+    /// From 0.4.0: the new key, and a pass that derives from it.
+    OldReplaceOperator(PublicKey, PassRecord),
+    /// From 0.4.0.
+    OldSetMonitor(Option<PublicKey>),
+    /// From 0.4.0.
+    OldSetDnsName(Option<String>),
     /// As [`Request::RollCall`], but any directory node answers. It is for when there is no leader.
     Survey,
-    #[doc(hidden)]
-    Unused16(Unused),
+    /// From 0.4.0.
+    OldEvict(Vec<NodeId>),
     #[doc(hidden)]
     Unused17(Unused),
     /// Answered by [`Response::Log`].
@@ -100,6 +103,16 @@ pub enum Request {
     Merge(Vec<Fact>),
     /// Answered by [`Response::HasRunSinceNewHistory`].
     HasRunSinceNewHistory,
+    /// Has one directory node sign [`swarmpost_map::Network::reseated`], and publish that if it makes a majority. The signers
+    /// that are dropped must have been declared lost. Answered by [`Response::Endorsed`].
+    Reseat {
+        /// The version that it follows.
+        base: u64,
+        /// It names the new signers.
+        history: History,
+        /// By those that have been asked so far.
+        endorsements: Vec<Endorsement>,
+    },
 }
 
 /// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
@@ -167,6 +180,8 @@ pub enum Response {
     /// Whether some directory process has been running at every moment since the present history began. If so, the directory
     /// cannot have been restored since.
     HasRunSinceNewHistory(bool),
+    /// The node's own signature.
+    Endorsed(Endorsement),
 }
 
 /// Why there was no good answer.
@@ -290,7 +305,8 @@ impl Request {
     pub fn warrant(&self, key: &SigningKey, salt: &[u8; 32]) -> Option<Self> {
         let (Self::Admit(cards) | Self::AdmitAs(_, cards)) = self else { return None };
         let seated = cards.iter().filter(|card| card.role == NodeRole::Directory);
-        let facts = Vec::from_iter(seated.map(|card| Fact::timeless(key, salt, &Decision::Seat(card.contact))));
+        let facts =
+            Vec::from_iter(seated.map(|card| Fact::timeless(key, salt, &Decision::Seat(card.contact))));
         (!facts.is_empty()).then_some(Self::Merge(facts))
     }
 

@@ -101,11 +101,8 @@ fn record(
     let id = id.unwrap_or(roster.next_host_id());
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
-    // A new name at the same address is the same machine, which stands where it stood.
-    let is_same_machine =
-        old.as_ref().is_some_and(|old| old.contact.address.ip() == card.contact.address.ip());
-    if let Some(site) = roster.site(node).filter(|_| is_same_machine && roster.site_of_host(id).is_none()) {
-        roster.set_site(id, &roster.site_name(site));
+    if let Some(old) = old.as_ref().filter(|old| old.host != id) {
+        carry_site(roster, old, id, card)?;
     }
     roster.take_site(id, card)?;
     host.take(card, || bound.unwrap_or_else(|| free_duty(roster, roster.site_of_host(id))));
@@ -126,6 +123,27 @@ fn record(
     named.entry(card.host.to_ascii_lowercase()).or_insert(id);
     let state = old.map_or(NodeState::Active, |old| old.state);
     roster.nodes.insert(node, NodeRecord { state, ..NodeRecord::new(card, id) });
+    Ok(())
+}
+
+/// A node that gets another host's name stands where it stood, unless it has a new address and may have moved.
+fn carry_site(roster: &mut Roster, old: &NodeRecord, to: HostId, card: &NodeCard) -> Result<(), String> {
+    let Some(site) = roster.site_of_host(old.host) else { return Ok(()) };
+    let may_be_stale = card.site.is_some() && swarmpost_facts::has_decided_site(roster, old.host);
+    if old.contact.address.ip() != card.contact.address.ip() && !may_be_stale {
+        return Ok(());
+    }
+    let name = roster.site_name(site);
+    if let Some(other) = roster.site_of_host(to).map(|site| roster.site_name(site)).or(card.site.clone())
+        && !other.eq_ignore_ascii_case(&name)
+    {
+        let former = &roster.hosts[&old.host].name;
+        return Err(format!(
+            "it is in site {name}, not {other}. Correct its `site`, or use `swarmpost node set-site` on host {former} or {}",
+            card.host
+        ));
+    }
+    roster.set_site(to, &name);
     Ok(())
 }
 

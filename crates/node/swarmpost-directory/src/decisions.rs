@@ -3,14 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use swarmpost_base::{NodeId, PublicKey, limits::CRASHES_TOLERATED};
-use swarmpost_facts::{Decision, Fact, Facts, Rulings};
+use swarmpost_facts::{Decision, FACTS_LEVEL, Fact, Facts, Rulings, keeps_facts};
 use swarmpost_map::{NodeRole, NodeState, PassRecord, Policy, Roster, Signers};
 
-use crate::{fleet::Fleet, state::Draft};
+use crate::{admin::Request, fleet::Fleet, state::Draft};
 
 const PASSES_MAX: usize = 16;
-/// The feature level of the first release that can read facts in the log and the roster.
-const FACTS_LEVEL: u32 = 2;
 
 /// The directory's facts, and what they come to.
 #[derive(Default)]
@@ -46,11 +44,6 @@ impl Decided {
     }
 }
 
-/// In the middle of an upgrade a fact takes effect, but only the operator's folder keeps it.
-pub(crate) fn keeps_facts(roster: &Roster) -> bool {
-    roster.policy.feature_level >= FACTS_LEVEL
-}
-
 /// The refusal of a change that has no warrant.
 pub(crate) fn unsigned(what: &str) -> String {
     format!("a change to {what} needs the operator's signature; use the program of 0.6.0 or later")
@@ -69,9 +62,7 @@ impl Draft {
         for fact in facts {
             match fact.decision().ok_or("the decision is of a later release; upgrade the directory first")? {
                 Decision::StartPass(pass) => self.start_pass(pass)?,
-                Decision::RevokePass(pass) if pass.epoch >= self.roster.newest_pass_epoch() => {
-                    return Err("the newest pass cannot be revoked; rotate it first".to_owned());
-                }
+                Decision::RevokePass(pass) => self.check_revocable(pass.epoch)?,
                 Decision::SetSite { site, hosts } => {
                     swarmpost_map::check_site_name(&site)?;
                     swarmpost_facts::reopen_sites(&hosts, &mut self.roster);
@@ -88,6 +79,42 @@ impl Draft {
             return Err(unsigned("the operator's key"));
         }
         self.bring_into_line(before, signers, fleet);
+        Ok(())
+    }
+
+    /// Takes a decision from the program of 0.4.0, which the operator needs while a node of that release may lead.
+    pub fn decide_without_facts(
+        &mut self,
+        request: &Request,
+        signers: &Signers,
+        fleet: &Fleet,
+    ) -> Result<(), String> {
+        let before = Outline::of(self);
+        match *request {
+            Request::OldAddPass(pass) => self.start_pass(pass)?,
+            Request::OldRevokePass(epoch) => {
+                self.check_revocable(epoch)?;
+                self.roster.passes.retain(|pass| pass.epoch != epoch);
+            }
+            Request::OldSetPolicy(retention, replace_after, mailbox_bytes, pace) => {
+                self.roster.policy =
+                    self.roster.policy.with(retention, replace_after, mailbox_bytes, pace)?;
+            }
+            Request::OldReplaceOperator(key, pass) => {
+                key.point().ok_or("the new key is not a usable Ed25519 key")?;
+                self.start_pass(pass)?;
+                self.map.about.operator = Some(key);
+            }
+            Request::OldSetMonitor(key) => self.roster.monitor = key,
+            Request::OldSetDnsName(ref name) => self.map.about.dns_name.clone_from(name),
+            Request::OldEvict(ref nodes) => self.evict(nodes, signers, fleet)?,
+            // The rest change nothing in the log.
+            _ => return Ok(()),
+        }
+        if keeps_facts(&self.roster) {
+            return Err("every node is upgraded, so make changes with the new program".to_owned());
+        }
+        self.changes.extend(before.changes_to(&Outline::of(self)));
         Ok(())
     }
 
@@ -153,6 +180,11 @@ impl Draft {
                         .all(|plan| plan.holders.iter().filter(|it| is_bad(it)).count() < CRASHES_TOLERATED)
             }
         }
+    }
+
+    fn check_revocable(&self, epoch: u32) -> Result<(), &'static str> {
+        let is_older = epoch < self.roster.newest_pass_epoch();
+        is_older.then_some(()).ok_or("the newest pass cannot be revoked; rotate it first")
     }
 
     fn start_pass(&mut self, pass: PassRecord) -> Result<(), String> {

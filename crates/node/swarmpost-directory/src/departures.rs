@@ -32,6 +32,12 @@ impl Draft {
         if !roster.founded {
             return Ok(());
         }
+        let runs = |node: &NodeId| has_role(NodeRole::Directory)(*node) && fleet.is_up(*node);
+        let running =
+            roster.nodes.keys().filter(|node| runs(node) && !self.ledger.leaving.contains(node)).count();
+        if nodes.iter().any(runs) && running < DIRECTORY_NODES_MIN {
+            return Err(too_few(running, "directory nodes running", DIRECTORY_NODES_MIN));
+        }
         check_hosts(roster, fleet, &nodes, has_role(NodeRole::Relay), RELAY_HOSTS_MIN, "relays")?;
         for duty in Duty::ALL {
             let has_duty = |node| roster.duty(node) == Some(duty);

@@ -87,6 +87,7 @@ fn shuts_out(request: &Request) -> bool {
     match request {
         Request::Decide(facts) => facts.is_empty() || any_does(facts),
         Request::Merge(facts) => any_does(facts),
+        Request::OldEvict(_) | Request::OldRevokePass(_) => true,
         _ => false,
     }
 }
@@ -265,7 +266,7 @@ impl Office {
                 let page = FactsPage {
                     facts: (all.digest() != unless).then(|| admin::first_batch(rest).cloned().collect()),
                     is_sure: self.is_sure(cx, state),
-                    keeps_facts: decisions::keeps_facts(&state.network.roster),
+                    keeps_facts: swarmpost_facts::keeps_facts(&state.network.roster),
                 };
                 answer(cx, asked.call, &Answer::Good(Response::Facts(page)));
             }
@@ -446,7 +447,7 @@ impl Office {
         let mut given_up = self.given_up.clone();
         for waiting in &self.requests {
             match &waiting.asked.request {
-                Request::DeclareLost(nodes) => given_up.extend(nodes),
+                Request::DeclareLost(nodes) | Request::OldEvict(nodes) => given_up.extend(nodes),
                 Request::Decide(facts) | Request::Merge(facts) => {
                     given_up.extend(decisions::evicted_by(facts, &state.network.roster))
                 }

@@ -3,7 +3,7 @@
 use swarmpost_base::{NodeId, WallTime};
 use swarmpost_map::{History, Network, NodeRecord, NodeState, Roster};
 
-use crate::admin::{CARDS_MAX, Request, Response};
+use crate::admin::{CARDS_MAX, CHANGED_MEANWHILE, Request, Response};
 use crate::fleet::Fleet;
 use crate::state::Draft;
 use crate::{decisions, warrant};
@@ -11,7 +11,7 @@ use crate::{decisions, warrant};
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
 /// The feature level of the first release that can read a roster with an annex.
-const ANNEX_LEVEL: u32 = 2;
+pub(crate) const ANNEX_LEVEL: u32 = 2;
 
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
@@ -37,8 +37,7 @@ impl Draft {
                 shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
             Request::NewHistory(lost, history) => draft.begin_history(history, *lost, base)?,
-            // The rest change nothing in the log.
-            _ => {}
+            _ => draft.decide_without_facts(request, base.signers(), fleet)?,
         }
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
@@ -46,7 +45,10 @@ impl Draft {
         if let Some(what) = warrant::lacking(base, &draft.map, &draft.roster, &draft.decided.rulings) {
             return Err(decisions::unsigned(what));
         }
-        let is_first_annex = self.roster.annex.is_empty() && !draft.roster.annex.is_empty();
+        // Once the level has risen, no node can hold a setting up by claiming to be old.
+        let is_first_annex = self.roster.policy.feature_level < ANNEX_LEVEL
+            && self.roster.annex.is_empty()
+            && !draft.roster.annex.is_empty();
         if is_first_annex || self.roster.sites().count() < draft.roster.sites().count() {
             let old = self.deaf_to_annex(fleet);
             if !old.is_empty() {
@@ -65,8 +67,11 @@ impl Draft {
         let roster = &self.roster;
         let is_upgrading =
             roster.founded && roster.policy.feature_level < ANNEX_LEVEL && roster.annex.is_empty();
-        let may_be_old = |node: &NodeId| {
-            fleet.last_sighting(*node).map_or(is_upgrading, |seen| seen.report.feature_level < ANNEX_LEVEL)
+        let may_have_run =
+            |node| self.map.onion_keys.contains_key(&node) || self.ledger.directory.contains(&node);
+        let may_be_old = |&node: &NodeId| match fleet.last_sighting(node) {
+            Some(seen) => seen.report.feature_level < ANNEX_LEVEL,
+            None => is_upgrading && may_have_run(node),
         };
         let living = roster
             .nodes
@@ -97,7 +102,7 @@ impl Draft {
             );
         }
         if history.start < self.version || history.signers != *base.signers() {
-            return Err("the network has changed meanwhile; ask again".to_owned());
+            return Err(CHANGED_MEANWHILE.to_owned());
         }
         (self.version, about.history) = (history.start, Some(history.clone()));
         Ok(())

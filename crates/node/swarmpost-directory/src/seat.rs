@@ -7,7 +7,7 @@ use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
-use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, NodeState, UpdateError};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Endorsement, History, NodeRole, NodeState, UpdateError};
 use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::peer::PeerFrame;
@@ -21,6 +21,7 @@ use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
+use crate::status::some;
 use crate::updates::Updates;
 use crate::vigil::Vigil;
 use crate::{seating, warrant};
@@ -242,6 +243,9 @@ impl Seat {
                 self.shunned = (nodes, cx.now.moment + SHUN_TIME);
                 Answer::Good(Response::Done)
             }
+            (Request::Reseat { base, history, endorsements }, _) => {
+                self.reseat(cx, base, &history, endorsements)
+            }
             (request, Some(office)) => {
                 return office.request(cx, Asked { call, caller, request }, &self.state);
             }
@@ -280,6 +284,37 @@ impl Seat {
             ),
         };
         answer(cx, call, &reply);
+    }
+
+    fn reseat(
+        &self,
+        cx: &mut Context<'_>,
+        base: u64,
+        history: &History,
+        mut endorsements: Vec<Endorsement>,
+    ) -> Answer {
+        if base != cx.network.version || history.start <= base || self.leader(cx.now, cx.me).is_some() {
+            return Answer::Elsewhere(None);
+        }
+        let next = cx.network.reseated(history);
+        // A node is taken for lost only once most of the fleet has shown that it holds no newer map.
+        let is_awaited = |node: &NodeId| {
+            cx.network.roster.nodes[node] != next.roster.nodes[node] && !self.told_lost().contains(node)
+        };
+        let awaited = Vec::from_iter(cx.network.signing_nodes().filter(is_awaited));
+        if !awaited.is_empty() {
+            return Answer::NotYet(format!(
+                "it waits for {}. Start them, or run `swarmpost node declare-lost`",
+                some(awaited)
+            ));
+        }
+        let Some(own) = next.endorse(&self.key) else { return Answer::Elsewhere(None) };
+        endorsements.push(own);
+        if let Some(signed) = next.signed(endorsements) {
+            let update = Control::Update(signed.update_for_node(0)).frame();
+            signed.signing_nodes().for_each(|node| cx.send(node, update.clone()));
+        }
+        Answer::Good(Response::Endorsed(own))
     }
 
     fn shuns(&self, cx: &Context<'_>, node: NodeId) -> bool {

@@ -39,8 +39,8 @@ impl Status {
     }
 }
 
-/// A node that is only away counts, so that a restart changes nothing here.
-pub(crate) fn all(status: &Status, Network { roster, .. }: &Network, fleet: &Fleet) -> Vec<SiteStatus> {
+/// A node that is only away counts, so that a restart changes nothing here. A relay that has never started does not.
+pub(crate) fn all(status: &Status, Network { map, roster, .. }: &Network, fleet: &Fleet) -> Vec<SiteStatus> {
     let mut sites = BTreeMap::<SiteId, SiteStatus>::new();
     let mut living = BTreeMap::new();
     for (&node, record) in &roster.nodes {
@@ -76,8 +76,14 @@ pub(crate) fn all(status: &Status, Network { roster, .. }: &Network, fleet: &Fle
     for (&id, site) in &mut sites {
         let leaves_at_most =
             |nodes: &[NodeId], most| count(nodes, id, true) > 0 && count(nodes, id, false) <= most;
-        let relays =
-            |duty| Vec::from_iter(living.keys().copied().filter(|&node| roster.duty(node) == Some(duty)));
+        let relays = |duty| {
+            Vec::from_iter(
+                living
+                    .keys()
+                    .copied()
+                    .filter(|&node| map.relays.get(&node).is_some_and(|relay| relay.duty == duty)),
+            )
+        };
         site.sole_duties = Duty::ALL.into_iter().filter(|&duty| leaves_at_most(&relays(duty), 0)).collect();
         site.stops_directory = leaves_at_most(&status.signers, status.signers.len() / 2);
         (site.name, site.slow) = (roster.site_name(id), roster.is_slow(id));

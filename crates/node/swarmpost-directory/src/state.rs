@@ -168,7 +168,9 @@ impl State {
 
     /// The entry that goes back to `signed`, from a committed version that nobody will sign for its change to `what`.
     pub fn entry_to_undo(&self, signed: &Network, now: WallTime, what: &str) -> Bytes {
-        let what = format!("undid a change to {what} that the operator had not signed; a directory node may be seized");
+        let what = format!(
+            "undid a change to {what} that the operator had not signed; a directory node may be seized"
+        );
         self.entry_to_take_over(signed, now, what, Extras::default().with(UNDOES, &()))
     }
 

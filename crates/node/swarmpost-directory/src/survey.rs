@@ -9,6 +9,7 @@ use swarmpost_wire::report::{CopyHealth, Wait};
 
 use crate::fleet::Fleet;
 use crate::outlook::Prospects;
+use crate::requests::ANNEX_LEVEL;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{founding, moves, planner, reach, site_status};
@@ -146,7 +147,11 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             address: record.contact.address,
             swarm: swarms.get(&node).copied(),
             up: fleet.is_up(node),
-            ready: fleet.report(node).is_some_and(|report| report.ready),
+            ready: fleet.report(node).is_some_and(|report| {
+                report.ready
+                    && (report.feature_level >= ANNEX_LEVEL
+                        || network.roster.annex.is_empty() && network.map.annex.is_empty())
+            }),
             disk_failure: fleet
                 .fresh_report(node)
                 .and_then(|report| report.disk_failure())

@@ -37,12 +37,18 @@ pub(crate) fn lacking_in(state: &State, signed: &Network) -> Option<&'static str
 }
 
 /// As [`lacking_in`], for a map and roster alone.
-pub(crate) fn lacking(signed: &Network, map: &Map, roster: &Roster, rulings: &Rulings) -> Option<&'static str> {
+pub(crate) fn lacking(
+    signed: &Network,
+    map: &Map,
+    roster: &Roster,
+    rulings: &Rulings,
+) -> Option<&'static str> {
     let (operator, about, old) = (issuer(signed)?, &map.about, &signed.roster);
     let keeps_operator = rulings.line_from(operator).any(|key| Some(key) == about.operator);
     let keeps_history = about.history == signed.map.about.history
         || about.history.as_ref().is_some_and(|history| {
-            history.start > signed.version && rulings.line_from(operator).any(|key| history.is_by(key, &map.salt))
+            history.start > signed.version
+                && rulings.line_from(operator).any(|key| history.is_by(key, &map.salt))
         });
     let keeps_directory = roster.with_role(NodeRole::Directory).all(|(node, record)| {
         old.nodes.get(&node).is_some_and(|old| (old.role, old.contact) == (record.role, record.contact))
@@ -57,7 +63,10 @@ pub(crate) fn lacking(signed: &Network, map: &Map, roster: &Roster, rulings: &Ru
         (keeps_history && map.salt == signed.map.salt, "the history of maps"),
         (keeps_directory, "the directory's nodes"),
         (old.departed.keys().all(|key| roster.departed.contains_key(key)), "the keys that are barred"),
-        (Setting::all(about, roster).iter().all(|it| settings.contains(it) || rulings.chooses(it)), "a setting"),
+        (
+            Setting::all(about, roster).iter().all(|it| settings.contains(it) || rulings.chooses(it)),
+            "a setting",
+        ),
         (keeps_passes, "the passes"),
         (roster.policy.feature_level >= old.policy.feature_level, "the feature level"),
     ];
@@ -66,7 +75,8 @@ pub(crate) fn lacking(signed: &Network, map: &Map, roster: &Roster, rulings: &Ru
 
 /// Whether `next` are enough of the directory's nodes that no one of them is a majority.
 fn may_sign(next: &Signers, signed: &Network, roster: &Roster, rulings: &Rulings) -> bool {
-    let lists = |roster: &Roster, key| roster.with_role(NodeRole::Directory).any(|(_, it)| it.contact.key == key);
+    let lists =
+        |roster: &Roster, key| roster.with_role(NodeRole::Directory).any(|(_, it)| it.contact.key == key);
     let is_evicted = |key: PublicKey| match signed.node_with(key) {
         Some(node) => rulings.evicts(key, node, &signed.roster.hosts[&signed.roster.nodes[&node].host].name),
         None => signed.roster.departure(key) == Some(Departure::Evicted),

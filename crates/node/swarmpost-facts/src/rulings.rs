@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{NodeId, PublicKey};
-use swarmpost_map::{About, Contact, Departure, Host, Network, PassRecord, Roster};
+use swarmpost_map::{About, Contact, Departure, Host, Network, NodeRecord, PassRecord, Roster};
 
 use crate::settings::{self, Claim};
 use crate::sites::Sites;
@@ -107,7 +107,11 @@ impl Rulings {
     /// Whether the node that a roster lists with this key, number and host has been evicted.
     pub fn evicts(&self, key: PublicKey, node: NodeId, host: &str) -> bool {
         let mut names = self.evicted_as.get(&key.into()).into_iter().flatten();
-        self.evicted.contains(&key.into()) || names.any(|name| name.fits(node, host))
+        // The roster may be from before its host was renamed.
+        let listings = self.listings.get(&key.into()).into_iter().flatten();
+        let hosts = listings.map(|listing| listing.host.as_str()).chain([host]);
+        self.evicted.contains(&key.into())
+            || names.any(|name| hosts.clone().any(|host| name.fits(node, host)))
     }
 
     /// Whether the operator has let this node into the directory.
@@ -164,6 +168,18 @@ impl Rulings {
         keys.filter(|key| !listed.contains(key) && !roster.departed.contains_key(&key.0))
             .map(Decision::Evict)
             .collect()
+    }
+
+    /// The nodes that came to one of `hosts` from the host where `roster` has them. A restore may have undone a new name.
+    pub fn gone_back_from(&self, hosts: &BTreeSet<String>, first: &Roster, roster: &Roster) -> Vec<NodeId> {
+        let has_gone_back = |(node, record): &(&NodeId, &NodeRecord)| {
+            let listed = self.listings.get(&record.contact.key.into()).into_iter().flatten();
+            let founded = first.nodes.get(node).map(|record| &first.hosts[&record.host].name);
+            let names = founded.into_iter().chain(listed.map(|listing| &listing.host));
+            let mut since = names.skip_while(|name| !Host::same_name(name, &roster.hosts[&record.host].name));
+            since.any(|name| hosts.iter().any(|host| Host::same_name(host, name)))
+        };
+        roster.nodes.iter().filter(has_gone_back).map(|(&node, _)| node).collect()
     }
 
     /// The eviction of whichever node had this name, and has retired from `network`.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swarmpost_base::WallTime;
+use swarmpost_base::{HostId, WallTime};
 use swarmpost_map::{Column, Roster};
 
 use crate::Decision;
@@ -51,4 +51,9 @@ pub fn reopen_sites(hosts: &BTreeSet<String>, roster: &mut Roster) {
     for host in hosts.iter().filter_map(|host| named.get(&host.to_ascii_lowercase())) {
         roster.annex.remove(SET_AT, host.0.into());
     }
+}
+
+/// Whether a decision put `host` in its site, so that its nodes' settings may still name another.
+pub fn has_decided_site(roster: &Roster, host: HostId) -> bool {
+    roster.annex.get(SET_AT, host.0.into()).is_some()
 }

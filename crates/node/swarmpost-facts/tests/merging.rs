@@ -29,7 +29,8 @@ fn genesis() -> Genesis {
 }
 
 fn first() -> Network {
-    let (map, roster) = genesis().first_version();
+    let (map, mut roster) = genesis().first_version();
+    roster.policy.feature_level = swarmpost_facts::FACTS_LEVEL;
     Network::blank(genesis().signers()).next(map, roster, None)
 }
 
@@ -252,6 +253,18 @@ fn a_folder_of_an_earlier_release_loses_nothing() {
     assert_eq!(facts.rulings().to_evict(&restored.roster), [4, 5, 7].map(NodeId));
     let Roster { passes, policy, monitor, .. } = ruled(&restored, &facts).roster;
     assert_eq!((passes, policy, monitor), (lost.roster.passes, lost.roster.policy, Some(new)));
+}
+
+#[test]
+fn only_an_appointed_key_succeeds_and_a_replaced_one_takes_nothing_back() {
+    let by = |signer, decision| Fact::timeless(&key(signer), &SALT, &decision);
+    let [old, new, thief] = [1, 2, 9].map(|seed| key(seed).public());
+    let mut facts = Facts::from_iter([by(2, Decision::Succeed(old)), by(9, Decision::Succeed(new))]);
+    assert_eq!(facts.under(old).rulings().heir_of(old), old);
+    facts.extend([by(1, Decision::Appoint(new))]);
+    assert_eq!(facts.under(old).rulings().heir_of(old), new);
+    facts.extend([by(1, Decision::Appoint(thief)), by(1, Decision::Succeed(new))]);
+    assert_eq!(facts.under(new).rulings().heir_of(new), new);
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl Operator {
         let described = described
             .with_context(|| format!("the node at {address} does not know this key as its operator's"))?;
         let genesis = Genesis::from_toml(&described.network_file)?;
-        let network = genesis.updated(&Network::blank(genesis.signers()), &described.update)?;
+        let network = genesis.updated(&genesis.blank(), &described.update)?;
         Ok((genesis, network))
     }
 
@@ -250,7 +250,7 @@ impl Operator {
         let Response::Network(Some(update)) = self.ask(&Request::Network { from_version: 0 }).await? else {
             return Err(AdminError::Unavailable("no map has been signed yet".to_owned()));
         };
-        let blank = Network::blank(self.genesis.signers());
+        let blank = self.genesis.blank();
         let updated =
             self.genesis.updated(&blank, &update).map_err(|error| AdminError::Refused(error.to_string()))?;
         Ok(updated.unwrap_or(blank))

@@ -76,7 +76,7 @@ fn stranger_by_contents(
     key: PublicKey,
     role: NodeRole,
 ) -> anyhow::Result<Option<String>> {
-    let (blank, map) = (Network::blank(genesis.signers()), read(&folder.join(MAP_FILE))?.unwrap_or_default());
+    let (blank, map) = (genesis.blank(), read(&folder.join(MAP_FILE))?.unwrap_or_default());
     // Another network's map cannot be verified. But damage changes a few bytes of a salt, not most of them.
     let differs = |salt: [u8; 32]| salt.iter().zip(genesis.salt).filter(|(a, b)| **a != *b).count() > 24;
     if unverified(&blank, &map).is_some_and(|network| differs(network.map.salt)) {
@@ -109,7 +109,7 @@ fn unverified(blank: &Network, map: &[u8]) -> Option<Network> {
 
 fn describe(folder: &Path, genesis: &Genesis, owner: PublicKey) -> anyhow::Result<String> {
     let map = read(&folder.join(MAP_FILE))?.unwrap_or_default();
-    let network = Network::blank(genesis.signers()).updated(&map).ok().flatten();
+    let network = genesis.blank().updated(&map).ok().flatten();
     Ok(match network.and_then(|network| network.node_with(owner)) {
         Some(node) => format!("another node, {node}"),
         None => format!("another node, with the key {}", HEXLOWER.encode(&owner.0)),

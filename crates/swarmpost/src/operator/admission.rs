@@ -68,10 +68,7 @@ async fn admit_cards(
         .into_iter()
         .zip(&cards)
         .try_for_each(|(node, card)| say_what_changed(node, card, &before, &after, output))?;
-    let listed = session.operator.genesis.later_directory.clone();
-    session.operator.learn_directory_of(&after);
-    if session.operator.genesis.later_directory != listed {
-        session.write_network_file()?;
+    if session.follow_directory(&after)? {
         output.note(format!(
             "{NETWORK_FILE} now lists today's directory. Give this copy to nodes that you set up later."
         ));

@@ -6,7 +6,7 @@ use serde_json::json;
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
-use swarmpost_facts::{Decision, Name};
+use swarmpost_facts::Decision;
 use swarmpost_local::Operator;
 use swarmpost_map::{Contact, Network, NodeRole, NodeState, Signers};
 use tokio::task::JoinSet;
@@ -15,12 +15,22 @@ use super::{nodes::Selection, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open_to_remove(output).await?;
+    let (mut session, nodes) = selection.open_with_former_hosts(output).await?;
     let (network, rulings) = (session.network().await?, session.facts.rulings());
-    let given = selection.given(&network.roster);
-    let hosts = given.iter().filter_map(|name| if let Name::Host(host) = name { Some(host) } else { None });
+    let ruled = session.ruled_roster().await?;
+    let (given, hosts) = (selection.given(&ruled), selection.hosts(&ruled));
+    let (_, first) = session.operator.genesis.first_version();
+    let mut missed = rulings.gone_back_from(&hosts, &first, &network.roster);
+    missed.retain(|node| !nodes.contains(node));
+    if !missed.is_empty() {
+        return Err(Exit::Refused.because(format!(
+            "{} had that host's name, and has an earlier one again, as after a restore. \
+             Give the numbers of the nodes to evict; see `swarmpost node list`",
+            words::some(&missed)
+        )));
+    }
     let mut decisions: Vec<_> =
-        hosts.flat_map(|host| rulings.evict_forgotten(host, &network.roster)).collect();
+        hosts.iter().flat_map(|host| rulings.evict_forgotten(host, &network.roster)).collect();
     if nodes.is_empty() && !decisions.is_empty() && !confirmed {
         return Err(Exit::Refused.because(
             "A node there joined after the backup. Barring its key cannot be undone.\nTo go ahead, add --yes.",

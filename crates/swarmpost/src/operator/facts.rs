@@ -7,7 +7,7 @@ use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_directory::admin::{self, AdminError, FactsPage, NOT_THE_OPERATOR, Request, Response};
 use swarmpost_facts::{Decision, Fact, Facts};
 use swarmpost_local::Operator;
-use swarmpost_map::Network;
+use swarmpost_map::{Network, Roster};
 use tokio::time::timeout;
 
 use super::session::{self, Session};
@@ -87,6 +87,13 @@ impl Session {
         self.noted_network().await
     }
 
+    /// The newest roster, as it will be once the directory has this folder's facts. A merge may have had to wait.
+    pub async fn ruled_roster(&mut self) -> anyhow::Result<Roster> {
+        let Network { mut map, mut roster, .. } = self.network().await?;
+        self.facts.rulings().apply(&mut map.about, &mut roster);
+        Ok(roster)
+    }
+
     /// The newest map, which the folder then counts as seen.
     pub async fn noted_network(&mut self) -> anyhow::Result<Network> {
         let network = self.network().await?;
@@ -113,8 +120,10 @@ impl Session {
         let mut is_converted = false;
         if let Some(old) = released::read(self)? {
             let network = self.network().await?;
-            is_converted = theirs.is_sure && network.roster.founded;
-            old.add_to(&mut self.facts, present, &genesis, is_converted.then_some(&network), now());
+            let is_newest = theirs.is_sure && network.roster.founded;
+            // Until then the old program may still be used here.
+            is_converted = is_newest && theirs.keeps_facts;
+            old.add_to(&mut self.facts, present, &genesis, is_newest.then_some(&network), now());
         }
         let is_behind = !self.facts.missing_from(&theirs.facts).is_empty();
         if is_behind {

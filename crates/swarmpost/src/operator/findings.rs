@@ -329,6 +329,13 @@ impl Findings {
             (!node.up && !lost(node) && node.disk_failure.is_none())
                 .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
         });
+        list(Degraded, "too_old", "too old to read the map, so upgrade it", &|node| {
+            let is_old =
+                |release: &&str| ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|old| release.starts_with(old));
+            let has_moved_on = status.policy.feature_level > 1 || !status.sites.is_empty();
+            let release = node.release.as_deref().filter(is_old).filter(|_| node.up && has_moved_on)?;
+            Some(format!("{} ({release})", node.node))
+        });
         list(Healthy, "not_ready", "not ready", &|node| name(node, status.founded && node.up && !node.ready));
         list(Healthy, "retiring", "retiring", &|node| name(node, node.state == NodeState::Retiring));
         list(Healthy, "spare", "in no swarm", &|node| {

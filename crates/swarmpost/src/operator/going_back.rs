@@ -57,7 +57,7 @@ fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
     let genesis = &session.operator.genesis;
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => Ok(genesis.updated(&Network::blank(genesis.signers()), &read?).ok().flatten()),
+        read => Ok(genesis.updated(&genesis.blank(), &read?).ok().flatten()),
     }
 }
 

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
-use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, ShardStatus, Status};
+use swarmpost_directory::admin::{Outlook, Request, Response, ShardStatus, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Contact, Network, NodeRole, NodeState};
 use tokio::task::JoinSet;
 
 use super::swarms::{self, Swarm};
-use super::{session::Session, words};
+use super::{recovery, reseating, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 /// Longer than a failed election, and the wait after it before a shard counts as stranded.
@@ -72,33 +72,34 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
 
 /// Returns once the directory has a leader again.
 pub async fn revive_directory(session: &mut Session) -> anyhow::Result<()> {
+    let (keys, last_version) = recovery::history_keys_and_floor(session)?;
     let revive = async |operator: &mut Operator| {
-        found_directory_if_no_log_is_left(operator).await?;
+        let network = operator.network().await?;
+        let logs = ask_who_has_a_log(operator, &network).await;
+        let running = Vec::from_iter(logs.iter().map(|(contact, _)| *contact));
+        reseating::reseat_if_needed(operator, &network, &running, &keys, last_version).await?;
+        let signers = network.signers();
+        let signing = Vec::from_iter(logs.iter().filter(|(contact, _)| signers.keys.contains(&contact.key)));
+        if signing.len() >= signers.majority() && signing.iter().all(|(_, has_log)| !has_log) {
+            operator.ask_at(signing[0].0, &Request::FoundDirectory).await?;
+        }
         operator.ask(&Request::AcceptDirectoryLoss).await
     };
     session.persist(Exit::Unknown, revive).await.map(drop)
 }
 
-async fn found_directory_if_no_log_is_left(operator: &mut Operator) -> Result<(), AdminError> {
-    let network = operator.network().await?;
-    let (mut empty, mut answers) = (Vec::new(), JoinSet::new());
-    for contact in network.signing_nodes().map(|node| network.roster.nodes[&node].contact) {
-        let operator = operator.clone();
-        answers.spawn(async move { (contact, operator.ask_at(contact, &Request::HasLog).await) });
-    }
-    for (contact, answer) in answers.join_all().await {
-        match answer {
-            Ok(Response::HasLog(false)) => empty.push(contact),
-            Ok(_) => return Ok(()),
-            Err(_) => {}
+/// The directory's nodes that answer, in order of number, so that the same one is chosen each time.
+async fn ask_who_has_a_log(operator: &Operator, network: &Network) -> Vec<(Contact, bool)> {
+    let answers = JoinSet::from_iter(network.roster.with_role(NodeRole::Directory).map(|(_, record)| {
+        let (operator, contact) = (operator.clone(), record.contact);
+        async move {
+            let answer = operator.ask_at(contact, &Request::HasLog).await.ok()?;
+            Some((contact, answer != Response::HasLog(false)))
         }
-    }
-    // The same node each time, however fast the others answer.
-    empty.sort_by_key(|contact| network.node_with(contact.key));
-    if empty.len() >= network.signers().majority() {
-        operator.ask_at(empty[0], &Request::FoundDirectory).await?;
-    }
-    Ok(())
+    }));
+    let mut logs = Vec::from_iter(answers.join_all().await.into_iter().flatten());
+    logs.sort_by_key(|(contact, _)| network.node_with(contact.key));
+    logs
 }
 
 /// A swarm's shards give up a few seconds apart. Once the first of those `wanted` has, this waits for the rest.

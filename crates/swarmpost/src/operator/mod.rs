@@ -20,6 +20,7 @@ mod overview;
 mod passes;
 mod recovery;
 mod released;
+mod reseating;
 mod restart;
 mod session;
 mod setup;

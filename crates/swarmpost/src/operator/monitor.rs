@@ -51,7 +51,11 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
         }
         files::write_key(&key_file, &SigningKey::generate(&mut system_random()))?;
     }
-    if !files::is_written(&network_file) {
+    let is_ours =
+        files::read_network(&network_file).is_ok_and(|held| held.salt == session.operator.genesis.salt);
+    if is_ours {
+        files::rewrite_text(&network_file, &session.operator.genesis.to_toml())?;
+    } else if !files::is_written(&network_file) {
         files::write_text(&network_file, &session.operator.genesis.to_toml())?;
     }
     session.merge(Exit::Unreachable).await?;

@@ -1,5 +1,6 @@
 //! The operator's commands for single nodes and hosts.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use clap::Args;
@@ -38,18 +39,27 @@ impl Selection {
         self.select(false, output).await
     }
 
-    /// For a command that takes nodes off the roster, and may have done so already. A host that has none left is no mistake.
-    pub async fn open_to_remove(&self, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
+    /// For a command to which a host that has no node left is no mistake, as when it has removed them already.
+    pub async fn open_with_former_hosts(&self, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
         self.select(true, output).await
     }
 
-    /// Each node and host that was given. A site stands for all its hosts, even those that have no node now.
-    pub fn given(&self, roster: &Roster) -> Vec<Name> {
+    /// Each host that was given. A site stands for all its hosts, even those that have no node now.
+    pub fn hosts(&self, roster: &Roster) -> BTreeSet<String> {
         let sites = Vec::from_iter(self.site.iter().filter_map(|name| roster.site_named(name)));
         let is_there = |host| roster.site_of_host(host).is_some_and(|site| sites.contains(&site));
-        let there = roster.hosts.iter().filter(|(id, _)| is_there(**id)).map(|(_, host)| &host.name);
-        let hosts = self.host.iter().chain(there).cloned().map(Name::Host);
-        self.nodes.iter().copied().map(Name::Node).chain(hosts).collect()
+        let given = roster.hosts.iter().filter(|(id, host)| is_there(**id) || self.names(&host.name));
+        given.map(|(_, host)| host.name.clone()).collect()
+    }
+
+    /// Each node that was given, and [`Selection::hosts`].
+    pub fn given(&self, roster: &Roster) -> Vec<Name> {
+        self.nodes
+            .iter()
+            .copied()
+            .map(Name::Node)
+            .chain(self.hosts(roster).into_iter().map(Name::Host))
+            .collect()
     }
 
     /// Whether `host` was given by name.
@@ -194,7 +204,7 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
 }
 
 pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, mut nodes) = selection.open_to_remove(output).await?;
+    let (mut session, mut nodes) = selection.open_with_former_hosts(output).await?;
     if nodes.is_empty() {
         output.note("Every node there has left already.");
     }

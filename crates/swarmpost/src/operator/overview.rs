@@ -31,6 +31,9 @@ pub async fn glance(session: &mut Session) -> anyhow::Result<Status> {
         answer => answer,
     });
     let mut status = look.await?;
+    if session.is_monitor() {
+        session.keep_up_with_directory(&status).await;
+    }
     let hosts = status.nodes.iter_mut().map(|node| (node.key, &mut node.host));
     name_hosts(hosts.collect(), &session.operator.genesis.nodes);
     Ok(status)

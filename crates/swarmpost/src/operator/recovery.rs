@@ -2,15 +2,17 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Instant;
 
 use serde_json::json;
-use swarmpost_directory::admin::{Outlook, Request, Response};
+use swarmpost_base::SigningKey;
+use swarmpost_directory::admin::{CHANGED_MEANWHILE, Outlook, Request, Response};
 use swarmpost_local::Operator;
 use swarmpost_map::{History, NodeRole};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{self, Folder, Session};
-use super::{facts, going_back, loss, words};
+use super::{facts, going_back, loss, reseating, words};
 use crate::{exit::Exit, output::Output};
 
 /// Writes the network file again, from what one node knows.
@@ -84,17 +86,25 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
         session.merge(Exit::Unreachable).await?;
         return output.result("new_history", &json!({ "start": start }), text);
     }
-    // Only the first few keys sign. Workers may know the newest, or that of the backup.
-    let mut keys = session::keys_in(&session.folder)?;
-    keys.sort_by_key(|key| key.public() != session.operator.key.public());
+    let (keys, last_version) = history_keys_and_floor(session)?;
     // Before the history, so that no worker is given a map from which a decision is missing.
     session.merge(Exit::Unreachable).await?;
 
-    let last_version = going_back::known_maps(session)?.last().map_or(0, |lost| lost.version);
-    let now = History::time_above(last_version, facts::now());
-    let history = History::new(&session.network().await?, now, keys.iter().take(History::KEYS_MAX));
-    let start = history.start;
-    session.ask(Request::NewHistory(last_version, history)).await?;
+    let began = Instant::now();
+    let start = loop {
+        let network = session.network().await?;
+        let now = History::time_above(last_version.max(network.version), facts::now());
+        let history = History::new(&network, now, &keys);
+        if network.was_reseated() && !history.is_by(session.operator.genesis.operator, &network.map.salt) {
+            return Err(Exit::Refused.because(reseating::FIRST_KEY_NEEDED));
+        }
+        let start = history.start;
+        match session.ask(Request::NewHistory(last_version, history)).await {
+            // What was merged may be changing the signers.
+            Err(error) if error.to_string() == CHANGED_MEANWHILE && began.elapsed() < session.timeout => {}
+            answer => break answer.map(|_| start)?,
+        }
+    };
     // A directory that has only now heard from every node took no settings before.
     session.merge(Exit::Unknown).await?;
     let roster = session.remember().await?.roster;
@@ -111,6 +121,17 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
         "A new history of maps has begun. Workers follow it when they next connect.\n\
          If you made changes from another folder after the backup, run `swarmpost network status` there too.",
     )
+}
+
+/// The keys that are to sign a history, and the last version that this folder has seen.
+///
+/// Only a few count. Nodes may know that of the backup, or of the network file, and workers the newest.
+pub fn history_keys_and_floor(session: &Session) -> anyhow::Result<(Vec<SigningKey>, u64)> {
+    let mut keys = session::keys_in(&session.folder)?;
+    let known = [session.operator.key.public(), session.operator.genesis.operator];
+    keys.sort_by_key(|key| !known.contains(&key.public()));
+    keys.truncate(History::KEYS_MAX);
+    Ok((keys, going_back::known_maps(session)?.last().map_or(0, |lost| lost.version)))
 }
 
 /// The start of the present history, if nothing can have been restored since. Another would tell workers of a loss that did not happen.

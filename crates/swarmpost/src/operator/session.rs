@@ -10,7 +10,7 @@ use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, NOT_THE_OPERATOR, Outlook, Request, Response, Status};
 use swarmpost_facts::Facts;
 use swarmpost_local::Operator;
-use swarmpost_map::{Genesis, Network};
+use swarmpost_map::{Contact, Genesis, Network, NodeRole};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::going_back;
@@ -177,6 +177,30 @@ impl Session {
     /// The newest signed network.
     pub async fn network(&mut self) -> anyhow::Result<Network> {
         self.persist(Exit::Unreachable, async |operator| operator.network().await).await
+    }
+
+    /// Lists the directory of `network` in the network file. Returns whether that has changed it.
+    pub fn follow_directory(&mut self, network: &Network) -> anyhow::Result<bool> {
+        let listed = self.operator.genesis.later_directory.clone();
+        self.operator.learn_directory_of(network);
+        let has_changed = self.operator.genesis.later_directory != listed;
+        if has_changed {
+            self.write_network_file()?;
+        }
+        Ok(has_changed)
+    }
+
+    /// A monitor's folder admits nobody, so it learns of new directory nodes only by looking.
+    pub async fn keep_up_with_directory(&mut self, status: &Status) {
+        let known = self.operator.genesis.directory();
+        let mut directory = status.nodes.iter().filter(|node| node.role == NodeRole::Directory);
+        if directory.any(|node| !known.contains(&Contact { key: node.key, address: node.address }))
+            && let Ok(network) = self.network().await
+            && let Err(error) = self.follow_directory(&network)
+        {
+            self.output
+                .note(format!("The directory's new nodes cannot be noted in {NETWORK_FILE}: {error:#}"));
+        }
     }
 
     pub fn write_network_file(&self) -> anyhow::Result<()> {

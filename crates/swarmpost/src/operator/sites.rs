@@ -20,19 +20,14 @@ pub fn name(text: &str) -> Result<String, &'static str> {
 }
 
 pub async fn set(site: String, selection: &Selection, output: Output) -> anyhow::Result<()> {
-    let (mut session, selected) = selection.open(output).await?;
-    let (status, roster) = (session.glance().await?, session.network().await?.roster);
-    let (mut hosts, mut moving) = (BTreeSet::new(), BTreeSet::new());
+    let (mut session, selected) = selection.open_with_former_hosts(output).await?;
+    let (status, roster) = (session.glance().await?, session.ruled_roster().await?);
+    let mut hosts = selection.hosts(&roster);
     for node in selected {
-        let host = &nodes::find(&status, node)?.host;
-        hosts.insert(host);
-        if roster.site(node).is_none_or(|present| Some(present) != roster.site_named(&site)) {
-            moving.insert(host.clone());
-        }
+        hosts.insert(nodes::find(&status, node)?.host.clone());
     }
-    if !moving.is_empty() {
-        session.decide([Decision::SetSite { site: site.clone(), hosts: moving }]).await?;
-    }
+    // Even if they are there already: another folder may hold an earlier decision that the directory has lost.
+    session.decide([Decision::SetSite { site: site.clone(), hosts: hosts.clone() }]).await?;
     session.try_to_remember().await?;
     let text = format!(
         "In site {site}: {}. Swarms mend a few at a time; see `swarmpost network status`.",
@@ -135,8 +130,8 @@ impl Findings {
         let swarms = |swarms: &BTreeSet<_>| {
             (!swarms.is_empty()).then(|| format!(" ({})", words::count(swarms.len(), "swarm")))
         };
-        list(Healthy, "site_loses_mail", "a site whose loss would lose mail", &|site| swarms(&site.loses));
-        list(Healthy, "site_stops_mail", "a site whose loss would stop mail", &|site| swarms(&site.stops));
+        list(avoidable, "site_loses_mail", "a site whose loss would lose mail", &|site| swarms(&site.loses));
+        list(avoidable, "site_stops_mail", "a site whose loss would stop mail", &|site| swarms(&site.stops));
         list(
             avoidable,
             "site_stops_relays",

@@ -38,7 +38,7 @@ impl Nodes {
     pub fn open(folder: &Path, role: NodeRole) -> Self {
         let operator = Operator::open(folder).unwrap();
         let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
-        let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
+        let (mut services, mut network) = (BTreeMap::new(), operator.genesis.blank());
         // A directory that has restarted signs nothing until it has heard from the rest, and a swarm asks it in turn.
         let runs = |of: NodeRole| of != NodeRole::Relay || role == NodeRole::Directory;
         for (node, card) in operator.genesis.numbered_nodes().filter(|(_, card)| runs(card.role)) {

@@ -66,7 +66,8 @@ impl World {
 
     /// The request that hands the network from `earlier` to `key`, with a pass of this epoch.
     pub fn handover(&self, earlier: &SigningKey, key: &SigningKey, epoch: u32) -> Request {
-        let decisions = [Decision::Succeed(earlier.public()), Decision::StartPass(PassRecord::derive(key, epoch))];
+        let decisions =
+            [Decision::Succeed(earlier.public()), Decision::StartPass(PassRecord::derive(key, epoch))];
         let mut facts = self.operator.facts.sign(key, &self.genesis.salt, self.wall(), decisions);
         facts.push(Fact::timeless(earlier, &self.genesis.salt, &Decision::Appoint(key.public())));
         Request::Decide(facts)

@@ -144,7 +144,7 @@ impl World {
             Genesis::new(&operator, random.random(), layout.shards, cards).expect("a valid layout");
         genesis.policy = layout.policy.clone();
         Self {
-            network: Arc::new(Network::blank(genesis.signers())),
+            network: Arc::new(genesis.blank()),
             operator: Operator::new(operator),
             ledger: Ledger::new(layout.policy.retention),
             clones: Clones::default(),

@@ -92,18 +92,23 @@ impl Three {
         let forgery = Arc::<Mutex<_>>::default();
         let agents = NODES.map(|node| {
             let [keys, data, runtime] = [(); 3].map(|()| MemoryDisk::new().shared());
-            let (disks, state, forgery) = (Disks { keys, data, runtime }, State::genesis(&genesis), forgery.clone());
+            let (disks, state, forgery) =
+                (Disks { keys, data, runtime }, State::genesis(&genesis), forgery.clone());
             let (first, random) = (state.network.clone(), Random::seed_from_u64(node.0.into()));
-            let mut agent = Agent::open(node_key(node).public(), &genesis, disks.clone(), random, move |cx| {
-                let seat = Seat::open(cx, node_key(node), operator().public(), state, disks)?;
-                Ok(Seizable { seat, forgery, is_seized: false })
-            })
-            .unwrap();
+            let mut agent =
+                Agent::open(node_key(node).public(), &genesis, disks.clone(), random, move |cx| {
+                    let seat = Seat::open(cx, node_key(node), operator().public(), state, disks)?;
+                    Ok(Seizable { seat, forgery, is_seized: false })
+                })
+                .unwrap();
             agent.start_from(first);
             agent
         });
-        let links = NODES.into_iter().flat_map(|node| others(node).into_iter().map(move |peer| (node, Event::PeerUp(peer))));
-        let mut three = Self { agents, forgery, events: links.collect(), now: Now::new(Moment(1), WallTime(1)) };
+        let links = NODES
+            .into_iter()
+            .flat_map(|node| others(node).into_iter().map(move |peer| (node, Event::PeerUp(peer))));
+        let mut three =
+            Self { agents, forgery, events: links.collect(), now: Now::new(Moment(1), WallTime(1)) };
         three.run(20);
         three
     }
@@ -174,7 +179,8 @@ fn nobody_signs_a_seized_leaders_entry_and_the_next_leader_undoes_it() {
     ];
     for (name, forgery) in forgeries {
         let mut three = Three::new();
-        let leader = NODES[three.agents.iter().position(|it| it.role().unwrap().seat.office.is_some()).unwrap()];
+        let leader =
+            NODES[three.agents.iter().position(|it| it.role().unwrap().seat.office.is_some()).unwrap()];
         let (before, honest) = (three.signed(leader), others(leader));
         *three.forgery.lock().unwrap() = Some(forgery);
         three.run(5);
@@ -186,7 +192,11 @@ fn nobody_signs_a_seized_leaders_entry_and_the_next_leader_undoes_it() {
         expected.bar(node_key(leader).public(), Departure::Evicted);
         for after in honest.iter().map(|&node| three.signed(node)) {
             assert_eq!((&after.roster, &after.map.about), (&expected, &before.map.about), "{name}");
-            assert_eq!(after.signers().keys, Vec::from_iter(honest.iter().map(|&it| node_key(it).public())), "{name}");
+            assert_eq!(
+                after.signers().keys,
+                Vec::from_iter(honest.iter().map(|&it| node_key(it).public())),
+                "{name}"
+            );
             assert!(after.version < before.version + 100, "{name}");
         }
     }

@@ -137,3 +137,18 @@ fn a_relay_gives_way_only_to_one_that_has_been_dialled() {
     bench.run(10);
     assert!(!bench.state.network.map.relays.contains_key(&leaver));
 }
+
+#[test]
+fn a_running_directory_node_gives_way_only_to_ones_that_run() {
+    let mut bench = Bench::new(5, 1);
+    let dead = admit(&mut bench, card(100, NodeRole::Directory));
+    bench.silent.insert(dead);
+    bench.fleet.disconnect(dead);
+    assert!(
+        bench
+            .decide(Some(Request::Retire(vec![NodeId(1)])))
+            .unwrap_err()
+            .contains("2 directory nodes running")
+    );
+    bench.decide(Some(Request::Retire(vec![dead]))).unwrap();
+}

@@ -33,7 +33,7 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(key: SigningKey, genesis: &Genesis) -> Rc<Self> {
-        let blank = Arc::new(Network::blank(genesis.signers()));
+        let blank = Arc::new(genesis.blank());
         Rc::new(Self { key, directory: genesis.directory().into(), versions: vec![(f64::MIN, blank)].into() })
     }
 

@@ -85,7 +85,8 @@ fn a_seized_directory_leader_that_names_another_operator_is_evicted() {
 #[should_panic(expected = "a seized leader has admitted a node")]
 fn open_k38_a_seized_directory_leader_admits_no_storage_node() {
     let mut world = World::new(1, Layout::default());
-    let (key, address) = (SigningKey::from_seed([2; 32]).public(), "192.0.2.1:7000".parse().unwrap());
+    let (key, address) =
+        (SigningKey::from_seed([2; 32]).public(), world.network().roster.nodes[&NodeId(1)].contact.address);
     let card = NodeCard::new(NodeRole::Storage, "thief", Contact { key, address });
     ask_as_seized_leader(&mut world, &Request::Admit(vec![card]));
     assert!(world.network().node_with(key).is_none(), "a seized leader has admitted a node");
