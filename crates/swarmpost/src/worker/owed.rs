@@ -14,7 +14,8 @@ pub fn describe(owed: &Owed) -> String {
         }
         (Some(group), false) if owed.refused => format!("{group}: {}", owed.text),
         (Some(group), false) => format!("{group}: {}  (queued)", owed.text),
-        (None, _) => format!("{}  (queued)", owed.text),
+        (None, true) => owed.text.clone(),
+        (None, false) => format!("{}  (queued)", owed.text),
     }
 }
 

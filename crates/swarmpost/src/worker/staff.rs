@@ -18,6 +18,7 @@ use crate::{exit::Exit, output::Output};
 const SHEET_BYTES_MAX: u64 = 32 << 20;
 /// A first import adds everybody, and a person is shown only so many.
 const ADDITIONS_SHOWN: usize = 20;
+const FAILURES_SHOWN: usize = 20;
 
 #[derive(Subcommand)]
 pub enum StaffCommand {
@@ -91,24 +92,49 @@ pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<(
             return done;
         }
         StaffCommand::Revoke(One { id, waiting }) => {
-            ("Revoked", client.call(ask::RevokeStaff { id })?, waiting)
+            // It beats whatever the book has, so it waits for that only if this device lacks the row.
+            let person = match client.call(ask::RevokeStaff { id: id.clone() }) {
+                Err(Error::Input(_)) => {
+                    check_briefly(&client).await?;
+                    client.call(ask::RevokeStaff { id })?
+                }
+                person => person?,
+            };
+            ("Revoked", person, waiting)
         }
         StaffCommand::Reinstate(One { id, waiting }) => {
+            check_briefly(&client).await?;
             ("Reinstated", client.call(ask::ReinstateStaff { id })?, waiting)
         }
         StaffCommand::Replace { one: One { id, waiting }, invites } => {
             invites::make_folder(&invites)?;
+            check_briefly(&client).await?;
             let person = client.call(ask::ReplaceStaff { id })?;
             invites::write(&client, &invites, &person.id, std::slice::from_ref(&person.id))?;
             output.note(format!("The new invite is {}.", invites.join(&person.id).display()));
             ("Replaced", person, waiting)
         }
     };
-    let is_in_force = waiting.see_through(&client, output, lets_in).await?;
+    let is_in_force = waiting.see_through(&client, output, lets_in, Some(&person.id)).await?;
+    // The book may have had another address for them.
+    let rows = client.call(ask::ListStaff { search: person.id.clone(), limit: u32::MAX })?;
+    let person = rows.into_iter().find(|row| row.id == person.id).unwrap_or(person);
     let text =
         format!("{done} {} ({}){}", person.name, person.id, if is_in_force { "." } else { ": queued." });
     let fields = json!({ "change": done.to_lowercase(), "person": person, "in_force": is_in_force });
     output.result("staff_changed", &fields, text)
+}
+
+/// Reads the staff from the network. Another of the registrar's devices may have changed it, or this home may be an old copy.
+async fn check(client: &Handle) -> anyhow::Result<()> {
+    client.call(ask::CheckStaff {})?;
+    client.set_online(true);
+    Ok(client.until(|| Ok(client.call(ask::IsStaffChecked {})?.then_some(()))).await?)
+}
+
+/// The same before a change that is queued if the network does not answer.
+async fn check_briefly(client: &Handle) -> anyhow::Result<()> {
+    tokio::time::timeout(BRIEF_WAIT, check(client)).await.unwrap_or(Ok(()))
 }
 
 fn list(client: &Handle, output: Output, search: String) -> anyhow::Result<()> {
@@ -148,11 +174,7 @@ fn describe(one: &Colleague) -> String {
 async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Result<()> {
     let sheet = read_sheet(&given.file, given.encoding)
         .map_err(|error| Exit::BadInput.because(format!("{error:#}")))?;
-    // This home may be an old copy, and would then miss leavers.
-    client.call(ask::CheckStaff {})?;
-    client.set_online(true);
-    let checked = client.until(|| Ok(client.call(ask::IsStaffChecked {})?.then_some(())));
-    let checked = given.waiting.patience.stay(client, async { Ok(checked.await?) }).await;
+    let checked = given.waiting.patience.stay(client, check(client)).await;
     checked.context("the file was not compared with the staff, so nothing has changed")?;
     let folder = given.invites.filter(|_| !given.dry_run);
     let import = match folder {
@@ -182,7 +204,7 @@ async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Resul
             .and_then(|()| invites::write(client, folder, "sheet", &import.invited))
             .context("the staff is imported, but its invites are not written; import it again")?;
         text += &format!(" {} in {}.", count(import.invited.len() as u64, "unused invite"), folder.display());
-        is_in_force = given.waiting.see_through(client, output, true).await?;
+        is_in_force = given.waiting.see_through(client, output, true, None).await?;
     } else {
         text += " That is what an import would do; nothing has changed.";
     }
@@ -217,18 +239,27 @@ fn read_sheet(path: &Path, encoding: &'static Encoding) -> anyhow::Result<String
 }
 
 impl Waiting {
-    /// Connects, and returns whether all changes are in force. With `--wait` it fails if not.
-    async fn see_through(self, client: &Handle, output: Output, lets_in: bool) -> anyhow::Result<bool> {
+    /// Connects, and returns whether all changes are in force. With `--wait` it fails if not. It always fails if a change
+    /// cannot be made: any, or one for the person with this `id`.
+    async fn see_through(
+        self,
+        client: &Handle,
+        output: Output,
+        lets_in: bool,
+        id: Option<&str>,
+    ) -> anyhow::Result<bool> {
         // Invitations may be thousands, so a command that only shuts out does not wait for them.
         let left = || {
             let owed = client.call(ask::ListOwed { group: None })?;
-            Ok::<_, Error>(owed.into_iter().find(|one| {
-                matches!(one.kind, OwedKind::Change | OwedKind::Staff)
-                    || lets_in && one.kind == OwedKind::Invitations
-            }))
+            Ok::<_, Error>(owed.into_iter().filter(|one| !(one.held && one.kind == OwedKind::Staff)).find(
+                |one| {
+                    matches!(one.kind, OwedKind::Change | OwedKind::Staff)
+                        || lets_in && one.kind == OwedKind::Invitations
+                },
+            ))
         };
         if left()?.is_none() {
-            return Ok(true);
+            return check_failures(client, id).map(|()| true);
         }
         client.set_online(true);
         let work = async {
@@ -244,6 +275,7 @@ impl Waiting {
             link::until_interrupted(client, async { Ok(tokio::time::timeout(BRIEF_WAIT, work).await) })
                 .await?;
         }
+        check_failures(client, id)?;
         match left()? {
             Some(left) if self.wait => {
                 Err(Exit::Refused.because(format!("not in force: {}", owed::describe(&left))))
@@ -254,5 +286,17 @@ impl Waiting {
             }
             None => Ok(true),
         }
+    }
+}
+
+fn check_failures(client: &Handle, id: Option<&str>) -> anyhow::Result<()> {
+    let mut failures = client.call(ask::ListStaffFailures {})?;
+    failures.retain(|failure| id.is_none_or(|id| id == failure.id));
+    let mut texts = Vec::from_iter(failures.iter().take(FAILURES_SHOWN).map(|failure| failure.text.as_str()));
+    texts.extend((failures.len() > FAILURES_SHOWN).then_some("`swarmpost outbox` has the rest"));
+    if texts.is_empty() {
+        Ok(())
+    } else {
+        Err(Exit::Refused.because(format!("not in force: {}", texts.join("; "))))
     }
 }

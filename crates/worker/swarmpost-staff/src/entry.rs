@@ -71,9 +71,9 @@ impl Entry {
         }
     }
 
-    /// Whether it belongs in the book. A row that has only been invited does not.
-    pub fn is_published(&self) -> bool {
-        self.holder.is_some() || self.generation > 0 || self.ruling != Ruling::default()
+    /// Whether its first invite is still open. 0.5.0 kept such a row out of the book.
+    pub fn is_only_invited(&self) -> bool {
+        self.holder.is_none() && self.generation == 0 && self.ruling == Ruling::default()
     }
 
     /// What it says together with `other`, which has the same ID.

@@ -5,6 +5,7 @@ mod claims;
 mod costs;
 mod devices;
 mod earlier;
+mod in_force;
 mod roll_calls;
 mod stories;
 mod undoing;

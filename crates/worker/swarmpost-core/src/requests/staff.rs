@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Account;
-use swarmpost_mail::social::{Access, Colleague, Enrolment, Import, InputError, Invitation};
+use swarmpost_mail::social::{Access, Colleague, Enrolment, Failure, Import, InputError, Invitation};
 use swarmpost_mail::{Result, Tx};
 
 use crate::request::{commands, queries};
@@ -61,6 +61,11 @@ queries!(
     /// Whether [`CheckStaff`] has been answered.
     fn IsStaffChecked(tx: &Tx) -> Result<bool> {
         tx.is_staff_checked()
+    }
+
+    /// The registrar's changes that have failed.
+    fn ListStaffFailures(tx: &Tx) -> Result<Vec<Failure>> {
+        tx.staff_failures()
     }
 
     /// What [`ImportStaff`] would do.

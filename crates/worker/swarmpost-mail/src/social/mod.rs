@@ -47,8 +47,8 @@ pub use safety_calls::{
     SafetyCallError, SafetyCalls,
 };
 pub use staff::{
-    Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Import, Invitation, Rebuff,
-    StaffError,
+    Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Failure, Import, Invitation,
+    Rebuff, StaffError,
 };
 pub use swarmpost_store::{Preparation, Problem, Unqueued};
 

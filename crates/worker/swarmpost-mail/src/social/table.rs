@@ -40,6 +40,9 @@ pub(super) enum Kind {
     TimerSetters,
     UndatedReplies,
     Untimed,
+    Order,
+    FailedOrder,
+    Unmet,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

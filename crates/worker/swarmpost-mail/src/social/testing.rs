@@ -147,3 +147,8 @@ pub fn take_backup(tx: &Tx, file: &[u8]) -> Result<super::Restoring> {
     }
     Ok(place)
 }
+
+/// Leaves a group as 0.5.0 did, even if it is the all-staff list.
+pub fn leave_regardless(tx: &Tx, group: &swarmpost_base::PublicKey) -> Result<()> {
+    tx.begin_leaving(group, false)
+}

@@ -63,6 +63,7 @@ impl Tx<'_> {
         if people.contains(&self.identity().address()) {
             return Err(InputError::AdminStays.into());
         }
+        self.staff().check_may_go(key, people)?;
         all_in(&members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?).collect(), people)?;
         self.queue_end(kept, &members, people, Wish::Remove)
     }
@@ -166,6 +167,7 @@ impl Tx<'_> {
     /// Leaves a group, once what is queued for it has gone. This never closes it for others: the only admin is refused,
     /// and one who proves to be so later stays, and is asked.
     pub fn leave_group(&self, key: &PublicKey) -> Result<()> {
+        self.staff().check_may_go(key, &[self.identity().address()])?;
         let is_active = self.active_group(key).is_ok();
         match is_active && self.leaving(key)? == Leaving::Closes && self.members_to_be(key)?.len() > 1 {
             true => Err(InputError::WouldClose.into()),
@@ -175,10 +177,11 @@ impl Tx<'_> {
 
     /// Leaves a group, and closes it for everyone if it then has no admin.
     pub fn close_group(&self, key: &PublicKey) -> Result<()> {
+        self.staff().check_may_go(key, &[self.identity().address()])?;
         self.begin_leaving(key, true)
     }
 
-    fn begin_leaving(&self, key: &PublicKey, may_close: bool) -> Result<()> {
+    pub(in crate::social) fn begin_leaving(&self, key: &PublicKey, may_close: bool) -> Result<()> {
         let group = self.group(key)?.ok_or(InputError::NotAGroup)?;
         match self.groups().get(key)? {
             // The leave is under way, and is asked for again.

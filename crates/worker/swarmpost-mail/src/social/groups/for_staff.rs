@@ -9,7 +9,7 @@ use swarmpost_group::{Secret, Wish};
 use swarmpost_wire::mail::Op;
 
 use super::{Groups, Kept, Notice, Task, TaskName};
-use crate::social::{InputError, is_request, staff};
+use crate::social::{GROUP_MEMBERS_MAX, InputError, Membership, is_request, staff};
 use crate::{Error, Result};
 
 /// What their notices are filed under.
@@ -83,6 +83,16 @@ impl Groups<'_> {
         }))
     }
 
+    /// Who can read a group by its last record, if that shows it to the worker.
+    pub(in crate::social) fn known_members(self, key: &PublicKey) -> Result<Option<BTreeSet<Address>>> {
+        Ok(match self.0.membership(key)? {
+            None | Some(Membership::Closed) => Some(BTreeSet::new()),
+            Some(Membership::Active) => Some(BTreeSet::from_iter(self.0.members(key, GROUP_MEMBERS_MAX)?))
+                .filter(|all| !all.is_empty()),
+            Some(_) => None,
+        })
+    }
+
     /// The nonces of the groups that this worker has made.
     pub(in crate::social) fn founded(self) -> Result<Vec<[u8; 16]>> {
         let charters = self.all()?.into_iter().map(|kept| kept.tracker.entry.charter);
@@ -141,6 +151,22 @@ impl Groups<'_> {
             self.set_members(&key, &BTreeSet::new(), |member| people.contains(member))?;
         }
         Ok(())
+    }
+
+    /// Hears that a record has shown the worker to be an admin. Until then, this device could put nobody out.
+    pub(super) fn take_office(self, key: &PublicKey) -> Result<()> {
+        let (staff, mut revoked) = (self.0.staff(), BTreeSet::new());
+        if staff.organisation()?.is_none() || is_request(self.0, key)? {
+            return Ok(());
+        }
+        for member in self.0.members_to_be(key)? {
+            if staff.has_revoked(&member)? {
+                revoked.insert(member);
+            }
+        }
+        staff.retry_team(key)?;
+        // They may have been reinstated and added since the book was last read, so their locks decide.
+        revoked.into_iter().try_for_each(|person| self.check_leaver(key, person))
     }
 
     /// Has those groups' records fetched that hold people who have moved to new keys. An admin then seals their leaves anew.

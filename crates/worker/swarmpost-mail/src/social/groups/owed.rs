@@ -11,6 +11,7 @@ use swarmpost_group::tracker::Standing;
 use swarmpost_wire::mail::Refusal;
 
 use super::{Groups, Kept, TaskName};
+use crate::social::Failure;
 use crate::{Result, Tx};
 
 /// One piece of work that waits on this device.
@@ -155,6 +156,19 @@ impl Tx<'_> {
             let (kind, people) = (OwedKind::Staff, Vec::new());
             all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused });
         }
+        for Failure { text, .. } in if only.is_none() { self.staff_failures()? } else { Vec::new() } {
+            let (kind, people) = (OwedKind::Staff, Vec::new());
+            all.push(Owed {
+                key: None,
+                group: None,
+                kind,
+                held: true,
+                count: 1,
+                people,
+                text,
+                refused: false,
+            });
+        }
         for refusal in if only.is_none() { self.safety_calls().owed()? } else { Vec::new() } {
             let why = refusal.as_ref().map(|why| format!(" (refused: {why})")).unwrap_or_default();
             let (text, refused) = (format!("answering a roll call{why}"), refusal.is_some());
@@ -167,8 +181,10 @@ impl Tx<'_> {
     /// The sums of [`Owed::count`] for what is not held, and for what is, without opening any of it.
     pub fn owed_counts(&self) -> Result<[u64; 2]> {
         let (groups, mut decisions) = (self.groups(), self.groups().all_decisions()?);
-        let (mut queued, mut held) =
-            (self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?), 0);
+        let (mut queued, mut held) = (
+            self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?),
+            self.staff().failed()?,
+        );
         queued += self.staff().owed()? + self.safety_calls().owed()?.len() as u64;
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());

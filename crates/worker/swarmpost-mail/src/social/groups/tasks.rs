@@ -344,7 +344,11 @@ impl Groups<'_> {
         }
         let was_plain_member =
             self.get(key)?.and_then(|kept| kept.tracker.view).is_some_and(|view| !view.is_admin);
+        let was_admin = self.administers(key)?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        if !was_admin && self.administers(key)? {
+            self.take_office(key)?;
+        }
         if let Some(kept) = self.get(key)? {
             self.recheck_authors(&kept.tracker)?;
             if kept.tracker.view.as_ref().map(|view| view.known.id) == in_force {

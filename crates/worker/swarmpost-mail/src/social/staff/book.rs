@@ -22,6 +22,8 @@ pub(super) const UNPUBLISHED: Table<String> = Table::new(Kind::Unpublished);
 const STATE: Setting<State> = Setting::new("state of the book");
 /// It may be megabytes, so it is loaded only when it has changed.
 const RECORD: Setting<Held> = Setting::new("record of the book");
+/// Present once the rows that 0.5.0 kept out of the book are bound for it.
+const HAS_INVITES: Setting<bool> = Setting::new("unused invites are published");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -55,11 +57,15 @@ impl Staff<'_> {
 
     /// Hears that a group has another record. That is how readers who stay connected learn that the book has changed.
     pub(in crate::social) fn hear_of_record(self, group: &PublicKey, has_new_key: bool) -> Result<()> {
+        self.expect(*group, [])?;
         match self.organisation()? {
             None if *group == self.own_list() => self.become_registrar(),
             None => Ok(()),
             Some(by) if *group != all_staff(&by) => Ok(()),
-            Some(_) if self.is_registrar()? => self.change_book(|state| state.is_outdated |= has_new_key),
+            Some(_) if self.is_registrar()? => {
+                self.seek_strays()?;
+                self.change_book(|state| state.is_outdated |= has_new_key)
+            }
             Some(_) => self.read_book_again(),
         }
     }
@@ -182,11 +188,17 @@ impl Staff<'_> {
 
     pub(super) fn publish(self, entry: &Entry) -> Result<()> {
         self.0.changes.borrow_mut().groups = true;
-        if entry.is_published() {
-            UNPUBLISHED.put(self.0, fold(&entry.id).as_bytes(), &entry.id)
-        } else {
-            Ok(())
+        UNPUBLISHED.put(self.0, fold(&entry.id).as_bytes(), &entry.id)
+    }
+
+    /// The registrar's other devices can withdraw only the invites that the book has.
+    pub(super) fn publish_old_invites(self) -> Result<()> {
+        if self.0.setting(HAS_INVITES)?.is_some() {
+            return Ok(());
         }
+        let mut unused = PEOPLE.all(self.0)?.into_iter().filter(|person| person.entry.is_only_invited());
+        unused.try_for_each(|person| self.publish(&person.entry))?;
+        self.0.set_setting(HAS_INVITES, &true)
     }
 
     /// Stores a record, and takes in its new entries if the device has the key. Returns whether there were any.
@@ -212,7 +224,11 @@ impl Staff<'_> {
         let (entries, mut changed) = (key.entries(held, state.opened), Vec::new());
         for entry in &entries {
             let old = self.person(&entry.id)?;
-            let merged = old.as_ref().map_or_else(|| entry.clone(), |old| old.entry.merged(entry));
+            let merged = match &old {
+                None => entry.clone(),
+                Some(old) if self.is_in_book(&entry.id)? => old.entry.merged(entry),
+                Some(old) => self.uphold_order(&old.entry, old.entry.merged(entry))?,
+            };
             if is_registrar && merged == *entry {
                 UNPUBLISHED.remove(tx, fold(&entry.id).as_bytes())?;
             } else if is_registrar {
@@ -229,8 +245,11 @@ impl Staff<'_> {
         }
         if is_registrar && !changed.is_empty() {
             // Another of its devices wrote them, or this one before its backup was restored.
-            self.doubt_teams()?;
+            self.doubt_teams(true)?;
             changed.iter().try_for_each(|(old, new)| self.enforce(old.as_ref(), new))?;
+        }
+        if is_registrar {
+            entries.iter().try_for_each(|entry| self.end_order(&entry.id))?;
         }
         self.follow(&changed)?;
         self.witness(&changed).map(|()| !entries.is_empty())

@@ -21,7 +21,7 @@ const UNDATED: Table<Address> = Table::new(Kind::Undated);
 pub(in crate::social) struct Dated {
     rank: Rank,
     ruling: Ruling,
-    dates: Dates,
+    pub(super) dates: Dates,
 }
 
 /// Why a message does not bear its sender's name.
@@ -116,6 +116,7 @@ impl Staff<'_> {
     pub(crate) fn note_letter(self, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
         let from = Address(record.from);
         self.note_writer(&from)?;
+        self.check_without_book(from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
     }

@@ -76,4 +76,9 @@ pub enum StaffError {
     /// A restored home knows nobody, so an import would revoke nobody.
     #[error("this home has yet to read its staff back from the network. Run `swarmpost sync` first")]
     Unchecked,
+    /// Only its members can open the book.
+    #[error(
+        "the registrar and all who are enrolled stay in all-staff, since that is how their devices hear who has been revoked"
+    )]
+    StaysInList,
 }

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_staff::sheet::{self, Problems, Row, fold};
-use swarmpost_staff::{Details, Entry};
+use swarmpost_staff::{ALL_STAFF, Details, Entry};
 
+use super::orders::Order;
+use super::teams::UNSETTLED;
 use super::{PEOPLE, Person, StaffError};
 use crate::social::{InputError, names};
 use crate::{Result, Tx};
@@ -60,21 +62,34 @@ impl Tx<'_> {
     /// Makes this home the registrar of the people in a spreadsheet. Those whom it lacks are revoked. If they are many,
     /// `revoking` must say how many. It compares with what the device knows, so [`Tx::check_staff`] comes first.
     pub fn import_staff(&self, sheet: &str, revoking: Option<usize>) -> Result<Import> {
-        let (staff, Plan { import, rows, active }) = (self.staff(), self.plan_import(sheet)?);
+        let (staff, Plan { import, rows, active, teams }) = (self.staff(), self.plan_import(sheet)?);
         let missing = import.differences.iter().filter(|one| one.change == DifferenceKind::Revoked).count();
         if (missing > UNASKED_MAX || missing > 1 && 5 * missing > active) && revoking != Some(missing) {
             return Err(InputError::from(StaffError::ManyMissing { missing, of: active }).into());
         }
         staff.become_registrar()?;
+        super::orders::FAILED.clear(self)?;
+        let named = teams.iter().map(String::as_str).chain([ALL_STAFF]);
+        staff.retry_teams(&named.map(|team| staff.team(team)).collect())?;
         let mut changed = Vec::new();
         for (old, new) in rows {
+            if old.as_ref().is_some_and(|old| old.entry.ruling != new.entry.ruling) {
+                staff.note_order(&new.entry.id, Order::Revoke)?;
+            }
             staff.decide(old.as_ref(), &new)?;
             if let Some(old) = old.filter(|old| old.entry.holder.is_some()) {
                 if old.teams != new.teams {
                     staff.unsettle(&new.entry, true)?;
+                    let (before, now) = (old.teams.unwrap_or_default(), new.teams.unwrap_or_default());
+                    for team in lacking(&now, &before) {
+                        staff.expect(staff.team(team), new.entry.active().map(|address| (address, false)))?;
+                    }
                 }
                 changed.push((Some(old.entry), new.entry));
             }
+        }
+        if !UNSETTLED.is_empty(self)? {
+            staff.doubt_teams(false)?;
         }
         staff.follow(&changed)?;
         staff.settle_teams().map(|()| import)
@@ -106,6 +121,7 @@ impl Tx<'_> {
             numbers.extend(
                 number(&row.id).filter(|_| old.is_none()).map(|number| (number, (row.line, row.id.clone()))),
             );
+            plan.teams.extend(row.teams.iter().cloned());
             let has_namesake = bearers[&names::fold(&row.name)] > 1;
             plan.take_row(self, old, row, has_namesake);
         }
@@ -134,6 +150,8 @@ struct Plan {
     rows: Vec<(Option<Person>, Person)>,
     /// How many were not revoked before.
     active: usize,
+    /// All that the file names.
+    teams: BTreeSet<String>,
 }
 
 impl Plan {
@@ -164,10 +182,6 @@ impl Plan {
             let seconds = (tx.wall().0 / 1000).max((was.version >> 32) + 1);
             let version = tx.staff().version_for(&new.entry.id, seconds, &row.teams);
             new.entry.details = Details { version, ..details };
-        }
-        // The least of rulings puts an unused invite's row in the book, so that no older home admits them to former teams.
-        if has_other_teams && !new.entry.is_published() {
-            new.entry.ruling.serial = 1;
         }
         new.teams = Some(row.teams);
         match &old {

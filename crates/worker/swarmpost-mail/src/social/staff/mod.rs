@@ -8,8 +8,11 @@ mod enrolment;
 mod error;
 mod import;
 mod names;
+mod orders;
 mod registrar;
+mod strays;
 mod teams;
+mod unmet;
 
 use std::collections::BTreeSet;
 
@@ -54,6 +57,15 @@ struct Person {
     is_contested: bool,
 }
 
+/// A change to the staff that has not come about, and that connecting will not bring about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// Whom it is about.
+    pub id: String,
+    /// What and why. It holds names: escape it before showing it.
+    pub text: String,
+}
+
 /// What goes between a registrar, its staff and their contacts. New variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Notice {
@@ -88,6 +100,11 @@ impl Tx<'_> {
         Ok(!self.staff().is_in_doubt()?)
     }
 
+    /// The registrar's changes that have failed. [`Tx::owed`] has them too, as held.
+    pub fn staff_failures(&self) -> Result<Vec<Failure>> {
+        Ok([orders::FAILED.all(self)?, self.staff().team_failures()?].concat())
+    }
+
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
     pub fn is_checking_senders(&self) -> Result<bool> {
         Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)
@@ -111,7 +128,13 @@ impl Staff<'_> {
     /// Does what needs no request, and lists the requests that wait.
     pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         match self.0.setting(ROLE)? {
-            Some(Role::Registrar(_)) => self.settle_teams().and_then(|()| self.admit_applicants())?,
+            Some(Role::Registrar(_)) => {
+                self.publish_old_invites()?;
+                self.settle_teams()?;
+                self.read_teams_back()?;
+                self.admit_applicants()?;
+                self.recall_strays()?
+            }
             Some(Role::Worker(_)) => self.ask_again_to_enrol()?,
             None => self.recognise_own_list()?,
         }
@@ -122,7 +145,13 @@ impl Staff<'_> {
 
     /// How many changes to locks, the book and teams are not yet in force.
     pub(super) fn owed(self) -> Result<u64> {
-        Ok(self.0.locks().owed()? + book::UNPUBLISHED.count(self.0)? + teams::UNSETTLED.count(self.0)?)
+        let teams = teams::UNSETTLED.count(self.0)? + self.unmet_counts()?[0];
+        Ok(self.0.locks().owed()? + book::UNPUBLISHED.count(self.0)? + teams)
+    }
+
+    /// How many have failed.
+    pub(super) fn failed(self) -> Result<u64> {
+        Ok(orders::FAILED.count(self.0)? + self.unmet_counts()?[1])
     }
 
     /// After a repair that has lost rows. The lock and the book bring back all but a registrar's teams and unused invites.
@@ -149,7 +178,12 @@ impl Staff<'_> {
 
     /// Hears which lock is in force on somebody's mailbox.
     pub(super) fn hear_lock(self, person: &Address, lock: Option<&Lock>) -> Result<()> {
+        lock.map_or(Ok(()), |lock| self.take_ruling(person, lock))?;
+        if self.has_revoked(person)? && !self.is_settling(person)? {
+            self.0.groups().put_out(&BTreeSet::from([*person]))?;
+        }
         if self.is_registrar()? {
+            self.person_at(person)?.map_or(Ok(()), |row| self.end_order(&row.entry.id))?;
             return self.publish_moves(person);
         }
         // This is how a restored device finds its organisation.

@@ -53,6 +53,8 @@ impl Tx<'_> {
     /// The organisation's people in whose name, ID or office each word of `search` occurs, by name.
     pub fn colleagues(&self, search: &str, limit: usize) -> Result<Vec<Colleague>> {
         let (search, mut found) = (fold(search), PEOPLE.all(self)?);
+        let is_registrar = self.staff().is_registrar()?;
+        found.retain(|person| is_registrar || !person.entry.is_only_invited());
         found.retain(|Person { entry: Entry { id, details, .. }, .. }| {
             search.is_empty() || {
                 let text = fold(&format!("{} ({id}) {}", details.name, details.office));
@@ -92,7 +94,11 @@ impl Staff<'_> {
     ) -> Result<bool> {
         let entry =
             self.person_at(address)?.map(|it| it.entry).filter(|entry| entry.active() != Some(*address));
-        Ok(entry.is_some_and(|entry| entry.former.contains(address) || entry.ruling.serial <= time.0 / 1000))
+        // A serial is ahead of the time if an earlier ruling's clock was.
+        let is_dated_before = self.dated(address)?.dates.revoked.is_some_and(|since| since <= time);
+        Ok(entry.is_some_and(|entry| {
+            entry.former.contains(address) || entry.ruling.serial <= time.0 / 1000 || is_dated_before
+        }))
     }
 
     /// The name of somebody whom the organisation vouches for.
@@ -226,6 +232,6 @@ impl Staff<'_> {
     }
 }
 
-fn in_full(entry: &Entry) -> String {
+pub(super) fn in_full(entry: &Entry) -> String {
     format!("{} ({})", entry.details.name, entry.id)
 }

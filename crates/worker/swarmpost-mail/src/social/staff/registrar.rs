@@ -8,6 +8,7 @@ use swarmpost_staff::{Code, Entry, Holder, Registry};
 use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Ruling};
 
+use super::orders::Order;
 use super::{Colleague, Notice, Person, Rebuff, Role, Staff, StaffError};
 use crate::social::InputError;
 use crate::social::table::{Kind, Table};
@@ -45,17 +46,20 @@ impl Tx<'_> {
 
     /// Ends a person's mailbox, groups and name, or their invite if they have not used it.
     pub fn revoke_staff(&self, id: &str) -> Result<Colleague> {
-        self.staff().change(id, |entry| entry.ruling = self.staff().next_ruling(entry, true))
+        self.staff().change(id, Order::Revoke, |entry| entry.ruling = self.staff().next_ruling(entry, true))
     }
 
     /// Undoes that, at the same address.
     pub fn reinstate_staff(&self, id: &str) -> Result<Colleague> {
-        self.staff().change(id, |entry| entry.ruling = self.staff().next_ruling(entry, false))
+        // With no clock in it, it undoes only the revocation that this device knows of.
+        self.staff().change(id, Order::Reinstate, |entry| {
+            entry.ruling = Ruling { serial: entry.ruling.serial.saturating_add(1), is_revoked: false }
+        })
     }
 
     /// Revokes a person's address or invite for good, and gives them a new invite. Whoever uses it takes over the name and teams.
     pub fn replace_staff(&self, id: &str) -> Result<Colleague> {
-        self.staff().change(id, |entry| {
+        self.staff().change(id, Order::Replace, |entry| {
             // By the clock too, so that a registrar restored from a backup does not give out one that is spent.
             entry.generation = entry.generation.saturating_add(1).max((self.wall().0 / 60_000) as u32);
             entry.former.extend(entry.holder.take().map(|holder| holder.address));
@@ -86,11 +90,17 @@ impl Staff<'_> {
         Ok(self.person(id)?.ok_or_else(|| InputError::from(StaffError::UnknownId(id.to_owned())))?)
     }
 
-    fn change(self, id: &str, change: impl FnOnce(&mut Entry)) -> Result<Colleague> {
+    fn change(self, id: &str, order: Order, change: impl FnOnce(&mut Entry)) -> Result<Colleague> {
         let old = self.row(id)?;
         let mut new = old.clone();
         change(&mut new.entry);
         new.is_contested &= new.entry.generation == old.entry.generation;
+        self.note_order(id, order)?;
+        self.doubt_teams(false)?;
+        // An order that changes no row still has the teams read back.
+        if new.entry.holder.is_some() {
+            self.unsettle(&new.entry, false)?;
+        }
         self.decide(Some(&old), &new)?;
         self.follow(&[(Some(old.entry), new.entry.clone())])?;
         self.describe(new)
@@ -110,8 +120,11 @@ impl Staff<'_> {
         let locks = self.0.locks();
         for address in new.addresses() {
             let before = old.map(|old| old.ruling_for(&address)).unwrap_or_default();
+            // This device may have revoked an invite that another had seen used.
+            let is_missed =
+                before.is_revoked && old.is_some_and(|old| old.addresses().all(|known| known != address));
             match locks.of(&address)? {
-                _ if before == new.ruling_for(&address) => {}
+                _ if before == new.ruling_for(&address) && !is_missed => {}
                 Some(lock) => locks.offer(address, self.with_ruling(&address, lock)?)?,
                 None => locks.look_before_offering(address)?,
             }

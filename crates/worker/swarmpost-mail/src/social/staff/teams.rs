@@ -51,13 +51,17 @@ impl Staff<'_> {
         Person { entry, teams, ..old }
     }
 
-    /// Hears that another of the registrar's homes has been at work, so that this one's groups may be old too.
-    pub(super) fn doubt_teams(self) -> Result<()> {
+    /// Has those teams' records fetched that another admin or another of the registrar's devices may have changed.
+    pub(super) fn doubt_teams(self, has_seen_other_device: bool) -> Result<()> {
         let (groups, me) = (self.0.groups(), self.0.identity().address());
+        let is_shared = has_seen_other_device || self.0.has_other_devices()?;
         for nonce in groups.founded()?.iter().filter(|nonce| nonce.starts_with(&NONCE_START)) {
-            groups.doubt(&GroupId::new(&me, nonce).conversation())?;
+            let key = GroupId::new(&me, nonce).conversation();
+            if is_shared || self.0.admins(&key)? != [me] {
+                groups.doubt(&key)?;
+            }
         }
-        groups.read_list_again()
+        if is_shared { groups.read_list_again() } else { Ok(()) }
     }
 
     /// Has a row's groups brought into line with it, once the book has shown that the row is not an old one.
@@ -68,13 +72,24 @@ impl Staff<'_> {
         UNSETTLED.put(self.0, subject.as_bytes(), &(entry.id.clone(), has_left || had_left))
     }
 
+    /// Whether that is under way for somebody.
+    pub(super) fn is_settling(self, address: &Address) -> Result<bool> {
+        let Some(person) = self.person_at(address)? else { return Ok(false) };
+        Ok(UNSETTLED.get(self.0, fold(&person.entry.id).as_bytes())?.is_some())
+    }
+
     pub(in crate::social) fn is_all_staff(self, group: &PublicKey) -> Result<bool> {
         Ok(self.organisation()?.is_some_and(|by| all_staff(&by) == *group))
     }
 
     /// The all-staff list that this address has if it is a registrar's.
     pub(super) fn own_list(self) -> PublicKey {
-        GroupId::new(&self.0.identity().address(), &nonce(ALL_STAFF)).conversation()
+        self.team(ALL_STAFF)
+    }
+
+    /// The conversation of one of its teams.
+    pub(super) fn team(self, name: &str) -> PublicKey {
+        GroupId::new(&self.0.identity().address(), &nonce(name)).conversation()
     }
 
     /// Whether the device was restored from a registrar's phrase, and has only just found that list among its groups.
@@ -103,6 +118,8 @@ impl Staff<'_> {
         let mut wanted = BTreeMap::<[u8; 16], (Option<String>, BTreeSet<Address>)>::new();
         // For each address, whether its teams are known. An old one's are: none.
         let mut concerned = BTreeMap::new();
+        // For each address that is out, the teams that it was in, if they are known.
+        let mut gone = BTreeMap::new();
         let (listed, mut awaited) = (tx.members_to_be(&list)?, BTreeSet::new());
         for (id, _) in &unsettled {
             let Some(person) = self.person(id)? else { continue };
@@ -117,6 +134,11 @@ impl Staff<'_> {
             concerned.extend(person.entry.addresses().map(|one| {
                 (one, person.teams.is_some() && active.is_some() || Some(one) != person.entry.active())
             }));
+            let had = person.teams.as_ref().map(|teams| {
+                BTreeSet::from_iter(teams.iter().map(String::as_str).chain([ALL_STAFF]).map(nonce))
+            });
+            let out = person.entry.addresses().filter(|one| Some(*one) != person.entry.active());
+            gone.extend(out.map(|one| (one, had.clone())));
             let teams = person.teams.into_iter().flatten().chain([ALL_STAFF.to_owned()]);
             for (team, address) in teams.filter_map(|team| Some((team, active?))) {
                 wanted.entry(nonce(&team)).or_insert((Some(team), BTreeSet::new())).1.insert(address);
@@ -132,8 +154,18 @@ impl Staff<'_> {
                 Some(name) => groups.found_once(&name, nonce, false)?,
                 None => GroupId::new(&me, &nonce).conversation(),
             };
-            is_done &= !groups.is_record_awaited(&key)?
-                && groups.set_members(&key, &people, |member| concerned.get(member) == Some(&true))?;
+            let is_unwanted = |member: &Address| concerned.get(member) == Some(&true);
+            if groups.is_record_awaited(&key)? || !groups.set_members(&key, &people, is_unwanted)? {
+                is_done = false;
+                continue;
+            }
+            let present = groups.known_members(&key)?.unwrap_or_else(|| {
+                let were_in =
+                    gone.iter().filter(|(_, had)| had.as_ref().is_none_or(|had| had.contains(&nonce)));
+                were_in.map(|(address, _)| *address).collect()
+            });
+            let going = present.into_iter().chain(self.expected_in(&key)?.into_keys()).filter(is_unwanted);
+            self.expect(key, going.chain(people.iter().copied()).map(|one| (one, people.contains(&one))))?;
         }
         if is_done {
             let mut settled = unsettled.iter().filter(|(id, _)| !awaited.contains(id));
