@@ -183,9 +183,11 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let unqueued =
         client.call(ask::ListUnqueued {})?.iter().filter(|one| one.problem.is_some()).count() as u64;
     let exit = if left.unknown > 0 { Exit::Unknown } else { Exit::Refused };
+    // A failed change to the staff has been shown above. No answer ends it, so it must not fail every sync.
+    let held = after.held.saturating_sub(client.call(ask::ListStaffFailures {})?.len() as u64);
     match left.refused + left.unknown {
-        0 if after.held > 0 => {
-            Err(Exit::Refused.because(format!("{} held for your answer", count(after.held, "change"))))
+        0 if held > 0 => {
+            Err(Exit::Refused.because(format!("{} held for your answer", count(held, "change"))))
         }
         0 if rejected > 0 => Err(Exit::Refused
             .because(format!("{} not made; see `swarmpost group log`", count(rejected, "change")))),
