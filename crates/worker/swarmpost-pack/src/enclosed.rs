@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use regex::bytes::Regex;
 
 use crate::containers::{Budget, Container, Embedded, Part, take_embedded};
-use crate::formats::{Family, family, is_metafile};
+use crate::formats::is_metafile;
 use crate::location::{Location, in_exif, in_other_format, in_picture};
 
 /// How many containers may lie one inside another.
@@ -19,7 +19,8 @@ static PLACE: LazyLock<Regex> = LazyLock::new(|| {
 
 /// `depth` containers lie around this one.
 pub(crate) fn in_container(container: Container, file: &[u8], depth: usize, budget: &mut Budget) -> Location {
-    if depth == DEPTH_MAX {
+    // A text in the innermost archive is still searched.
+    if depth >= DEPTH_MAX + usize::from(matches!(container, Container::Other)) {
         return Location::Unknown;
     }
     let mut found = Location::Absent;
@@ -40,11 +41,7 @@ fn in_part(file: &[u8], depth: usize, budget: &mut Budget) -> Location {
         return in_container(container, file, depth, budget);
     }
     in_picture(file, budget).unwrap_or_else(|| {
-        if is_metafile(file) || matches!(family(file), Family::Unknown) {
-            in_records(file, depth, budget)
-        } else {
-            in_other_format(file)
-        }
+        if is_metafile(file) { in_records(file, depth, budget) } else { in_other_format(file) }
     })
 }
 
@@ -56,7 +53,7 @@ fn in_records(mut records: &[u8], depth: usize, budget: &mut Budget) -> Location
             Embedded::Container(file) => in_part(file, depth, budget),
             Embedded::PerhapsTiff(tiff) if in_exif(tiff) == Location::Present => Location::Present,
             Embedded::Xmp(xmp) if PLACE.is_match(xmp) => Location::Present,
-            Embedded::PerhapsTiff(_) | Embedded::Xmp(_) => Location::Absent,
+            Embedded::PerhapsTiff(_) | Embedded::Xmp(_) | Embedded::Chance => Location::Absent,
             Embedded::Unread => Location::Unknown,
         });
     }

@@ -16,7 +16,9 @@ pub(crate) enum Family {
     Picture,
     /// An SVG.
     Drawing,
-    /// Text, sound, a document, an archive, or a picture with nowhere to keep a place.
+    /// An archive, a package or a compressed file.
+    Archive,
+    /// Text, sound, a document, or a picture with nowhere to keep a place.
     Other,
     /// Nothing is known of it.
     Unknown,
@@ -47,21 +49,25 @@ pub(crate) fn family(file: &[u8]) -> Family {
         AutodeskAnimator | AutodeskAnimatorPro | SiliconGraphicsImage | ArbitraryBinaryData => {
             Family::Unknown
         }
+        ArchivedByRobertJung | Cpio | UnixCompress => Family::Unknown,
         // Containers that may hold a video.
         AdvancedSystemsFormat | ExtensibleBinaryMetaLanguage | OggMultiplexedMedia | Realmedia => {
             Family::Picture
         }
         DigitalImagingAndCommunicationsInMedicine => Family::Picture,
         format if matches!(format.kind(), Kind::Image | Kind::Video) => Family::Picture,
+        format if matches!(format.kind(), Kind::Archive | Kind::Compressed | Kind::Package) => {
+            Family::Archive
+        }
         _ => Family::Other,
     }
 }
 
-pub(crate) fn is_markup(file: &[u8]) -> bool {
+fn is_markup(file: &[u8]) -> bool {
     file.strip_prefix(b"\xef\xbb\xbf").unwrap_or(file).trim_ascii_start().starts_with(b"<")
 }
 
-pub(crate) fn is_drawing(file: &[u8]) -> bool {
+fn is_drawing(file: &[u8]) -> bool {
     let start = &file[..file.len().min(SVG_PROLOGUE_BYTES_MAX)];
     is_markup(start) && memmem::find(start, b"<svg").is_some()
 }

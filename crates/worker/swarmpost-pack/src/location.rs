@@ -66,6 +66,7 @@ impl Location {
 pub fn location(file: &[u8]) -> Location {
     let budget = &mut Budget::full();
     let look = || match Container::of(file) {
+        Some(Container::Other) => in_container(Container::Other, file, 0, budget).max(in_other_format(file)),
         Some(container) => in_container(container, file, 0, budget),
         None => in_picture(file, budget).unwrap_or_else(|| in_other_format(file)),
     };
@@ -123,7 +124,7 @@ fn in_file(file: &[u8], files_left: usize, budget: &mut Budget) -> Option<Locati
 pub(crate) fn in_other_format(file: &[u8]) -> Location {
     match family(file) {
         Family::Tiff => in_exif(file).max(search(file)),
-        Family::Picture => in_opaque(file),
+        Family::Picture | Family::Archive => in_opaque(file),
         // Whatever it is, only pictures and videos carry these.
         Family::Unknown if metadata::marks(file).next().is_some() => in_opaque(file),
         // Its own lines are all coordinates, so only a picture inside it is asked about.

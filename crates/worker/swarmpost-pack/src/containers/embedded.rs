@@ -10,7 +10,7 @@ use crate::metadata::Metadata;
 
 const ZIP_END_BYTES: usize = 22;
 
-/// Each but TIFF's is too long to come about by chance.
+/// Each but TIFF's and JPEG's is too long to come about by chance.
 static START: LazyLock<Regex> = LazyLock::new(|| {
     let stills = r"\xff\xd8\xff(?:[\xe0-\xef\xfe]..[ -~]{3}|\xdb\x00[\x43\x84])|\x89PNG\r\n|GIF8[79]a";
     let others = r"RIFF....WEBP|\x00\x00\x00.ftyp|II\*\x00|MM\x00\*|<x:xmpmeta|<rdf:RDF";
@@ -27,6 +27,8 @@ pub(crate) enum Embedded<'a> {
     PerhapsTiff(&'a [u8]),
     /// The document's own, or a picture's that is kept beside it.
     Xmp(&'a [u8]),
+    /// Bytes that only start like a JPEG, as one in 5 billion random ones does.
+    Chance,
     /// The budget ended before the records did.
     Unread,
 }
@@ -45,7 +47,12 @@ pub(crate) fn take_embedded<'a>(records: &mut &'a [u8], budget: &mut Budget) -> 
             (Embedded::Picture, (u32::from_le_bytes([a, b, c, d]) as usize).checked_add(8))
         }
         [0, ..] => (Embedded::Picture, None),
-        _ => (Embedded::Picture, Metadata::length_of_still(rest)),
+        _ => match Metadata::length_of_still(rest) {
+            None if rest[0] == 0xff && !matches!(rest.get(6..10), Some(b"JFIF" | b"Exif" | b"http")) => {
+                (|_| Embedded::Chance, Some(1))
+            }
+            length => (Embedded::Picture, length),
+        },
     };
     let whole = length.and_then(|length| rest.get(..length));
     let found = whole.unwrap_or(rest);

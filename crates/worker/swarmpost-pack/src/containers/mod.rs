@@ -7,13 +7,15 @@ mod text;
 
 use std::io::{Cursor, Read};
 
+use bzip2::bufread::MultiBzDecoder;
 use flate2::bufread::MultiGzDecoder;
+use lzma_rust2::XzReader;
 use memchr::memmem;
 use zip::ZipArchive;
 
 pub(crate) use embedded::{Embedded, take_embedded};
 
-use crate::formats::{is_drawing, is_markup};
+use crate::formats::{Family, family};
 use crate::metadata::Metadata;
 
 /// What may be unpacked from one file, at all depths together.
@@ -29,12 +31,14 @@ pub(crate) enum Container {
     /// doc, xls, ppt, and any office file of Microsoft's with a password.
     Compound,
     Gzip,
+    Bzip2,
+    Xz,
+    Zstd,
     Tar,
-    Rtf,
-    /// XML and HTML, as which office programs also save.
-    Markup,
-    /// 7z and RAR.
+    /// Another kind of archive, or something encrypted.
     Unopened,
+    /// All else that is no picture or video. It may hold files as they are, or spelt out in letters.
+    Other,
 }
 
 pub(crate) enum Part<'a> {
@@ -45,19 +49,26 @@ pub(crate) enum Part<'a> {
 
 type Visit<'a> = &'a mut dyn FnMut(Part, &mut Budget);
 
-/// Whether `file` is a document or an archive. Pictures inside one are looked at, but cannot lose their metadata.
+/// Whether `file` is anything but a picture or video. Pictures inside one are looked at, but cannot lose their metadata.
 pub fn is_container(file: &[u8]) -> bool {
     Container::of(file).is_some()
 }
 
 impl Container {
     pub fn of(file: &[u8]) -> Option<Self> {
-        const STARTS: [(&[u8], Container); 7] = [
+        const STARTS: [(&[u8], Container); 14] = [
             (b"PK\x03\x04", Container::Zip),
             (b"PK\x07\x08PK", Container::Zip),
             (compound::START, Container::Compound),
             (b"\x1f\x8b\x08", Container::Gzip),
-            (br"{\rtf", Container::Rtf),
+            (b"\xfd7zXZ\0", Container::Xz),
+            (b"\x28\xb5\x2f\xfd", Container::Zstd),
+            (b"\x50\x2a\x4d\x18", Container::Zstd),
+            (b"\x1f\x9d\x90", Container::Unopened),
+            (b"age-encryption.org/", Container::Unopened),
+            (b"-----BEGIN AGE ENCRYPTED", Container::Unopened),
+            (b"-----BEGIN PGP MESSAGE", Container::Unopened),
+            (b"Salted__", Container::Unopened),
             (b"7z\xbc\xaf\x27\x1c", Container::Unopened),
             (b"Rar!\x1a\x07", Container::Unopened),
         ];
@@ -65,9 +76,14 @@ impl Container {
             Some(&(_, container)) => Some(container),
             // The rest are known by what may also stand in the metadata of a picture.
             None if Metadata::is_known(file) => None,
-            None if matches!(file.get(257..265), Some(b"ustar\x0000" | b"ustar  \0")) => Some(Self::Tar),
+            None if is_tar(file) => Some(Self::Tar),
+            None if file.starts_with(b"BZh") && file.get(4..10) == Some(b"1AY&SY") => Some(Self::Bzip2),
             None if pdf::is_pdf(file) => Some(Self::Pdf),
-            None => (is_markup(file) && !is_drawing(file) && !file.contains(&0)).then_some(Self::Markup),
+            None => match family(file) {
+                Family::Archive => Some(Self::Unopened),
+                Family::Other | Family::Unknown => Some(Self::Other),
+                Family::Tiff | Family::Picture | Family::Drawing => None,
+            },
         }
     }
 
@@ -77,10 +93,12 @@ impl Container {
             Self::Zip => walk_zip(file, budget, visit),
             Self::Pdf => pdf::walk(file, budget, visit),
             Self::Compound => compound::walk(file, budget, visit),
-            Self::Rtf => text::walk_rtf(file, budget, visit),
-            Self::Markup => text::walk_markup(file, budget, visit),
+            Self::Other => text::walk(file, budget, visit),
             Self::Unopened => None,
             Self::Gzip => visit_file(MultiGzDecoder::new(file), budget, visit),
+            Self::Bzip2 => visit_file(MultiBzDecoder::new(file), budget, visit),
+            Self::Xz => visit_file(XzReader::new(file, true), budget, visit),
+            Self::Zstd => visit_file(zstd::Decoder::with_buffer(file).ok()?, budget, visit),
             Self::Tar => walk_tar(file, budget, visit),
         }
     }
@@ -88,6 +106,14 @@ impl Container {
 
 fn visit_file(from: impl Read, budget: &mut Budget, visit: Visit) -> Option<()> {
     budget.read(from).ok().map(|file| visit(Part::File(&file), budget))
+}
+
+/// The oldest kind has no mark, and is known by its first header's checksum.
+fn is_tar(file: &[u8]) -> bool {
+    matches!(file.get(257..265), Some(b"ustar\x0000" | b"ustar  \0"))
+        || tar::Archive::new(file)
+            .entries()
+            .is_ok_and(|entries| matches!(entries.raw(true).next(), Some(Ok(_))))
 }
 
 fn walk_tar(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {

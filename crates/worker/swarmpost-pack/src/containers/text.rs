@@ -1,41 +1,79 @@
-//! Files that a document spells out in letters and digits.
+//! Files that are spelt out in letters and digits, as in RTF, XML, HTML, JSON and email.
 
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
-use data_encoding::{BASE64_NOPAD, Encoding, HEXLOWER_PERMISSIVE};
-use regex::bytes::Regex;
+use data_encoding::{BASE64_NOPAD, HEXLOWER_PERMISSIVE};
+use regex::bytes::{Captures, Regex};
 
 use super::{Budget, PART_BYTES, Part, Visit};
 
-/// A JPEG or PNG, or else an object or a drawing, whose first number is 1 or 0x501.
-static HEXADECIMAL: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i-u)\b(?:ffd8ff|89504e47|010[05]0[09]00)[0-9a-f\s]{64,}").expect("it is fixed")
-});
-/// A JPEG, PNG, GIF, WebP, TIFF, PDF, zip or compound file. XML may escape the ends of its lines.
-static BASE64: LazyLock<Regex> = LazyLock::new(|| {
-    let starts = "/9j/|iVBORw0K|R0lGOD|UklGR|SUkqA|TU0AK|JVBERi|UEsDB|0M8R4K";
-    Regex::new(&format!(r#"(?-u)[>,"']\s*(?:{starts})(?:[A-Za-z0-9+/\s]|&#\w+;){{32,}}"#))
-        .expect("it is fixed")
-});
-static GAP: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?-u)\s+|&#\w+;").expect("it is fixed"));
 /// Decoding a letter takes as long as unpacking this many bytes.
 const DECODING_COST: usize = 4;
 
-pub(super) fn walk_rtf(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    for digits in HEXADECIMAL.find_iter(file) {
-        visit(Part::Records(&decoded(digits.as_bytes(), &HEXLOWER_PERMISSIVE, budget)?), budget);
-    }
-    Some(())
+/// A JPEG, PNG, GIF, WebP, TIFF, video, PDF or zip, or else an RTF's object or drawing.
+static HEXADECIMAL: LazyLock<Regex> = LazyLock::new(|| {
+    let stills = "ffd8ff|89504e47|47494638|52494646|49492a00|4d4d002a";
+    let others = "000000[0-9a-f]{2}66747970|25504446|504b0304|010[05]0[09]00";
+    fixed(&format!(r"(?i)(?:\b|x)((?:{stills}|{others})[0-9a-f\s]{{64,}})"))
+});
+/// The same pictures and documents, and a compound file or gzip. In an email, every part that says so.
+static BASE64: LazyLock<Regex> = LazyLock::new(|| {
+    let starts =
+        "/9j/|iVBORw0K|R0lGOD|UklGR|SUkqA|TU0AK|AAAA[A-Za-z0-9][GWm2]Z0eX|JVBERi|UEsDB|0M8R4K|H4sI[A-H]";
+    let letter = "A-Za-z0-9+/";
+    let by_start = format!(r"(?:^|[^{letter}])((?:{starts})[{letter}]{{8}}[{letter}\s]{{64,}})");
+    let by_header =
+        format!(r"(?i:transfer-encoding:\s*base64)[^\n]*\n(?:[^\r\n]+\r?\n)*\r?\n([{letter}\s]*)");
+    fixed(&format!("{by_header}|{by_start}"))
+});
+/// How XML, URLs, JSON and email may write the two signs of base64, a line's end, and what stands before the data.
+static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+    let written = |hexadecimal, decimal, others| {
+        format!(r"((?:%|\\u00|\\x)(?:{hexadecimal})|&#x0*(?:{hexadecimal});|&#0*(?:{decimal});|{others})")
+    };
+    let slash = written("2f", "47", r"&sol;|\\+/");
+    let plus = written("2b", "43", "&plus;");
+    let line_end = written("0[ad]", "9|10|13|32", r"&#x[9ad];|\\+[rn]");
+    let before = written("2[27c]|3e", "34|39|44", "=3D");
+    fixed(&format!(r"(?i){slash}|{plus}|{line_end}|{before}"))
+});
+/// An email may break a line anywhere. Base64 may end with the same sign, but no long word follows that.
+static SOFT_BREAK: LazyLock<Regex> =
+    LazyLock::new(|| fixed(r#"=\r?\n([A-Za-z0-9+/]{40}|[A-Za-z0-9+/]*(?:=3D|["')]))"#));
+static UUENCODED: LazyLock<Regex> = LazyLock::new(|| fixed(r"begin [0-7]{3} [^\n]+\nM[ -`]{60}"));
+
+fn fixed(pattern: &str) -> Regex {
+    Regex::new(&format!("(?-u){pattern}")).expect("it is fixed")
 }
 
-pub(super) fn walk_markup(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    for letters in BASE64.find_iter(file) {
-        visit(Part::File(&decoded(&letters.as_bytes()[1..], &BASE64_NOPAD, budget)?), budget);
+pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    let mut letters = Cow::Borrowed(file);
+    if file.contains(&0) {
+        visit(Part::Records(file), budget);
+        // Without its zeros, UTF-16 reads as ASCII.
+        letters.to_mut().retain(|&byte| byte != 0);
     }
-    Some(())
+    let joined = SOFT_BREAK.replace_all(&letters, b"$1");
+    let text = ESCAPE.replace_all(&joined, |escape: &Captures| {
+        let meanings = escape.iter().skip(1).zip([b"/", b"+", b"\n", b","]);
+        meanings.filter_map(|(written, meaning)| written.and(Some(meaning))).next().expect("one has matched")
+    });
+    for found in HEXADECIMAL.captures_iter(&text) {
+        let digits = data_of(&found, budget)?;
+        visit(Part::Records(&HEXLOWER_PERMISSIVE.decode(&digits[..digits.len() & !1]).ok()?), budget);
+    }
+    for found in BASE64.captures_iter(&text) {
+        let letters = data_of(&found, budget)?;
+        // Where no sign ends the data, the next word has been taken with it.
+        let whole_groups = |_| BASE64_NOPAD.decode(&letters[..letters.len() & !3]);
+        visit(Part::File(&BASE64_NOPAD.decode(&letters).or_else(whole_groups).ok()?), budget);
+    }
+    (!UUENCODED.is_match(file)).then_some(())
 }
 
-fn decoded(text: &[u8], encoding: &Encoding, budget: &mut Budget) -> Option<Vec<u8>> {
-    budget.spend(PART_BYTES.max(DECODING_COST * text.len()))?;
-    encoding.decode(&GAP.replace_all(text, b"")).ok()
+fn data_of(found: &Captures, budget: &mut Budget) -> Option<Vec<u8>> {
+    let (_, [data]) = found.extract();
+    budget.spend(PART_BYTES.max(DECODING_COST * data.len()))?;
+    Some(data.iter().copied().filter(|byte| byte.is_ascii_graphic()).collect())
 }

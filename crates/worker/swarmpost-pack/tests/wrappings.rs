@@ -1,0 +1,120 @@
+//! Pictures that are spelt out in a text, compressed, or kept in a format that is not known here.
+
+use std::io::{Read, Write};
+
+use data_encoding::{BASE64, BASE64_MIME, HEXLOWER, HEXUPPER};
+use swarmpost_pack::Location::{Absent, Present, Unknown};
+use swarmpost_pack::location;
+use swarmpost_pack::testing::{from_phone, picture};
+
+fn sample(name: &str) -> Vec<u8> {
+    std::fs::read(format!("{}/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    noise
+}
+
+fn email(encoding: &str, body: &str) -> String {
+    let headers =
+        format!("Content-Transfer-Encoding: {encoding}\r\nContent-Disposition: attachment;\r\n name=a");
+    format!(
+        "Subject: Pump\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n{headers}\r\n\r\n{body}\r\n--b--"
+    )
+}
+
+fn texts(file: &[u8]) -> Vec<(&'static str, String)> {
+    let (line, lines) = (BASE64.encode(file), BASE64_MIME.encode(file));
+    let page = |data: &str| format!(r#"<html><img src="data:a/b;base64,{data}"></html>"#);
+    let quoted = page(&line).replace('=', "=3D");
+    let quoted: Vec<_> = quoted.as_bytes().chunks(75).map(String::from_utf8_lossy).collect();
+    vec![
+        ("page", page(&line)),
+        ("CDATA", format!("<photo><![CDATA[{line}]]></photo>")),
+        ("hexadecimal", format!("<photo>{}</photo>", HEXLOWER.encode(file))),
+        ("SQL", format!("INSERT INTO wells VALUES (1, 0x{});", HEXUPPER.encode(file))),
+        ("entities", page(&lines.replace('/', "&#x2F;").replace('+', "&#43;").replace('\r', "&#xD;"))),
+        ("URL", format!("base64%2C{}", line.replace('/', "%2F").replace('+', "%2B"))),
+        ("JSON", format!("{{\"photo\":{lines:?}}}").replace('/', r"\/").replace('+', r"\u002B")),
+        ("table", format!("well;photo;state\n1;{line};dry\n")),
+        ("base64 alone", lines.clone()),
+        ("email", email("base64", &lines)),
+        ("page in an email", email("BASE64", &BASE64_MIME.encode(page(&line).as_bytes()))),
+        ("quoted page", email("quoted-printable", &quoted.join("=\r\n"))),
+    ]
+}
+
+fn archives(file: &[u8]) -> Vec<(&'static str, Vec<u8>)> {
+    let (mut tar, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_old());
+    header.set_size(file.len() as u64);
+    tar.append_data(&mut header, "a", file).unwrap();
+    let tar = tar.into_inner().unwrap();
+    let mut bzip2 = Vec::new();
+    bzip2::read::BzEncoder::new(&tar[..], bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
+    let mut xz = lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(1)).unwrap();
+    xz.write_all(&tar).unwrap();
+    vec![
+        ("bzip2", bzip2),
+        ("xz", xz.finish().unwrap()),
+        ("zstd", zstd::encode_all(&tar[..], 1).unwrap()),
+        ("V7 tar", tar),
+        ("unknown format", [b"wells\0\x01", file].concat()),
+    ]
+}
+
+#[test]
+fn a_position_is_found_however_its_file_is_wrapped_and_the_same_without_one_is_clean() {
+    let plain = picture(64, 48);
+    let files = [
+        (from_phone(&plain, 4), Present),
+        (sample("located.mov"), Present),
+        (sample("located.heic"), Present),
+        (sample("located.png"), Present),
+        (sample("plain.mp4"), Absent),
+        (plain, Absent),
+    ];
+    let mut wrong = Vec::new();
+    for (number, (file, verdict)) in files.into_iter().enumerate() {
+        let mut wrapped = archives(&file);
+        for (name, text) in texts(&file) {
+            wrapped
+                .push((name, format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()));
+            wrapped.push((name, text.into_bytes()));
+        }
+        let verdicts = wrapped.iter().map(|(name, wrapped)| (number, *name, location(wrapped)));
+        wrong.extend(verdicts.filter(|&(_, _, found)| found != verdict));
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn what_is_compressed_or_encrypted_in_another_way_is_not_clean() {
+    let uuencoded = format!("begin 644 a.jpg\nM{}\n", "A".repeat(60));
+    let starts: [&[u8]; 6] = [
+        b"\x04\x22\x4d\x18",
+        b"LZIP\x01",
+        b"MSCF\0\0\0\0",
+        b"\x1f\x9d\x90",
+        b"Salted__",
+        uuencoded.as_bytes(),
+    ];
+    assert_eq!(starts.map(|start| location(&[start, &noise(4096)].concat())), [Unknown; 6]);
+    for (name, archive) in &archives(&noise(4096))[..4] {
+        assert_eq!(location(&archive[..2000]), Unknown, "{name}");
+    }
+}
+
+#[test]
+fn what_only_looks_like_the_start_of_a_picture_is_clean() {
+    let tokens = |token: &[u8]| format!("{},{}\n", BASE64.encode(token), HEXLOWER.encode(token));
+    let files = [
+        noise(32 * 100_000).chunks(32).map(tokens).collect::<String>().into_bytes(),
+        "A GIF starts with GIF89a and a JPEG with /9j/ or ffd8ff when it is written in letters "
+            .repeat(9)
+            .into(),
+        [&noise(999)[..], b"\xff\xd8\xff\xe3\x12\x34abc", &noise(99_999)].concat(),
+    ];
+    assert_eq!(files.map(|file| location(&file)), [Absent; 3]);
+}
