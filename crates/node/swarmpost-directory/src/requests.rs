@@ -42,7 +42,10 @@ impl Draft {
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
         }
-        let is_first_annex = self.roster.annex.is_empty() && !draft.roster.annex.is_empty();
+        // Once the level has risen, no node can hold a setting up by claiming to be old.
+        let is_first_annex = self.roster.policy.feature_level < ANNEX_LEVEL
+            && self.roster.annex.is_empty()
+            && !draft.roster.annex.is_empty();
         if is_first_annex || self.roster.sites().count() < draft.roster.sites().count() {
             let old = self.deaf_to_annex(fleet);
             if !old.is_empty() {
