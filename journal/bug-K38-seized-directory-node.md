@@ -14,8 +14,19 @@ Status: partly fixed
 A seized leader could also just sit on the request. So if a majority of the signers that stay are running, the command now has them hear nothing from that node for a minute (`Request::Shun`), and asks only them.
 Evicting an honest leader therefore costs an election. Nodes of 0.3.0 refuse the request, and the command then goes on as before.
 
-**Left.** A thief who acts before the operator can take the lead, since Raft believes its members, and one entry then gives them the network. One who answers the command's first questions falsely can hold it up until their address is blocked.
-Having each node sign a new operator's key only if the operator had told it so was tried. The seized leader's entry is committed all the same, and the real operator was still refused. Nothing takes such an entry back.
-A fix needs the operator's signature on each request, and each signer to work every version out again for itself. That is another protocol, which 0.3.0's nodes and commands do not speak. The threat model now says that every directory node is trusted.
+**Tried, and not kept.** Having each node sign a new operator's key only if the operator had told it so. The seized leader's entry was committed all the same, and nothing took it back.
 
-**Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix, and `seized::a_directory_leader_that_is_shunned_…` in the simulator for the second. `seized::open_k38_a_seized_directory_leader_…` in the simulator is expected to fail.
+**Fix,** for the second. Each signer compares what it is to sign with the last signed version (`warrant.rs`). It wants the operator's signed fact for a new operator's key, a new or moved directory node,
+a setting, a pass or a history. The signers must stay three of the directory's nodes, or two after a signed eviction. Facts in the log count only if the signed operator stands behind them.
+Only the new key used to sign a replacement, so the old one now appoints it.
+
+A committed version that fails is never signed, and its operator's key is not answered. The next honest leader commits the last signed version in its place, and goes on as after a restore.
+
+**Cost.** Two kinds of fact, and one more request in `replace-key` and in admitting a directory node. The rule begins at feature level 5. From then on 0.5.0's program can do neither.
+
+**Left.** The leader's own choices have no signature to check: where shards go, who is lost, and the onion keys and relays that workers see. So until it is evicted, a seized leader can still lose or misdirect mail.
+Signing storage nodes' admissions would not close that, and was not done. It would take signed reports, and each signer planning for itself.
+By reasoning, it can also stop the directory through Raft or with an unreadable entry, or have two maps signed under one number.
+
+**Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix. In the simulator, `seized::a_directory_leader_that_is_shunned_…`, and `seized::a_seized_directory_leader_that_names_another_operator_…`, which was the open test.
+`seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `seized::open_k38_a_seized_directory_leader_admits_…` is expected to fail.

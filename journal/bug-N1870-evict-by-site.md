@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** One fact for each host that is admitted with a site. A directory of 0.5.0 keeps that fact but does not apply it.
 
-**Test.** `regressions/operator/evict_by_site_bars_no_later_node`. The case of a retired site takes the same path, but was not run.
+**Test.** `regressions/operator/evict_by_site_bars_no_later_node`. `every_decision_outlives_every_event` has the case of a retired site.

@@ -1,6 +1,6 @@
 # In mid-upgrade the map took a format that 0.4.0 cannot read
 
-Status: partly fixed
+Status: fixed
 
 **Found** by the tester of the operator's tools (a model), on real processes. Nodes of 0.4.0 ignored every map, so a revoked pass still sent, under a Healthy status.
 
@@ -12,6 +12,8 @@ Status: partly fixed
 
 **Cost.** Sites and their pace wait until each old node is upgraded or lost.
 
-**Left.** The status does not name a node that cannot read its map, such as one of 0.4.0 that returns after it was lost.
+**Second fix.** A node of 0.4.0 that returns after it was lost is not ready, and makes the status Degraded.
 
-**Test.** `tests::sites::the_roster_gets_no_annex_…` in `swarmpost-directory`.
+**Wrong at first.** The guard also ran after the upgrade, so a seized relay could hold a setting up by claiming to be old. An existing test caught that. It also counted nodes that had never started.
+
+**Test.** `tests::sites::the_roster_gets_no_annex_…` in `swarmpost-directory`, and `regressions/operator/old_node_that_returns_is_named`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A node that keeps its IP address takes its site to the new name.
 
-**Cost.** A card that names another site is refused until `node.toml` is corrected. A node that changes both name and address counts as moved, and its card decides.
+**Cost.** A card that names another site is refused until `node.toml` is corrected. It missed [two cases](bug-N2141-reused-name-undoes-set-site.md).
 
 **Test.** `tests::sites::a_renamed_host_keeps_its_site` in `swarmpost-directory`.

@@ -1,0 +1,20 @@
+# With reserves, losing two of five nodes ended the directory
+
+Status: partly fixed
+
+**Found** by the tester of the operator's tools (a model), on real processes. Five nodes stood three, one and one, so three signed. Two of those died. No leader was elected again, and no command helped.
+
+**Cause.** Only a majority of the signers can hand over, and only a leader seats a reserve.
+
+**Fix.** `accept-loss directory` now has the operator sign a history that names the running directory nodes as signers, if there are three. Workers have always let a history name its signers. Each node builds the same next map, and signs it only once it takes the dropped signers for lost.
+A node with no map now trusts the network file's operator's key for that, as an invite does.
+
+**Not chosen.** Letting all five sign. One site could then sign a map alone, and its fire would end the directory.
+
+**Left.** It takes a command. No rule can go on by itself after both the loss of the three-node site and the loss of the other two nodes: the two sets of survivors share no node, so a cut between them would fork the map.
+The manual now counts signers for what recovers by itself.
+
+**Cost.** It needs feature level 5, and the network's first operator's key, as does every later `new-history`. Workers see a new history, and download the map whole.
+A thief with that first key, even a replaced one, could give a false map to a node that has none, or to the operator's commands, if they also hold a node that is asked for it.
+
+**Test.** `regressions/operator/reserves_outlive_two_of_five`, which failed without the fix.
