@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_base::{HostId, NodeId, codec};
+use swarmpost_facts::{Rulings, site_decided_at};
 use swarmpost_map::{
     DIRECTORY_NODES_MAX, Duty, Host, NODES_MAX, NodeCard, NodeRecord, NodeRole, NodeState, Roster, SiteId,
 };
@@ -21,19 +22,20 @@ impl Draft {
         duty: Option<Duty>,
         fleet: &Fleet,
     ) -> Result<Vec<NodeId>, String> {
-        admit(&mut self.roster, cards, |roster, site| {
+        admit(&mut self.roster, &self.decided.rulings, cards, |roster, site| {
             duty.unwrap_or_else(|| most_needed_duty(roster, site, fleet))
         })
     }
 }
 
 /// Says why a directory with `roster` would refuse `cards`, if it would.
-pub fn check_cards(roster: &Roster, cards: &[NodeCard]) -> Result<(), String> {
-    admit(&mut roster.clone(), cards, |_, _| Duty::Middle).map(drop)
+pub fn check_cards(roster: &Roster, rulings: &Rulings, cards: &[NodeCard]) -> Result<(), String> {
+    admit(&mut roster.clone(), rulings, cards, |_, _| Duty::Middle).map(drop)
 }
 
 fn admit(
     roster: &mut Roster,
+    rulings: &Rulings,
     cards: &[NodeCard],
     free_duty: impl Fn(&Roster, Option<SiteId>) -> Duty,
 ) -> Result<Vec<NodeId>, String> {
@@ -57,7 +59,8 @@ fn admit(
     let mut by_site: Vec<_> = admitted.iter().zip(cards).collect();
     by_site.sort_by_cached_key(|(_, card)| card.site.as_deref().map(str::to_ascii_lowercase));
     for (&node, card) in by_site {
-        record(roster, &mut named, node, card, &free_duty).map_err(|reason| refusal(card, &reason))?;
+        record(roster, rulings, &mut named, node, card, &free_duty)
+            .map_err(|reason| refusal(card, &reason))?;
     }
     if roster.nodes.len() > NODES_MAX {
         return Err(format!("a network has at most {NODES_MAX} nodes"));
@@ -81,6 +84,7 @@ pub(crate) fn check_size(roster: &Roster) -> Result<(), String> {
 
 fn record(
     roster: &mut Roster,
+    rulings: &Rulings,
     named: &mut BTreeMap<String, HostId>,
     node: NodeId,
     card: &NodeCard,
@@ -102,7 +106,7 @@ fn record(
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
     if let Some(old) = old.as_ref().filter(|old| old.host != id) {
-        carry_site(roster, old, id, card)?;
+        carry_site(roster, rulings, old, id, card)?;
     }
     roster.take_site(id, card)?;
     host.take(card, || bound.unwrap_or_else(|| free_duty(roster, roster.site_of_host(id))));
@@ -127,10 +131,20 @@ fn record(
 }
 
 /// A node that gets another host's name stands where it stood, unless it has a new address and may have moved.
-fn carry_site(roster: &mut Roster, old: &NodeRecord, to: HostId, card: &NodeCard) -> Result<(), String> {
+fn carry_site(
+    roster: &mut Roster,
+    rulings: &Rulings,
+    old: &NodeRecord,
+    to: HostId,
+    card: &NodeCard,
+) -> Result<(), String> {
     let Some(site) = roster.site_of_host(old.host) else { return Ok(()) };
-    let may_be_stale = card.site.is_some() && swarmpost_facts::has_decided_site(roster, old.host);
-    if old.contact.address.ip() != card.contact.address.ip() && !may_be_stale {
+    let decided_at = site_decided_at(roster, old.host);
+    let may_be_stale = card.site.is_some() && decided_at.is_some();
+    // A restore has undone the name under which its site was last decided.
+    let is_catching_up = site_decided_at(roster, to) > decided_at
+        && rulings.hosts_of(card.contact.key).any(|host| Host::same_name(host, &card.host));
+    if is_catching_up || old.contact.address.ip() != card.contact.address.ip() && !may_be_stale {
         return Ok(());
     }
     let name = roster.site_name(site);

@@ -38,12 +38,12 @@ impl Draft {
         if nodes.iter().any(runs) && running < DIRECTORY_NODES_MIN {
             return Err(too_few(running, "directory nodes running", DIRECTORY_NODES_MIN));
         }
-        check_hosts(roster, fleet, &nodes, has_role(NodeRole::Relay), RELAY_HOSTS_MIN, "relays")?;
+        check_hosts(self, fleet, &nodes, has_role(NodeRole::Relay), RELAY_HOSTS_MIN, "relays")?;
         for duty in Duty::ALL {
             let has_duty = |node| roster.duty(node) == Some(duty);
-            check_hosts(roster, fleet, &nodes, has_duty, DUTY_HOSTS_MIN, &format!("{duty}s"))?;
+            check_hosts(self, fleet, &nodes, has_duty, DUTY_HOSTS_MIN, &format!("{duty}s"))?;
         }
-        check_hosts(roster, fleet, &nodes, has_role(NodeRole::Storage), SWARM_MEMBERS_MIN, "storage nodes")?;
+        check_hosts(self, fleet, &nodes, has_role(NodeRole::Storage), SWARM_MEMBERS_MIN, "storage nodes")?;
         match nodes.iter().any(|&node| has_role(NodeRole::Storage)(node) && fleet.is_up(node)) {
             true => self.check_room(fleet),
             false => Ok(()),
@@ -121,9 +121,9 @@ impl Draft {
     }
 }
 
-/// Refuses to leave fewer than `least` hosts of one kind. A node that runs may give way only to nodes that run, and can be dialled.
+/// Refuses to leave fewer than `least` hosts of one kind. A node that runs may give way only to nodes that run, and that onions can pass.
 fn check_hosts(
-    roster: &Roster,
+    Draft { map, roster, .. }: &Draft,
     fleet: &Fleet,
     leavers: &[NodeId],
     is_of_kind: impl Fn(NodeId) -> bool,
@@ -134,8 +134,8 @@ fn check_hosts(
     let must_run = leavers.iter().any(|&node| fleet.is_up(node));
     let staying =
         roster.nodes.iter().filter(|(node, record)| record.state == NodeState::Active && is_of_kind(**node));
-    let undiallable = reach::undiallable(roster, fleet);
-    let works = |node| fleet.is_up(node) && !undiallable.contains(&node);
+    let cut_off = reach::cut_off(map, roster, fleet);
+    let works = |node| fleet.is_up(node) && !cut_off.contains(&node);
     let hosts: BTreeSet<_> =
         staying.filter(|(node, _)| !must_run || works(**node)).map(|(_, record)| record.host).collect();
     if leavers.is_empty() || hosts.len() >= least {

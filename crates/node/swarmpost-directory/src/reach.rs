@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::NodeId;
-use swarmpost_map::{Duty, Network, NodeRole, Roster};
+use swarmpost_map::{Duty, Map, NodeRole, Roster};
 
 use crate::fleet::Fleet;
 
@@ -24,7 +24,7 @@ pub(crate) fn undiallable(roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
 }
 
 /// Those, and the running nodes that no onion can pass: relays with no link to any next hop, and members with none to any middle.
-pub(crate) fn cut_off(Network { map, roster, .. }: &Network, fleet: &Fleet) -> BTreeSet<NodeId> {
+pub(crate) fn cut_off(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
     let running = |duty| map.relays_with(duty).map(|(node, _)| node).filter(|&node| fleet.is_up(node));
     let members: Vec<_> = map.swarms.values().flatten().copied().filter(|&node| fleet.is_up(node)).collect();
     let is_parted = |relay, hop| fleet.up_for(hop) >= LINKED_BY && fleet.lacks_link(relay, hop);

@@ -198,6 +198,12 @@ impl Status {
             if shard.spare_voters < shard.copies.iter().filter(is_lost_to_it).count() as i32 {
                 return Some(format!("{} in {} would be left without a majority", shard.shard, shard.swarm));
             }
+            let is_reached =
+                |voter: &&NodeId| self.node(**voter).is_some_and(|node| node.ready && !node.undiallable);
+            let mut reached = shard.voters.iter().filter(is_reached).peekable();
+            if reached.peek().is_some() && reached.all(|voter| nodes.contains(voter)) {
+                return Some(format!("{} would have no member that relays can reach", shard.swarm));
+            }
         }
         let stops = |role| {
             self.nodes.iter().any(|status| status.role == role && status.up && nodes.contains(&status.node))

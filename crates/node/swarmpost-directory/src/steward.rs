@@ -233,8 +233,8 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
             let is_listed_enough = hosts.len() >= RELAY_HOSTS_MIN
                 && hosts.values().filter(|other| **other == duty).count() >= DUTY_HOSTS_MIN;
             // Its replacements may have died since its retirement was granted, or have been too new to have been dialled.
-            let undiallable = reach::undiallable(roster, fleet);
-            let works = |other| fleet.up_for(other) >= DIALLED_BY && !undiallable.contains(&other);
+            let cut_off = reach::cut_off(map, roster, fleet);
+            let works = |other| fleet.up_for(other) >= DIALLED_BY && !cut_off.contains(&other);
             if is_listed_enough
                 && (!fleet.is_up(node) || founding::hosts_with(roster, duty, works) >= DUTY_HOSTS_MIN)
             {

@@ -129,7 +129,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
     let machines = network.roster.nodes.keys().filter_map(|&node| Some(&fleet.fresh_report(node)?.machine));
     let twins: BTreeMap<_, _> =
         machines.flat_map(|machine| &machine.twins).map(|twin| (twin.node, *twin)).collect();
-    let cut_off = reach::cut_off(network, fleet);
+    let cut_off = reach::cut_off(&network.map, &network.roster, fleet);
     let median_offset_ms = fleet.median_clock_offset_ms();
     let statuses = network.roster.nodes.iter().map(|(&node, record)| {
         let last = fleet.last_sighting(node);

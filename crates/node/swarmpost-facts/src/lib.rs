@@ -16,4 +16,4 @@ pub use fact::{Decision, Fact, FactId, HostUse, KeyStart, Listing, Name};
 pub use rulings::Rulings;
 pub use set::{FACTS_LEVEL, Facts, keeps_facts};
 pub use settings::{Setting, published_in};
-pub use sites::{has_decided_site, reopen_sites};
+pub use sites::{reopen_sites, site_decided_at};

@@ -108,10 +108,14 @@ impl Rulings {
     pub fn evicts(&self, key: PublicKey, node: NodeId, host: &str) -> bool {
         let mut names = self.evicted_as.get(&key.into()).into_iter().flatten();
         // The roster may be from before its host was renamed.
-        let listings = self.listings.get(&key.into()).into_iter().flatten();
-        let hosts = listings.map(|listing| listing.host.as_str()).chain([host]);
+        let hosts = self.hosts_of(key).chain([host]);
         self.evicted.contains(&key.into())
             || names.any(|name| hosts.clone().any(|host| name.fits(node, host)))
+    }
+
+    /// The hosts on which maps have listed `key` since the first, in order.
+    pub fn hosts_of(&self, key: PublicKey) -> impl Iterator<Item = &str> + Clone {
+        self.listings.get(&key.into()).into_iter().flatten().map(|listing| listing.host.as_str())
     }
 
     /// Whether the operator has let this node into the directory.
@@ -173,9 +177,8 @@ impl Rulings {
     /// The nodes that came to one of `hosts` from the host where `roster` has them. A restore may have undone a new name.
     pub fn gone_back_from(&self, hosts: &BTreeSet<String>, first: &Roster, roster: &Roster) -> Vec<NodeId> {
         let has_gone_back = |(node, record): &(&NodeId, &NodeRecord)| {
-            let listed = self.listings.get(&record.contact.key.into()).into_iter().flatten();
-            let founded = first.nodes.get(node).map(|record| &first.hosts[&record.host].name);
-            let names = founded.into_iter().chain(listed.map(|listing| &listing.host));
+            let founded = first.nodes.get(node).map(|record| first.hosts[&record.host].name.as_str());
+            let names = founded.into_iter().chain(self.hosts_of(record.contact.key));
             let mut since = names.skip_while(|name| !Host::same_name(name, &roster.hosts[&record.host].name));
             since.any(|name| hosts.iter().any(|host| Host::same_name(host, name)))
         };

@@ -22,7 +22,7 @@ pub(crate) struct Sites {
 impl Sites {
     pub fn apply(&self, roster: &mut Roster) {
         for (name, host) in roster.hosts_by_name() {
-            let set_at = roster.annex.get(SET_AT, host.0.into());
+            let set_at = site_decided_at(roster, host);
             if let Some((at, site)) = self.decided.get(&name).filter(|(at, _)| Some(*at) >= set_at) {
                 roster.set_site(host, site);
                 roster.annex.set(SET_AT, host.0.into(), at);
@@ -53,7 +53,7 @@ pub fn reopen_sites(hosts: &BTreeSet<String>, roster: &mut Roster) {
     }
 }
 
-/// Whether a decision put `host` in its site, so that its nodes' settings may still name another.
-pub fn has_decided_site(roster: &Roster, host: HostId) -> bool {
-    roster.annex.get(SET_AT, host.0.into()).is_some()
+/// When a decision put `host` in its site, unless only a card did.
+pub fn site_decided_at(roster: &Roster, host: HostId) -> Option<WallTime> {
+    roster.annex.get(SET_AT, host.0.into())
 }

@@ -130,7 +130,8 @@ pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> a
         };
         let news: Vec<_> = cards.iter().filter(is_news).cloned().collect();
         source.check_addresses(&news, &roster)?;
-        check_cards(&roster, &news).map_err(|reason| Exit::Refused.because(reason))?;
+        check_cards(&roster, &session.facts.rulings(), &news)
+            .map_err(|reason| Exit::Refused.because(reason))?;
     }
     let list = Renumbering::new(&session.operator.key, &session.operator.genesis.salt, &cards);
     let mut untold = Vec::new();

@@ -455,6 +455,19 @@ mod tests {
     }
 
     #[test]
+    fn one_of_three_sites_whose_loss_would_stop_mail_is_not_healthy() {
+        let mut status = full_fleet();
+        let site = |first| SiteStatus {
+            nodes: (first..2005).step_by(3).map(NodeId).collect(),
+            ..SiteStatus::default()
+        };
+        status.sites = [0, 1, 2].map(site).into();
+        assert_eq!(found(&status), []);
+        status.sites[0].stops.insert(SwarmId(0));
+        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["site_stops_mail"].into());
+    }
+
+    #[test]
     fn too_few_shards_and_capped_buffers_are_said() {
         let mut status = full_fleet();
         status.nodes[1800].capped_udp_bytes = Some((212_992, 8 << 20));

@@ -77,7 +77,7 @@ impl Selection {
                 .filter(|host| status.nodes.iter().all(|node| !Host::same_name(&node.host, host)))
                 .collect();
             if may_have_left && !empty.is_empty() {
-                let known = session.network().await?.roster.hosts_by_name();
+                let known = session.ruled_roster().await?.hosts_by_name();
                 empty.retain(|host| !known.contains_key(&host.to_ascii_lowercase()));
             }
             if let Some(host) = empty.first() {
@@ -85,14 +85,18 @@ impl Selection {
                     Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
                 );
             }
-            for name in &self.site {
-                match status.sites.iter().find(|site| site.name.eq_ignore_ascii_case(name)) {
-                    Some(site) => nodes.extend(&site.nodes),
-                    None if may_have_left && session.network().await?.roster.site_named(name).is_some() => {}
-                    None => {
-                        return Err(Exit::BadInput
-                            .because(format!("there is no site {name}; see `swarmpost network sites`")));
-                    }
+            if !self.site.is_empty() {
+                let roster = session.ruled_roster().await?;
+                for name in &self.site {
+                    let there = |site| {
+                        Vec::from_iter(roster.nodes.keys().filter(|node| roster.site(**node) == Some(site)))
+                    };
+                    let found =
+                        roster.site_named(name).map(there).filter(|found| may_have_left || !found.is_empty());
+                    nodes.extend(found.ok_or_else(|| {
+                        Exit::BadInput
+                            .because(format!("there is no site {name}; see `swarmpost network sites`"))
+                    })?);
                 }
             }
             nodes.extend(status.nodes.iter().filter(|node| self.names(&node.host)).map(|node| node.node));

@@ -560,8 +560,10 @@ fn a_directory_comes_back_from_a_backup_that_names_voters_who_have_left() {
 #[test]
 fn signing_is_never_handed_to_nodes_of_which_half_are_silent() {
     let mut world = World::new(34, Layout { directory: 5, storage: 5, shards: 2, ..Layout::default() });
-    [4, 5].map(NodeId).into_iter().for_each(|node| world.destroy(node));
+    // They still report when the retirement is granted, but never sign again.
+    [4, 5].map(NodeId).into_iter().for_each(|node| world.slow_disk(node, MINUTE));
     world.admin(Request::Retire(vec![NodeId(1), NodeId(2)])).unwrap();
+    [4, 5].map(NodeId).into_iter().for_each(|node| world.destroy(node));
     world.run(MINUTE);
     world.admin(Request::CancelRetire(vec![NodeId(1), NodeId(2)])).unwrap();
     assert_eq!(world.status().signers.len(), 5);

@@ -152,3 +152,29 @@ fn a_running_directory_node_gives_way_only_to_ones_that_run() {
     );
     bench.decide(Some(Request::Retire(vec![dead]))).unwrap();
 }
+
+fn middles(bench: &Bench) -> Vec<NodeId> {
+    bench.state.network.map.relays_with(Duty::Middle).map(|(node, _)| node).collect()
+}
+
+#[test]
+fn no_middle_gives_way_to_one_that_reaches_no_member() {
+    let mut bench = Bench::new(5, 1);
+    bench.decide(Some(Request::AdmitAs(Duty::Middle, vec![card(100, NodeRole::Relay)]))).unwrap();
+    bench.run(30);
+    let middles = middles(&bench);
+    bench.fleet.hear_unlinked(middles[2], (FIRST_STORAGE..).take(5).map(NodeId).collect());
+    assert!(bench.decide(Some(Request::Retire(vec![middles[0]]))).is_err());
+}
+
+#[test]
+fn the_members_that_relays_reach_neither_retire_nor_all_stop() {
+    let mut bench = Bench::new(6, 1);
+    bench.run(30);
+    let voters = bench.configs[0].voters.clone();
+    let (reached, unreached) = voters.split_at(2);
+    middles(&bench).into_iter().for_each(|middle| bench.fleet.hear_unlinked(middle, unreached.to_vec()));
+    let status = survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false);
+    assert!(status.why_not_stop(&reached[..1]).is_none() && status.why_not_stop(reached).is_some());
+    assert!(bench.decide(Some(Request::Retire(vec![reached[0]]))).is_err());
+}
