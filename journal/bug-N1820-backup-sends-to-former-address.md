@@ -3,6 +3,6 @@
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** After `restore --backup`, `send NAME` exited with 0, and whoever had the name when the backup was made got the mail.
 - **Cause:** A name is resolved when mail is queued. The guard for an unread list covered only groups, and exempted names that the worker had chosen, which a backup's are.
-- **Fix:** Names that a backup brings while the list is unread are noted. `resolve` and `resolve_person` refuse them until the list has been read. Refusing every name would also have stopped a contact just typed on that device, and readdressing queued mail cannot take back a group's key.
+- **Fix:** Names that a backup brings while the list is unread are noted. `resolve` and `resolve_person` refuse them until the list has been read, and so do `timer`, `delete --conversation` and every change to a group. Refusing every name would also have stopped a contact just typed on that device, and readdressing queued mail cannot take back a group's key.
 - **Test:** `nothing_goes_by_a_backups_name_until_the_list_has_been_read`.
-- **Cost, and what is left:** Such a device needs one `sync` before those names work: the command exits with 2 and queues nothing. Addresses work. Not covered: a device that has read the list once and then fallen behind, and `timer NAME`.
+- **Cost, and what is left:** Such a device needs one `sync` before those names work: the command exits with 2 and queues nothing. Addresses work. Not covered: a device that has read the list once and then fallen behind.

@@ -10,7 +10,7 @@ use swarmpost_client::requests as ask;
 use swarmpost_client::social::{BACKUP_WINDOW_BYTES, DeviceError, Restoring, Tally, is_backup};
 use swarmpost_client::{Handle, Identity, Invite};
 
-use super::{session::Session, words::count};
+use super::{session::Session, unfinished::Unfinished, words::count};
 use crate::{exit::Exit, output::Output};
 
 /// An earlier backup under that name stays until the new one is whole.
@@ -19,23 +19,30 @@ pub fn write(session: &Session, path: &Path) -> anyhow::Result<()> {
     check_replaceable(&client, path)?;
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let (folder, failure) = (path.parent().unwrap_or(&path), || format!("cannot write {name}"));
-    let mut file = tempfile::NamedTempFile::new_in(folder).with_context(failure)?;
+    let file = Unfinished::create(folder).with_context(failure)?;
     let mut place = None;
     let tally = loop {
         let step = client.call(ask::BackUp { place })?;
-        file.write_all(&BASE64.decode(step.data.as_bytes())?).with_context(failure)?;
+        file.open().write_all(&BASE64.decode(step.data.as_bytes())?).with_context(failure)?;
         place = step.place;
         if place.is_none() {
             break step.tally;
         }
     };
-    file.as_file().sync_all().with_context(failure)?;
+    file.open().sync_all().with_context(failure)?;
+    if tally.damaged > 0 && path.metadata().is_ok_and(|earlier| earlier.len() > 0) {
+        let lacking = count(tally.damaged, "damaged message");
+        anyhow::bail!("a new backup would lack {lacking}, which {name} may have; choose another name");
+    }
     // Somebody else may have taken the name meanwhile.
     check_replaceable(&client, &path)?;
-    file.persist(&path).with_context(failure)?;
+    file.replace(&path).with_context(failure)?;
     swarmpost_system::sync(folder).with_context(failure)?;
     let text = format!("{name} has {}. Only your recovery phrase opens it.", describe(tally));
-    session.output.result("backed_up", &tally, text)
+    session.output.result("backed_up", &tally, text)?;
+    let lacking = count(tally.damaged, "damaged message");
+    anyhow::ensure!(tally.damaged == 0, "{name} lacks {lacking}; run `swarmpost repair`");
+    Ok(())
 }
 
 fn check_replaceable(client: &Handle, path: &Path) -> anyhow::Result<()> {
@@ -78,8 +85,7 @@ pub fn read(client: &Handle, output: Output, path: &Path, identity: &Identity) -
     }
     if last.damaged {
         let name = path.display();
-        return Err(Exit::BadInput
-            .because(format!("{name} is damaged or cut short; all that could be read has been added")));
+        anyhow::bail!("{name} is damaged or cut short; all that could be read has been added");
     }
     Ok(())
 }

@@ -77,7 +77,7 @@ pub async fn forget_phrase(session: &Session, patience: Patience) -> anyhow::Res
         }
         without.set_passphrase(passphrase.as_deref())?;
     }
-    session.connect(&without)?.renew_identity(&without)?;
+    session.connect(&home)?.renew_identity(&without)?;
     session.output.result(
         "phrase_forgotten",
         &json!({}),

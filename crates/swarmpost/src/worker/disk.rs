@@ -40,7 +40,8 @@ pub struct Budget {
 
 pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let conversation = delete.conversation.map(|who| client.call(ask::LookUp { name: who })).transpose()?;
+    let conversation =
+        delete.conversation.map(|who| client.call(ask::LookUpCurrent { name: who })).transpose()?;
     let ask::Deletion { files, texts, is_in_own_mailbox } =
         client.call(ask::PlanDeletion { conversation, row: delete.row.map(Row) })?;
     let rows = [&files[..], &texts].concat();

@@ -36,6 +36,12 @@ pub struct Fetch {
 
 pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let client = session.offline()?;
+    if let Some(after) = fetch.after.filter(|token| *token != Token::START)
+        && client.call(ask::HasDisappeared { after })?
+    {
+        let text = "Warning: some mail after that token has disappeared by its timer.";
+        session.output.notice("disappeared", &serde_json::json!({}), text);
+    }
     let turn_wait = if fetch.follow { Duration::MAX } else { fetch.patience.timeout };
     let mut printer = Printer::new(session, &client, fetch.after, fetch.downloads, turn_wait)?;
     let mut warnings = Warnings::new(session.output);

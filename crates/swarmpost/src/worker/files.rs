@@ -77,6 +77,9 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
             let folder = save.downloads.unwrap_or_else(|| default_folder(session));
             let path =
                 write_copy(&client, &session.folder, row, &folder, &file.name, &client.content(row)?.data)?;
+            if line.disappears_after.is_some() {
+                session.output.note("This copy stays when its message disappears.");
+            }
             if session.is_locked() {
                 session.output.note("This copy can be read without the passphrase.");
             }

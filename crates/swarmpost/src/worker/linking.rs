@@ -90,7 +90,7 @@ async fn link(session: &Session, code: String, yes: bool, patience: Patience) ->
             return Err(Exit::BadInput.because("nothing was linked"));
         }
     }
-    client.call(ask::LinkDevice { code })?;
+    client.call(ask::LinkDevice { code: code.clone() })?;
     client.set_online(true);
     let work = async {
         match super::devices::settled(&client, session.output).await?.access {
@@ -101,7 +101,14 @@ async fn link(session: &Session, code: String, yes: bool, patience: Patience) ->
         let is_linking = || client.check_health().and_then(|()| client.call(ask::IsLinking {}));
         Ok(client.until(|| Ok((!is_linking()?).then_some(()))).await?)
     };
-    patience.run(&client, None, work).await?;
+    if let Err(error) = patience.run(&client, None, work).await {
+        if client.call(ask::CancelLink { code })? || Exit::of(&error) == Exit::Refused {
+            return Err(error);
+        }
+        return Err(Exit::Unknown.because(format!(
+            "{error:#}. That device has your keys, or gets them at your next sync. `swarmpost sign-out` undoes that"
+        )));
+    }
     let text = "Linked. That device has your latest mail, and `swarmpost backup` can bring it the rest. `swarmpost sign-out` undoes this.";
     session.output.result("linked", &json!({}), text)
 }

@@ -118,7 +118,16 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
     } else if rows.is_empty() && !output.is_json() {
         output.note("No messages.");
     }
-    client.each_line(&rows, |line| output.result("message", &line, words::message(&line, None)))
+    let mut timed = Vec::new();
+    client.each_line(&rows, |line| {
+        timed.extend(line.disappears_after.map(|_| line.row));
+        output.result("message", &line, words::message(&line, None))
+    })?;
+    if !timed.is_empty() {
+        // A store that cannot be written must still be read.
+        client.call(ask::StartTimers { rows: timed }).ok();
+    }
+    Ok(())
 }
 
 pub fn list(

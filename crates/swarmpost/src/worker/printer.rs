@@ -50,7 +50,7 @@ impl Printer {
             out: WholeLines::stdout()?,
             home: session.folder.clone(),
             downloads,
-            after: after.map(Mutex::new),
+            after: after.map(|token| Mutex::new(Cursor::After(token))),
             printed: AtomicUsize::new(0),
             unwritten: AtomicU64::new(0),
         };
@@ -154,7 +154,7 @@ struct Writer {
     /// The folder that was asked for.
     downloads: Option<PathBuf>,
     /// For a reader that keeps its own place, and so takes no turns.
-    after: Option<Mutex<Token>>,
+    after: Option<Mutex<Cursor>>,
     printed: AtomicUsize,
     /// How many files the folder has refused, other than for want of room.
     unwritten: AtomicU64,
@@ -176,9 +176,13 @@ impl Writer {
     /// Returns whether there may be more to print.
     fn print_page(&self) -> anyhow::Result<bool> {
         let mut after = self.after.as_ref().map(|after| after.lock().expect("a panic ends the program"));
-        let (cursor, asked_at) =
-            (after.as_deref().map_or(Cursor::New, |token| Cursor::After(*token)), Instant::now());
+        let (cursor, asked_at) = (after.as_deref().cloned().unwrap_or(Cursor::New), Instant::now());
         let page = self.client.call(ask::ReadFeed { topic: Topic::Mail, cursor, limit: PAGE_MESSAGES })?;
+        if let Some(cursor) = after.as_deref_mut()
+            && let Cursor::After(taken) = *cursor
+        {
+            *cursor = Cursor::Ahead { taken, read: taken };
+        }
         let lasts_until = (Instant::now() + PAGE_LASTS).min(asked_at + TURN_RENEWAL);
         for (token, news) in &page.news {
             let News::Message(line, mark) = news else { continue };
@@ -192,7 +196,9 @@ impl Writer {
             }
             self.out.write(&text)?;
             self.printed.fetch_add(1, Ordering::Relaxed);
-            after.iter_mut().for_each(|after| **after = *token);
+            if let Some(Cursor::Ahead { read, .. }) = after.as_deref_mut() {
+                *read = *token;
+            }
             self.client.note_printed(*mark)?;
         }
         Ok(!page.news.is_empty())

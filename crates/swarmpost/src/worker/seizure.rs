@@ -35,7 +35,10 @@ fn parse_seconds(text: &str) -> Result<u32, &'static str> {
 
 pub fn timer(session: &Session, given: Timer) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let conversation = client.call(ask::LookUp { name: given.who })?;
+    let conversation = match given.time {
+        Some(_) => client.call(ask::LookUpCurrent { name: given.who })?,
+        None => client.call(ask::LookUp { name: given.who })?,
+    };
     if let Some(seconds) = given.time {
         client.call(ask::SetTimer { conversation, seconds })?;
         session.output.note("Others hear of that with your next message to them.");

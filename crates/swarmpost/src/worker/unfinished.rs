@@ -41,15 +41,32 @@ impl Unfinished {
         Ok(Self::StandIn { file: Some(file), _locked_folder })
     }
 
-    /// Without the sync, a power cut could leave it empty, with its message marked as printed.
-    pub fn write_synced(&self, data: &[u8]) -> io::Result<()> {
-        let mut file = match self {
+    pub fn open(&self) -> &File {
+        match self {
             #[cfg(target_os = "linux")]
             Self::Nameless(file) => file,
             Self::StandIn { file, .. } => file.as_ref().expect("it is written before it is named").as_file(),
-        };
-        file.write_all(data)?;
-        file.sync_all()
+        }
+    }
+
+    /// Without the sync, a power cut could leave it empty, with its message marked as printed.
+    pub fn write_synced(&self, data: &[u8]) -> io::Result<()> {
+        self.open().write_all(data).and_then(|()| self.open().sync_all())
+    }
+
+    /// Takes the place of whatever is at `path`, in one step.
+    pub fn replace(self, path: &Path) -> io::Result<()> {
+        match self {
+            // Only a file that has a name can replace another.
+            #[cfg(target_os = "linux")]
+            mut file @ Self::Nameless(_) => {
+                let folder = path.parent().unwrap_or(path);
+                Ok(tempfile::Builder::new().make_in(folder, |name| file.name(name))?.persist(path)?)
+            }
+            Self::StandIn { file, _locked_folder } => {
+                Ok(file.expect("it is named once").persist(path).map(drop)?)
+            }
+        }
     }
 
     /// Fails if the name is taken, and can then be tried with another.

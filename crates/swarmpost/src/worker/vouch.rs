@@ -13,7 +13,7 @@ pub const ADVICE: &str =
 
 pub async fn vouch(client: &Handle, output: Output, name: &str, delivery: Delivery) -> anyhow::Result<()> {
     // Whoever vouches for a group need not have confirmed it.
-    let key = client.call(ask::LookUp { name: name.to_owned() })?;
+    let key = client.call(ask::LookUpCurrent { name: name.to_owned() })?;
     let refusal =
         match client.call(ask::ChangeGroup { group: ask::Who::Key(key), change: ask::GroupChange::Vouch }) {
             Ok(_) => None,

@@ -1,6 +1,8 @@
 //! Several devices: linking, keeping in step, and backups.
 
-use std::fs;
+use std::{fs, path::Path};
+
+use swarmpost_client::{Home, StoreMode};
 
 use crate::harness::{Worker, World, eventually, texts};
 
@@ -87,7 +89,7 @@ fn a_backup_brings_back_history_and_files_and_nothing_that_was_deleted_or_has_di
     let (whole, cut) = (fs::read(&backup).unwrap(), world.path("cut"));
     fs::write(&cut, &whole[..whole.len() / 2]).unwrap();
     let ran = restore(&cut, &phrase);
-    assert!(ran.code == 2 && ran.stderr.contains("cut short"), "{ran:?}");
+    assert!(ran.code == 1 && ran.stderr.contains("cut short"), "{ran:?}");
     for added in [1, 0] {
         assert_eq!(restore(&backup, &phrase).lines()[0]["files"], added);
     }
@@ -126,6 +128,8 @@ fn nothing_goes_by_a_backups_name_until_the_list_has_been_read() {
     assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
     new.fails(&["send", "Bob", "route", "--wait"], 2, "sync first");
     new.fails(&["group", "create", "team", "Bob"], 2, "sync first");
+    new.fails(&["timer", "Bob", "1h"], 2, "sync first");
+    new.fails(&["delete", "--conversation", "Bob"], 2, "sync first");
     new.ok(&["sync"]);
     new.send("Bob", "route");
     assert_eq!([former.fetch(), bob.fetch()], [["one"], ["route"]]);
@@ -148,4 +152,90 @@ fn a_running_owner_forgets_the_phrase_and_takes_it_back() {
         assert_eq!(ann.status()["holds_phrase"], holds);
     }
     follows("after");
+}
+
+#[test]
+fn a_device_that_was_just_linked_does_not_say_that_nobody_has_a_name() {
+    let world = World::running();
+    let phone = linked(&world, &pair(&world)[0], "phone");
+    phone.fails(&["send", "Bob", "hello"], 2, "sync first");
+}
+
+#[test]
+fn a_link_that_has_failed_hands_nothing_over_later() {
+    let mut world = World::stopped();
+    let (laptop, phone) = (world.worker("laptop"), world.newcomer("phone"));
+    let waiting = phone.start(&["device", "join", "--invite", &world.invite_file()]);
+    let code = waiting.next_line()["code"].as_str().unwrap().to_owned();
+    laptop.fails(&["device", "link", &code, "--timeout", "1"], 5, "no answer");
+    let store = Home::unlock(&laptop.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    assert!(!store.read(Default::default(), |tx| tx.devices().is_linking()).unwrap());
+    drop(store);
+    world.up();
+    laptop.ok(&["sync"]);
+    assert!(!Home::exists(&phone.home));
+    laptop.ok(&["device", "link", &code]);
+    assert_eq!(waiting.next_line()["address"], *laptop.address);
+}
+
+#[test]
+fn a_backup_carries_no_deletion_to_a_device_in_use() {
+    let world = World::running();
+    let ([laptop, bob], backup) = (pair(&world), world.path("mail.backup"));
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    bob.send(&laptop.address, "three");
+    laptop.ok(&["delete", &laptop.json(&["fetch"])[0]["row"].to_string()]);
+    laptop.ok(&["backup", &backup]);
+    assert_eq!(phone.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
+    phone.ok(&["sync"]);
+    assert_eq!(history(&phone, "Bob"), ["one", "two", "three"]);
+}
+
+#[test]
+fn a_locked_home_stays_locked_when_its_key_is_restored_after_any_damage() {
+    let world = World::stopped();
+    let damages: [fn(&Path); 3] = [
+        |key| fs::remove_file(key).unwrap(),
+        |key| fs::write(key, b"torn").unwrap(),
+        |key| {
+            // As in a home that only 0.5.0 has opened.
+            fs::remove_file(key.with_file_name("passphrase.lock")).ok();
+            fs::write(key, [&[9], &fs::read(key).unwrap()[1..]].concat()).unwrap();
+        },
+    ];
+    for (number, damage) in damages.into_iter().enumerate() {
+        for is_locked in [true, false] {
+            let ann = world.worker(&format!("ann-{number}-{is_locked}"));
+            let typed = ann.ok(&["phrase"]) + "second\n";
+            if is_locked {
+                assert_eq!(ann.run_with_input(&["passphrase"], "first\n").code, 0);
+            }
+            ["key", "key.copy"].into_iter().for_each(|name| damage(&ann.home.join(name)));
+            assert_eq!(ann.run_with_input(&["restore", "--invite", &world.invite_file()], typed).code, 0);
+            assert_eq!(Home::unlock(&ann.home, None).is_err(), is_locked, "damage {number}");
+            Home::unlock(&ann.home, Some("second")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_starts_the_next_owner_neither_brings_the_phrase_back_nor_keeps_it_away() {
+    let world = World::running();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.worker(name));
+    let (phrase, invite) = (ann.ok(&["phrase"]), world.invite_file());
+    for (command, holds) in [(&["phrase", "--forget"][..], false), (&["restore", "--invite", &invite], true)]
+    {
+        let follower = ann.start(&["fetch", "--follow"]);
+        let follows = |text: String| {
+            bob.send(&ann.address, &text);
+            while follower.next_line()["text"] != text {}
+        };
+        follows(format!("before {holds}"));
+        assert_eq!(ann.run_with_input(command, &phrase).code, 0);
+        rustix::process::kill_process(crate::owner::owner_of(&ann).unwrap(), rustix::process::Signal::KILL)
+            .unwrap();
+        follows(format!("after {holds}"));
+        assert_eq!(ann.status()["holds_phrase"], holds);
+    }
 }

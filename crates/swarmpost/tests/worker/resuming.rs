@@ -55,3 +55,22 @@ fn a_token_from_before_a_restored_backup_is_refused_and_skips_nothing() {
     bob.fails(&["fetch", "--after", ""], 2, "`start`");
     assert_eq!(texts(&bob.json(&["fetch", "--after", "start"])), ["one"]);
 }
+
+#[test]
+fn a_timer_waits_until_each_reader_has_come_back_with_a_later_token() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    ann.ok(&["timer", &bob.address, "1s"]);
+    ["one", "two", "three"].into_iter().for_each(|text| ann.send(&bob.address, text));
+    let [slow, quick] = [(); 2].map(|()| bob.json(&["fetch", "--after", "start"]));
+    assert!(after(&bob, &quick[2]).is_empty());
+    bob.ok(&["mark-read", &ann.address]);
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    let history = || texts(&bob.json(&["history", &ann.address]));
+    assert_eq!(texts(&after(&bob, &slow[0])), ["two", "three"]);
+    assert_eq!(history(), ["two", "three"]);
+    assert!(after(&bob, &slow[1]).len() == 1 && history() == ["three"]);
+    assert!(after(&bob, &slow[2]).is_empty());
+    let late = bob.run(&["fetch", "--after", slow[0]["token"].as_str().unwrap()]);
+    assert!(late.stderr.contains("has disappeared"), "{late:?}");
+}

@@ -103,3 +103,33 @@ fn a_wipe_overwrites_a_home_that_is_in_use_and_spares_what_is_not_its_own() {
     assert_eq!(bob.run_with_input(&["restore", "--invite", &world.invite_file()], phrase).code, 0);
     assert!(bob.fetch().contains(&"after".to_owned()));
 }
+
+#[test]
+fn history_and_a_held_files_caption_start_a_timer_too() {
+    let world = World::running();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.worker(name));
+    let history = || texts(&bob.json(&["history", &ann.address]));
+    bob.ok(&["low-data", "on"]);
+    ann.ok(&["timer", &bob.address, "4s"]);
+    ann.ok(&["send", &bob.address, "map", "--file", &world.file("map.bin", 50_000).0, "--wait"]);
+    assert_eq!(bob.fetch(), ["map"]);
+    outlast_timers();
+    ann.send(&bob.address, "text");
+    bob.ok(&["sync"]);
+    assert_eq!(history(), ["text"]);
+    outlast_timers();
+    assert!(history().is_empty());
+}
+
+#[test]
+fn a_message_keeps_the_timer_that_its_author_saw_whatever_its_reader_has_set_since() {
+    let world = World::running();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.worker(name));
+    ann.ok(&["timer", &bob.address, "off"]);
+    ann.send(&bob.address, "first");
+    bob.fetch();
+    bob.ok(&["timer", &ann.address, "1h"]);
+    outlast_timers();
+    ann.send(&bob.address, "stays");
+    assert_eq!(bob.json(&["fetch"])[0]["disappears_after"], Value::Null);
+}

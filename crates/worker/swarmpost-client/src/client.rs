@@ -37,6 +37,7 @@ impl Client {
     ///
     /// Commands that are running go on. It fails with [`Error::HomeInUse`] while another program has a client there.
     pub fn open(home: &Home, options: Options) -> Result<Self> {
+        let home = &home.for_owner();
         let host = match options.store_mode {
             StoreMode::Shared => owner::take_over(home, &options, || callers(&options)),
             StoreMode::Scratch => Host::open(home, options.clone(), callers(&options), None),

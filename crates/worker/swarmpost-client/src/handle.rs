@@ -168,7 +168,7 @@ impl Handle {
 
     /// Has the owner hold the phrase or forget it, as `home` does. Call it after writing the key anew.
     pub fn renew_identity(&self, home: &Home) -> Result<()> {
-        self.order(Order::RenewIdentity(home.identity().clone().into())).map(drop)
+        self.order(Order::renewing(home)).map(drop)
     }
 
     /// Notes that a message of the feed has been handed on, and is new to nobody from now on. It waits for no commit.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
@@ -16,6 +17,8 @@ use crate::{database, machine};
 
 /// Two copies, so that damage to one file cannot cost the key.
 pub(crate) const KEY_FILES: [&str; 2] = ["key", "key.copy"];
+/// A key with a passphrase is longer.
+const PLAIN_KEY_BYTES: usize = 66;
 /// Locked while the key files are rewritten, the log is checked or the store is rebuilt.
 const TURN_FILE: &str = "turn.lock";
 pub(crate) const STORE_FILE: &str = "mail.db";
@@ -30,6 +33,8 @@ pub(crate) const INVITE_FILE: &str = "invite";
 pub(crate) const OWNER_FILE: &str = "owner.lock";
 /// There until a new home has its key. Only then is a store without a key known to hold nothing.
 const UNFINISHED_FILE: &str = "unfinished.lock";
+/// There while the key has a passphrase, since key files that are damaged or lost cannot say so.
+const LOCKED_FILE: &str = "passphrase.lock";
 const SET_ASIDE_PREFIX: &str = "damaged-";
 
 /// A worker's folder, unlocked. Everything in it is readable by its owner alone.
@@ -37,7 +42,11 @@ const SET_ASIDE_PREFIX: &str = "damaged-";
 pub struct Home {
     path: PathBuf,
     identity: Identity,
+    /// Of the key file that `identity` was last read from or written to.
+    key_hash: Arc<Mutex<Option<KeyHash>>>,
 }
+
+pub(crate) type KeyHash = [u8; 32];
 
 impl Home {
     /// Makes a home for a new or restored identity. The passphrase protects the key, and through it the store.
@@ -56,7 +65,7 @@ impl Home {
 
     /// The same, from what [`crate::Founding::check`] gave. A restored device also looks for its groups and contacts.
     pub fn found(path: impl AsRef<Path>, founder: &Founder, passphrase: Option<&str>) -> Result<Self> {
-        let home = Self { path: path.as_ref().to_owned(), identity: founder.identity.clone() };
+        let home = Self::unlocked(path.as_ref().to_owned(), founder.identity.clone());
         create_folders(&home.path).map_err(at(&home.path))?;
         let lock = home.lock_file()?;
         if lock.try_lock().is_err() || Self::exists(&home.path) {
@@ -79,7 +88,7 @@ impl Home {
     ///
     /// [`Home::set_passphrase`] then writes the key anew.
     pub fn reclaim(path: impl AsRef<Path>, identity: Identity) -> Option<Self> {
-        let home = Self { path: path.as_ref().to_owned(), identity };
+        let home = Self::unlocked(path.as_ref().to_owned(), identity);
         if home.path.join(UNFINISHED_FILE).exists() && !Self::exists(&home.path) {
             return None;
         }
@@ -113,8 +122,12 @@ impl Home {
 
     /// Whether the home at `path` has a passphrase.
     pub fn has_passphrase(path: impl AsRef<Path>) -> bool {
-        let mut copies = KEY_FILES.iter().filter_map(|name| fs::read(path.as_ref().join(name)).ok());
-        copies.any(|bytes| matches!(Identity::from_key_file(&bytes, None), Err(KeyFileError::Locked)))
+        let copies = Vec::from_iter(key_files(path.as_ref()));
+        if copies.iter().any(|bytes| Identity::from_key_file(bytes, None).is_ok()) {
+            return copies.iter().any(|bytes| is_locked(bytes));
+        }
+        // Releases up to 0.5.0 left no mark.
+        path.as_ref().join(LOCKED_FILE).exists() || copies.iter().any(|bytes| bytes.len() > PLAIN_KEY_BYTES)
     }
 
     /// Reads the key. If one of its two copies is damaged, it is mended from the other.
@@ -137,10 +150,12 @@ impl Home {
         for bytes in &copies {
             match Identity::from_key_file(bytes, passphrase) {
                 Ok(identity) => {
-                    let home = Self { path, identity };
+                    let home = Self::unlocked(path, identity);
                     if !alike {
                         home.write_key(bytes)?;
                     }
+                    // A home that cannot be written must still open.
+                    home.note_key(bytes).ok();
                     return Ok(home);
                 }
                 Err(error @ (KeyFileError::Locked | KeyFileError::WrongPassphrase)) => failure = Some(error),
@@ -163,7 +178,7 @@ impl Home {
 
     /// The same home without its phrase, unless its key would give that away. [`Home::set_passphrase`] then writes the key anew.
     pub fn without_phrase(&self) -> Option<Self> {
-        Some(Self { path: self.path.clone(), identity: self.identity.without_phrase()? })
+        Some(Self::unlocked(self.path.clone(), self.identity.without_phrase()?))
     }
 
     /// Sets, changes or removes the passphrase.
@@ -171,11 +186,33 @@ impl Home {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());
         let _lock = take_turn(&self.path)?;
         self.write_key(&bytes)?;
+        // The key is written, and the next unlocking tries again.
+        self.note_key(&bytes).ok();
         let unfinished = self.path.join(UNFINISHED_FILE);
         if unfinished.exists() {
             fs::remove_file(&unfinished).and_then(|()| sync(&self.path)).map_err(at(&unfinished))?;
         }
         Ok(())
+    }
+
+    fn note_key(&self, bytes: &[u8]) -> io::Result<()> {
+        *self.key_hash.lock().unwrap_or_else(PoisonError::into_inner) = Some(blake3::hash(bytes).into());
+        let mark = self.path.join(LOCKED_FILE);
+        match (is_locked(bytes), mark.exists()) {
+            (true, false) => private().open(&mark).and_then(|_| sync(&self.path)),
+            (false, true) => fs::remove_file(&mark),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn key_hash(&self) -> Option<KeyHash> {
+        *self.key_hash.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The same home for a new owner. If the key has been written anew since it was read, its phrase may have been forgotten.
+    pub(crate) fn for_owner(&self) -> Self {
+        let is_old = self.key_hash().is_some_and(|hash| !has_key(&self.path, hash));
+        self.without_phrase().filter(|_| is_old).unwrap_or_else(|| self.clone())
     }
 
     /// Writes over the old key where it lies, since a renamed-away file would leave a plain seed in free blocks. A copy
@@ -359,7 +396,7 @@ impl Home {
     }
 
     pub(crate) fn unlocked(path: PathBuf, identity: Identity) -> Self {
-        Self { path, identity }
+        Self { path, identity, key_hash: Arc::default() }
     }
 
     /// The same home, whatever the working folder is later.
@@ -383,6 +420,19 @@ impl Home {
         };
         write().map_err(at(&path))
     }
+}
+
+fn key_files(folder: &Path) -> impl Iterator<Item = Vec<u8>> {
+    KEY_FILES.iter().filter_map(|name| fs::read(folder.join(name)).ok())
+}
+
+fn is_locked(key_file: &[u8]) -> bool {
+    matches!(Identity::from_key_file(key_file, None), Err(KeyFileError::Locked))
+}
+
+/// Whether that is still a folder's key file.
+pub(crate) fn has_key(folder: &Path, hash: KeyHash) -> bool {
+    key_files(folder).any(|bytes| blake3::hash(&bytes) == hash)
 }
 
 /// Whether a folder holds a store that has ever had a key beside it.

@@ -1,5 +1,6 @@
 //! A core in this process, with the task that drives it.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use swarmpost_base::system_random;
@@ -9,12 +10,14 @@ use tokio::sync::{Notify, watch};
 
 use crate::driver::{Driver, INBOX_EVENTS, Inbox, instant_of};
 use crate::engine::{Engine, Settings};
+use crate::home::has_key;
 use crate::owner::{CallerId, Callers, Order, Ownership};
 use crate::printed::MarkFile;
 use crate::{Error, Home, Options, Result, Store};
 
 pub(crate) struct Host {
     state: Mutex<State>,
+    folder: Option<PathBuf>,
     wake: Arc<Notify>,
     /// Signals each change to the store or the links, and the closing.
     pub changes: watch::Sender<()>,
@@ -43,27 +46,29 @@ impl Host {
     ) -> Result<Arc<Self>> {
         let store = home.store(options.store_mode)?;
         let marks = ownership.is_some().then(|| MarkFile::of(home.path()));
-        Self::start(store, true, options, callers, marks, ownership)
+        Self::start(store, Some(home.with_whole_path()?.path().into()), options, callers, marks, ownership)
     }
 
     pub(crate) fn in_memory(store: Store, options: Options, callers: Callers) -> Result<Arc<Self>> {
-        Self::start(store, false, options, callers, None, None)
+        Self::start(store, None, options, callers, None, None)
     }
 
     fn start(
         store: Store,
-        store_map: bool,
+        folder: Option<PathBuf>,
         mut options: Options,
         callers: Callers,
         marks: Option<MarkFile>,
         _ownership: Option<Ownership>,
     ) -> Result<Arc<Self>> {
+        let store_map = folder.is_some();
         let settings = Settings { map: options.map.take(), map_memo: options.map_memo.clone(), store_map };
         let core = Core::new(Engine::with_settings(store, system_random(), settings)?, &mut system_random());
         let changes = watch::Sender::new(());
         let (driver, inbox) = Driver::new(core, options, callers, marks, changes.clone());
         let state = Mutex::new(State::Open { driver: Box::new(driver), _ownership });
-        let host = Arc::new(Self { state, wake: Arc::default(), changes, attended: watch::Sender::new(()) });
+        let host =
+            Arc::new(Self { state, folder, wake: Arc::default(), changes, attended: watch::Sender::new(()) });
         tokio::spawn(drive(Arc::downgrade(&host), inbox, host.wake.clone()));
         Ok(host)
     }
@@ -110,9 +115,11 @@ impl Host {
             Order::Wish(wish) => {
                 self.with_callers(|callers| callers.change_wish(caller, |old| *old = wish))?
             }
-            Order::RenewIdentity(identity) => {
-                self.with_driver(|driver| driver.core.engine.store_mut().renew_identity(*identity))?
-            }
+            Order::RenewIdentity(identity, hash) => self.look(|driver| {
+                if self.folder.as_deref().zip(hash).is_some_and(|(folder, hash)| has_key(folder, hash)) {
+                    driver.core.engine.store_mut().renew_identity(*identity)
+                }
+            })?,
             Order::Ping | Order::Leave => {}
         }
         // A wish may have ended this owner.

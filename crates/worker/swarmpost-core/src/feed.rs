@@ -39,8 +39,15 @@ pub enum Topic {
 /// Where to read from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Cursor {
-    /// Just after this entry.
+    /// Just after this entry. It says that the reader has taken all mail so far, which timers may then erase.
     After(Token),
+    /// For a reader that has begun so, and reads on without knowing what has been taken since.
+    Ahead {
+        /// Where it began.
+        taken: Token,
+        /// The last entry that it has read.
+        read: Token,
+    },
     /// Where the reader of this name has got to.
     Reader(String),
     /// Only the mail that no [`Mark`] has been given for, by any reader.
@@ -168,7 +175,10 @@ impl Mark {
         }
         match self.is_whole {
             true => tx.mark_shown(self.row).map(drop),
-            false => Ok(tx.tables().messages().note(self.row, self.is_lost)?),
+            false => {
+                tx.tables().messages().note(self.row, self.is_lost)?;
+                tx.note_text_shown(self.row)
+            }
         }
     }
 
@@ -182,6 +192,16 @@ impl Mark {
 
 pub(crate) fn reader(name: &str) -> String {
     format!("reader {name}")
+}
+
+/// Has timers wait for the reader of mail who is at this cursor.
+pub(crate) fn note_reader(tx: &Tx, cursor: &Cursor) -> Result<()> {
+    match cursor {
+        Cursor::After(token) => tx.note_reader(None, token.place(tx)?, *token == Token::START),
+        Cursor::Ahead { taken, .. } => tx.note_reader(None, taken.place(tx)?, false),
+        Cursor::Reader(name) => tx.note_reader(Some(name), tx.tables().feed().cursor(&reader(name))?, false),
+        Cursor::New => Ok(()),
+    }
 }
 
 /// Appends what has happened since the last call.
@@ -233,7 +253,7 @@ fn gather_mail(tx: &Tx) -> Result<()> {
 pub(crate) fn read(tx: &Tx, topic: Topic, cursor: &Cursor, limit: u32) -> Result<Page> {
     let (feed, only_new) = (tx.tables().feed(), matches!(cursor, Cursor::New));
     let mut place = match cursor {
-        Cursor::After(token) => token.place(tx)?,
+        Cursor::After(token) | Cursor::Ahead { read: token, .. } => token.place(tx)?,
         Cursor::Reader(name) => feed.cursor(&reader(name))?,
         Cursor::New => feed.cursor(NEW)?,
     };

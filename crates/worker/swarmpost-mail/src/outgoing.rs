@@ -97,12 +97,14 @@ impl Outgoing<'_> {
         Ok(self.0.db.outbox().is_settled(self.0.resend_allowance()?)?)
     }
 
-    /// Whether what waits for a mailbox can go now. Only a group's posts may not, and a new device's first mail.
+    /// Whether what waits for a mailbox can go now. Only a group's posts may not, a new device's first mail, and the
+    /// first under somebody else's timer.
     pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
         Ok(match self.0.groups().route(mailbox)? {
             None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
             // The list has the timers, and a letter that left without its own would stay for good.
             None | Some(Route::Open(..)) if self.0.groups().awaits_list()? => Way::Wait,
+            None if self.0.timers().hold_up(mailbox)? => Way::Wait,
             None | Some(Route::Open(..)) => Way::Open,
             Some(Route::Wait) => Way::Wait,
             Some(Route::Held(_)) => Way::Held,

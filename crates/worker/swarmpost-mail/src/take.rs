@@ -64,6 +64,7 @@ impl Tx<'_> {
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
         if let Some(conversation) = &conversation {
+            self.devices().remove_stand_in(&mailbox, id)?;
             self.outrank_later_copy(conversation, &record)?;
         }
         let conversation = self.unless_repeat(conversation, &record)?;

@@ -1,5 +1,6 @@
 //! The feed of news, and its readers' cursors.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rand::RngExt;
@@ -113,6 +114,15 @@ impl Feed<'_> {
             "SELECT place FROM feed WHERE place > ? AND kind = 0 AND {IS_NEW} ORDER BY place LIMIT 1"
         );
         Ok(self.0.column(&sql, [place])?.pop())
+    }
+
+    /// The last place of each message from a row on, unless it has been delivered since, and so is to get another.
+    pub fn places_from(&self, first: Row) -> Result<BTreeMap<Row, i64>> {
+        let sql = "SELECT row, max(place) FROM feed
+                   WHERE kind < 16 AND row >= ? AND row NOT IN (SELECT row FROM messages WHERE delivery > ?) GROUP BY row";
+        let places: Vec<(Row, i64)> =
+            self.0.rows(sql, (first, self.cursor(FED)?), |found| Ok(found.try_into()?))?;
+        Ok(places.into_iter().collect())
     }
 
     /// The last place, or 0.

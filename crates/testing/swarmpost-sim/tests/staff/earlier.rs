@@ -238,3 +238,24 @@ fn a_thiefs_timer_that_comes_before_the_news_of_it_is_undone() {
         assert_eq!([timer, honest], [Some(90_000); 2], "revoked: {is_revoked}");
     }
 }
+
+#[test]
+fn a_thiefs_timer_erases_no_answer_though_no_word_of_the_sign_out_comes() {
+    let (mut org, [amina]) = Org::of(49, 2);
+    let (thief, stranger) = (org.seize(amina), device(&mut org.world));
+    let [her, own] = [amina, stranger].map(|one| org.world.address(one).0);
+    org.world.set_online(thief, false);
+    assert!(org.sign_out(amina, false));
+    org.world.command(thief, |tx| tx.set_timer(&own, 1)).unwrap();
+    org.write(thief, own, "forged");
+    org.try_sync(stranger);
+    assert_eq!(org.world.look(stranger, |tx| tx.timer(&her)), Some(1));
+
+    org.world.command(stranger, |tx| tx.post(&her, Message::text("honest"), None)).unwrap();
+    org.try_sync(stranger);
+    org.world.run(Duration::from_mins(1));
+    org.try_sync(amina);
+    for (device, key) in [(stranger, her), (amina, own)] {
+        assert_eq!(org.line(device, key, "honest").map(|it| it.disappears_after), Some(None));
+    }
+}

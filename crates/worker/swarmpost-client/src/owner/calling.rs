@@ -66,6 +66,8 @@ impl Remote {
         };
         let line = remote.find_owner(wish)?;
         remote.state().line = Some(line);
+        // Whatever stops this fails the next order too.
+        remote.order(Order::renewing(home)).ok();
         Ok(Arc::new(remote))
     }
 

@@ -34,8 +34,12 @@ pub(super) fn start(program: &Path, home: &Home, route: &Route, wish: Wish) -> R
     process::start_detached(&mut command);
     let mut child = command.spawn().map_err(at(program))?;
     let (mut input, mut output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-    let start =
-        Start { folder: home.path().into(), identity: home.identity().clone(), route: route.clone(), wish };
+    let start = Start {
+        folder: home.path().into(),
+        identity: home.for_owner().identity().clone(),
+        route: route.clone(),
+        wish,
+    };
     // If this fails, so does the wait for its answer.
     protocol::send(&mut input, &start).ok();
     let (tell, told) = mpsc::channel();

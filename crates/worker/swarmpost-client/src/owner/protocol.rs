@@ -10,6 +10,7 @@ use swarmpost_base::codec;
 use swarmpost_core::{Call, feed::Mark};
 
 use super::{Route, Wish};
+use crate::home::KeyHash;
 use crate::{Home, Identity};
 
 /// For an end that has yet to show that it holds the key.
@@ -51,8 +52,14 @@ pub(crate) enum Order {
     EndTurn,
     /// The last caller is answered only once the store is closed.
     Leave,
-    /// The key files have gained or lost the phrase.
-    RenewIdentity(Box<Identity>),
+    /// What the key file with this hash holds. It may have gained or lost the phrase since the owner started.
+    RenewIdentity(Box<Identity>, Option<KeyHash>),
+}
+
+impl Order {
+    pub(crate) fn renewing(home: &Home) -> Self {
+        Self::RenewIdentity(home.identity().clone().into(), home.key_hash())
+    }
 }
 
 /// What only a holder of the home's key knows, and so of its passphrase. It differs for a copy of the home.

@@ -78,6 +78,11 @@ commands!(
         tx.devices().link(&code)
     }
 
+    /// Gives that up. Answers with `false` if the keys have gone, or still may.
+    fn CancelLink(tx: &Tx, code: String) -> Result<bool> {
+        tx.devices().cancel_link(&code)
+    }
+
     /// Counts all of a conversation as read, urgent mail too, here and on the other devices.
     fn MarkAllRead(tx: &Tx, conversation: swarmpost_base::PublicKey) -> Result<()> {
         tx.history(&conversation, None, 1)?.pop().map_or(Ok(()), |last| tx.mark_read(&conversation, last.row))

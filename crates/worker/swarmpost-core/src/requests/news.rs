@@ -20,8 +20,13 @@ controls!(
     /// Up to `limit` pieces of news on a topic. Reading moves no cursor.
     fn ReadFeed((core, now): (&mut Core, Now), topic: Topic, cursor: Cursor, limit: u32) -> Result<Page> {
         let read = |tx: &Tx| feed::gather(tx, topic).and_then(|()| feed::read(tx, topic, &cursor, limit));
+        if topic != Topic::Mail {
+            return core.commit(now.wall, read);
+        }
+        // A full disk must not keep mail from a reader.
+        core.commit(now.wall, |tx| feed::note_reader(tx, &cursor)).ok();
         // No more mail is handed out while the marks of the last cannot be stored.
-        if topic == Topic::Mail { core.write(now.wall, read) } else { core.commit(now.wall, read) }
+        core.write(now.wall, read)
     }
 );
 
@@ -29,6 +34,11 @@ queries!(
     /// One entry of the feed, unless a page would now leave it out.
     fn GetNews(tx: &Tx, token: Token, only_new: bool) -> Result<Option<News>> {
         feed::read_one(tx, token, only_new)
+    }
+
+    /// Whether a timer has erased any mail that follows this entry.
+    fn HasDisappeared(tx: &Tx, after: Token) -> Result<bool> {
+        tx.has_disappeared_after(after.place(tx)?)
     }
 
     /// How far mail has come in, for [`CountReceived`].
@@ -74,7 +84,13 @@ queries!(
 commands!(
     /// Moves the cursor of a [`Cursor::Reader`] on to a token.
     fn Advance(tx: &Tx, reader: String, to: Token) -> Result<()> {
-        Ok(tx.tables().feed().advance(&feed::reader(&reader), to.place(tx)?)?)
+        tx.tables().feed().advance(&feed::reader(&reader), to.place(tx)?)?;
+        if tx.knows_reader(&reader)? { feed::note_reader(tx, &Cursor::Reader(reader)) } else { Ok(()) }
+    }
+
+    /// Notes that a person has been shown these messages as they are now, which starts their timers.
+    fn StartTimers(tx: &Tx, rows: Vec<Row>) -> Result<()> {
+        rows.into_iter().try_for_each(|row| tx.note_text_shown(row))
     }
 
     /// Notes that a person has had a message's file, or its long text. It stays new if they have yet to see its caption.

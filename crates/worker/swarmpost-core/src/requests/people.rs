@@ -36,7 +36,7 @@ impl Who {
 
     pub(super) fn look_up(&self, tx: &Tx) -> Result<PublicKey> {
         match self {
-            Self::Named(name) => tx.look_up(name),
+            Self::Named(name) => tx.look_up_current(name),
             Self::Key(key) => Ok(*key),
         }
     }
@@ -73,6 +73,11 @@ queries!(
     /// The conversation that a name or an address stands for.
     fn LookUp(tx: &Tx, name: String) -> Result<PublicKey> {
         tx.look_up(&name)
+    }
+
+    /// The same, for changing or deleting it. A name that may have moved since a backup is refused.
+    fn LookUpCurrent(tx: &Tx, name: String) -> Result<PublicKey> {
+        tx.look_up_current(&name)
     }
 
     /// The person that a name or an address stands for. An address of another network is refused.

@@ -149,6 +149,9 @@ pub enum InputError {
     /// The name came from a backup, and the worker's list has yet to be read.
     #[error("the name {0:?} is from a backup, and may be another's by now; sync first")]
     NameUnchecked(String),
+    /// The device has just been linked or restored.
+    #[error("this device has yet to fetch your contacts and groups, and does not know {0:?}; sync first")]
+    NamesUnread(String),
     /// Past [`GROUPS_MAX`].
     #[error("a device can be in {GROUPS_MAX} groups; leave one first")]
     TooManyGroups,

@@ -65,6 +65,9 @@ impl Tx<'_> {
             _ if let Some(colleague) = self.staff().look_up(text)? => Ok(colleague),
             (_, Some(key)) => Ok(key),
             _ if self.claims(text)?.is_disputed() => Err(InputError::NameDisputed(tidy(text)).into()),
+            (Err(AddressError::NotAnAddress), None) if self.groups().is_list_unread()? => {
+                Err(InputError::NamesUnread(tidy(text)).into())
+            }
             (Err(AddressError::NotAnAddress), None) => Err(InputError::UnknownName(text.to_owned()).into()),
             (Err(error), None) => Err(InputError::Address(error).into()),
         }
@@ -76,8 +79,8 @@ impl Tx<'_> {
         self.person(&key).map(|_| Address(key))
     }
 
-    /// [`Tx::look_up`], unless only a backup says whose the name is.
-    fn look_up_current(&self, text: &str) -> Result<PublicKey> {
+    /// [`Tx::look_up`], for anything that others will hear of. It refuses a name if only a backup says whose that is.
+    pub fn look_up_current(&self, text: &str) -> Result<PublicKey> {
         let key = self.look_up(text)?;
         if self.unchecked_names()?.is_some_and(|names| names.contains(&self.name_hash(text))) {
             return Err(InputError::NameUnchecked(tidy(text)).into());

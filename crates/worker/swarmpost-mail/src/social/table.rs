@@ -43,6 +43,7 @@ pub(super) enum Kind {
     Order,
     FailedOrder,
     Unmet,
+    TimerChecked,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

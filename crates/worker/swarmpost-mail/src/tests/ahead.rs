@@ -280,3 +280,21 @@ fn a_file_that_one_history_holds_twice_does_not_reorder_the_backlog() {
     assert_eq!(device.shown(), ["2", "3", "4", "photo"]);
     assert_eq!(device.with(|tx| tx.summary()).losses, 0);
 }
+
+#[test]
+fn a_backup_holds_what_is_ahead_of_a_backlog_and_programs_still_get_that_in_its_turn() {
+    use crate::social::testing::{backup_of, take_backup};
+
+    let [first, second, third] = [(); 3].map(|()| Device::new());
+    first.keep(2, first.texts(3..=4));
+    first.with(|tx| tx.mark_one_read(tx.rows_of(&peer().address().0)?[0]));
+    for (old, new) in [(&first, &second), (&second, &third)] {
+        let file = old.with(backup_of);
+        assert_eq!(new.with(|tx| take_backup(tx, &file)).tally.messages, 2);
+        assert_eq!((new.thread_texts(), new.shown().len()), (vec!["3".into(), "4".into()], 0));
+    }
+    third.keep(2, third.texts(3..=4));
+    third.fill(Page { items: third.texts(1..=2), ..Page::default() });
+    assert_eq!([third.thread_texts(), third.shown()], [["1", "2", "3", "4"]; 2]);
+    assert_eq!(Vec::from_iter(third.thread().iter().map(|it| it.unread)), [true, true, false, true]);
+}

@@ -15,7 +15,7 @@ use swarmpost_store::{Body, Phase};
 
 use super::change::{self, Change, Changes};
 use super::{DeviceError, Devices};
-use crate::{Result, Row};
+use crate::{Error, Result, Row};
 
 /// How much of the file a step of reading is to be given, unless less is left.
 pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
@@ -39,6 +39,8 @@ pub struct Tally {
     pub unsent: u64,
     /// Files, and texts too long for one item.
     pub files: u64,
+    /// Messages that a backup lacks, since they are damaged on its device.
+    pub damaged: u64,
 }
 
 /// How far the writing of a backup has come.
@@ -63,6 +65,8 @@ enum Stage {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Restoring {
     frames: Frames,
+    /// Whether the device had fetched before the first step. Another's deletions are then none of its business.
+    was_in_use: Option<bool>,
     /// Where in the file the next window begins.
     pub offset: u64,
     /// What has been added.
@@ -145,7 +149,10 @@ impl Restoring {
             let (cipher, nonce) = frames.next();
             let invite = String::from_utf8(cipher.open(nonce, &[], invite)?).ok()?.parse().ok()?;
             let (offset, tally) = ((window.len() - rest.len()) as u64, Tally::default());
-            Some((Self { frames, offset, tally, is_done: false, is_damaged: false }, invite))
+            Some((
+                Self { frames, was_in_use: None, offset, tally, is_done: false, is_damaged: false },
+                invite,
+            ))
         };
         Ok(open().ok_or(DeviceError::ForeignBackup)?)
     }
@@ -180,14 +187,17 @@ impl Devices<'_> {
     pub fn restore(self, mut place: Restoring, window: &[u8]) -> Result<Restoring> {
         // Until it has left the store's log, it is on the disk twice.
         self.0.check_room(2 * window.len() as u64)?;
-        let mut rest = window;
+        let (mut rest, was_in_use) = (window, *place.was_in_use.get_or_insert(self.0.has_synced()?));
+        let is_taken = |change: &Change| !(was_in_use && change.is_deletion(self.0.wall()));
         while !place.is_done
             && let Ok((sealed, after)) = codec::decode_prefix::<&[u8]>(rest)
         {
             let (cipher, nonce) = place.frames.next();
             match cipher.open(nonce, &[], sealed) {
                 Some(plain) if plain.is_empty() => place.is_done = true,
-                Some(plain) => self.apply_all(change::decode(&plain), &mut place.tally)?,
+                Some(plain) => {
+                    self.apply_all(change::decode(&plain).into_iter().filter(is_taken), &mut place.tally)?
+                }
                 None => place.is_damaged = true,
             }
             rest = after;
@@ -246,23 +256,35 @@ impl Devices<'_> {
         tx.timers().subjects()?.into_iter().try_for_each(|key| self.carry_conversation(key, changes))
     }
 
+    fn carry_row(self, row: Row, tally: &mut Tally, changes: &mut Changes) -> Result<()> {
+        let listed = self.0.listed(row)?;
+        let is_unsent = listed.record.to.is_some() && !self.is_saved(row, listed.phase)?;
+        let is_withdrawn = is_unsent && listed.phase == Phase::Cancelled;
+        if is_withdrawn || !matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. }) {
+            return Ok(());
+        }
+        let is_ahead = self.0.db.ahead().is_early(row)?
+            || self.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
+        let kind = if is_ahead { Change::Ahead } else { Change::Message };
+        tally.files += u64::from(self.carry(listed, kind, true, changes)?);
+        tally.messages += 1;
+        tally.unsent += u64::from(is_unsent);
+        Ok(())
+    }
+
     fn carry_some(self, stage: &Stage, tally: &mut Tally, changes: &mut Changes) -> Result<Stage> {
         let (tx, tables) = (self.0, self.0.db.carrying());
         Ok(match stage {
             Stage::Messages(after) => {
                 let mut next = Stage::Meanings(Vec::new());
                 for row in tables.rows_after(*after, ROWS_AT_ONCE)? {
-                    let listed = tx.listed(row)?;
-                    let is_unsent = listed.record.to.is_some() && !self.is_saved(row, listed.phase)?;
-                    let is_withdrawn = is_unsent && listed.phase == Phase::Cancelled;
-                    // Mail that is ahead of a backlog would be delivered before it.
-                    if !is_withdrawn
-                        && !tx.db.ahead().is_early(row)?
-                        && matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. })
-                    {
-                        tally.messages += 1;
-                        tally.unsent += u64::from(is_unsent);
-                        tally.files += u64::from(self.carry(listed, true, changes)?);
+                    let start = changes.0.len();
+                    match self.carry_row(row, tally, changes) {
+                        Err(Error::Damaged(_)) => {
+                            changes.0.truncate(start);
+                            tally.damaged += 1;
+                        }
+                        carried => carried?,
                     }
                     next = Stage::Messages(row);
                     if changes.0.len() >= STEP_BYTES {

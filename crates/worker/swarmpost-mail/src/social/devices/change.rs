@@ -46,6 +46,20 @@ pub(super) enum Change {
     /// A sent message was written under this timer, which its device had yet to hear of.
     LateTimer(PublicKey, MessageId, Timer),
     SafetyCall(Shared),
+    /// A message that was shown ahead of a backlog. No program may be handed it before that.
+    Ahead(Box<Carried>),
+}
+
+impl Change {
+    /// Whether all that it would do `now` is to keep some mail away.
+    pub fn is_deletion(&self, now: WallTime) -> bool {
+        match self {
+            Self::Message(it) | Self::Ahead(it) => {
+                it.timer.is_some_and(|it| it.is_running && it.ends_at <= now)
+            }
+            other => matches!(other, Self::Forgotten(_) | Self::Meant(..)),
+        }
+    }
 }
 
 /// A message, with all that its device knows of it.
@@ -108,7 +122,8 @@ impl Devices<'_> {
     fn apply(self, change: Change, tally: &mut Tally) -> Result<()> {
         let tx = self.0;
         match change {
-            Change::Message(carried) => self.take_message(*carried, tally),
+            Change::Message(carried) => self.take_message(*carried, false, tally),
+            Change::Ahead(carried) => self.take_message(*carried, true, tally),
             Change::Part { conversation, of, is_new, index, body } => {
                 let is_whole = self.take_part(&conversation, of, is_new, index, &body)?;
                 tally.files += u64::from(is_whole);

@@ -204,7 +204,7 @@ impl Devices<'_> {
                     }
                     let is_long_text = stored::manifest(&listed.record)
                         .is_some_and(|it| it.text_bytes > 0 && it.sealed_bytes() <= LONG_TEXT_BYTES_MAX);
-                    self.carry(listed, is_long_text && only_for.is_none(), &mut changes)?;
+                    self.carry(listed, Change::Message, is_long_text && only_for.is_none(), &mut changes)?;
                 }
                 Some(Owed::Read(conversation, id)) => {
                     let ids = marks.entry(conversation).or_default();

@@ -1,6 +1,6 @@
 //! A message on its way out of one store, and into another.
 
-use swarmpost_base::{MessageId, PublicKey, WallTime};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_store::{Body, Listed, Loss, Phase, Record};
 
@@ -13,7 +13,13 @@ use crate::{MessageRef, Result, Row, stored};
 
 impl Devices<'_> {
     /// Writes a message, and its parts if they are here and `with_parts`. Returns whether they were written.
-    pub(super) fn carry(self, listed: Listed, with_parts: bool, to: &mut Changes) -> Result<bool> {
+    pub(super) fn carry(
+        self,
+        listed: Listed,
+        kind: fn(Box<Carried>) -> Change,
+        with_parts: bool,
+        to: &mut Changes,
+    ) -> Result<bool> {
         let (tx, Listed { row, conversation, phase, new, unread, record, .. }) = (self.0, listed);
         let (is_sent, of, parts) = (record.to.is_some(), reference(&record), stored::parts(&record));
         let has_parts = with_parts
@@ -26,7 +32,7 @@ impl Devices<'_> {
             ends_at: ends_at.unwrap_or(WallTime(tx.wall().0 + u64::from(timer.seconds) * 1000)),
         };
         let is_new = new || !is_sent && phase == Phase::UnderWay;
-        to.push(&Change::Message(Box::new(Carried {
+        to.push(&kind(Box::new(Carried {
             conversation,
             stands_at: tx.db.carrying().stands_at(row)?,
             is_done: !is_sent || self.is_saved(row, phase)?,
@@ -79,7 +85,7 @@ impl Devices<'_> {
         tx.put_about(key, &about)
     }
 
-    pub(super) fn take_message(self, carried: Carried, tally: &mut Tally) -> Result<()> {
+    pub(super) fn take_message(self, carried: Carried, is_ahead: bool, tally: &mut Tally) -> Result<()> {
         let (tx, Carried { conversation, record, timer, .. }) = (self.0, &carried);
         let (is_sent, is_own) = (record.to.is_some(), record.from == tx.identity().address().0);
         let is_sound = match &record.body {
@@ -89,6 +95,9 @@ impl Devices<'_> {
         };
         if !is_sound || is_sent && !is_own {
             return Ok(());
+        }
+        if !is_sent && !is_ahead && stored::parts(record) == 0 {
+            self.remove_stand_in(&record.mailbox, record.id)?;
         }
         // A post is one message, whichever device wrote it. A note to oneself has two halves.
         let here = match is_sent {
@@ -105,9 +114,13 @@ impl Devices<'_> {
         if let Some(timer) = timer.filter(|it| it.ends_at <= tx.wall() && (it.is_running || carried.is_done))
         {
             // One that was unread may still be, and its swarm then serves it.
-            return if timer.is_running { self.add(&carried).and_then(|row| tx.delete(row)) } else { Ok(()) };
+            return if timer.is_running {
+                self.add(&carried, false).and_then(|row| tx.delete(row))
+            } else {
+                Ok(())
+            };
         }
-        self.add(&carried)?;
+        self.add(&carried, is_ahead)?;
         tally.messages += 1;
         tally.unsent += u64::from(!carried.is_done);
         Ok(())
@@ -124,7 +137,7 @@ impl Devices<'_> {
         Ok(())
     }
 
-    fn add(self, carried: &Carried) -> Result<Row> {
+    fn add(self, carried: &Carried, is_ahead: bool) -> Result<Row> {
         let (tx, Carried { conversation, record, .. }) = (self.0, carried);
         let (messages, has_parts) = (tx.db.messages(), stored::parts(record) > 0);
         let (row, time) =
@@ -144,8 +157,12 @@ impl Devices<'_> {
                 tx.remember_sent(row, conversation, record, true)?;
             }
         } else {
-            tx.remember(conversation, record, Some(row))?;
-            tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
+            if is_ahead {
+                tx.db.seen().add(&name("stand-in", &record.mailbox.0, record.id), Some(row))?;
+            } else {
+                tx.remember(conversation, record, Some(row))?;
+                tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
+            }
             tx.staff().note_endorser(row, record, carried.endorser)?;
             tx.staff().note_letter(record, carried.endorser)?;
             if !carried.is_unread || self.was_read_elsewhere(conversation, record.id)? {
@@ -203,11 +220,30 @@ impl Devices<'_> {
     }
 
     fn deliver(self, row: Row, is_new: bool) -> Result<()> {
-        let messages = self.0.db.messages();
-        if messages.deliver(row)? && !is_new {
+        let (messages, record) = (self.0.db.messages(), self.0.listed(row)?.record);
+        if self.stand_in(&record.mailbox, record.id)? == Some(row) {
+            messages.set_phase(row, Phase::Done)?;
+        } else if messages.deliver(row)? && !is_new {
             messages.mark_shown(row)?;
         }
         Ok(())
+    }
+
+    /// What a backup has brought of a message that was ahead of its backlog. It is in its conversation, but no program is handed it.
+    pub(super) fn stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<Option<Row>> {
+        let Some(row) = self.0.db.seen().row_of(&name("stand-in", &mailbox.0, id))? else { return Ok(None) };
+        Ok((self.0.db.messages().id(row)? == Some(id)).then_some(row))
+    }
+
+    /// Makes way for that message itself, which has come in its turn.
+    pub(crate) fn remove_stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<()> {
+        let (tx, Some(row)) = (self.0, self.stand_in(mailbox, id)?) else { return Ok(()) };
+        let listed = tx.listed(row)?;
+        if !listed.unread {
+            tx.db.seen().add(&name("read", &listed.conversation, id), None)?;
+        }
+        tx.db.seen().remove(&name("stand-in", &mailbox.0, id))?;
+        tx.erase(row)
     }
 
     /// Hears that another device has read a message, which this one may have yet to fetch.

@@ -125,6 +125,19 @@ impl Devices<'_> {
         self.owe_history(id).and_then(|()| self.review())
     }
 
+    /// Gives a link up, unless its keys have been queued. Returns whether it has.
+    pub fn cancel_link(self, code: &str) -> Result<bool> {
+        let (tx, code) = (self.0, Code::parse(code));
+        let mut asked = tx.setting(ASKED)?.unwrap_or_default();
+        let was_waiting = asked.extract_if(.., |(it, _)| Some(*it) == code).count() > 0;
+        if asked.is_empty() {
+            tx.db.remove_setting(ASKED)?
+        } else {
+            tx.set_setting(ASKED, &asked)?
+        }
+        Ok(was_waiting && !tx.groups().has_unsent_grant()?)
+    }
+
     /// Whether a link waits for the lock, the list or the history. They go first, so that the new device finds them.
     pub fn is_linking(self) -> Result<bool> {
         Ok(self.0.setting(ASKED)?.is_some())

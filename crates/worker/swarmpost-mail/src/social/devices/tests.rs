@@ -190,3 +190,28 @@ fn a_timer_counts_elsewhere_though_an_earlier_one_was_set_on_a_fast_clock() {
     let off = at(&fast, 1, |tx| tx.set_timer(&key, 0).and_then(|()| tx.timers().in_force(&key))).unwrap();
     assert_eq!(at(&other, 2, |tx| tx.timers().merge(&key, off).and_then(|()| tx.timer(&key))), None);
 }
+
+#[test]
+fn a_damaged_message_costs_a_backup_no_other() {
+    let file = at(&store(1), 0, |tx| {
+        fetch(tx, &["one", "damaged", "three"])?;
+        let row = tx.rows_of(&person(2).address().0)?[1];
+        tx.db.sql().execute("UPDATE messages SET sealed = x'00' WHERE row = ?", [row])?;
+        assert_eq!(tx.devices().back_up(None)?.1.tally.damaged, 1);
+        backup_of(tx)
+    });
+    assert_eq!(at(&store(1), 1, |tx| take_backup(tx, &file).and_then(|_| texts(tx))), ["one", "three"]);
+}
+
+#[test]
+fn a_reader_holds_a_message_for_two_weeks_at_most() {
+    let store = store(1);
+    at(&store, 0, |tx| tx.set_timer(&person(2).address().0, 60));
+    at(&store, 1, |tx| fetch(tx, &["one"]).and_then(|()| tx.mark_shown(tx.new_messages(1)?[0].row)));
+    for (hours, count) in [(1, 1), (13 * 24, 1), (15 * 24, 0)] {
+        assert_eq!(
+            at(&store, hours, |tx| tx.note_reader(None, 0, false).and_then(|()| texts(tx))).len(),
+            count
+        );
+    }
+}

@@ -119,6 +119,11 @@ impl Locks<'_> {
         Ok(ERRANDS.some(self.0, ERRANDS_AT_ONCE)?.iter().any(|(_, errand)| matches!(errand, Errand::Look(_))))
     }
 
+    /// The same for one person.
+    pub(super) fn is_looking_at(self, person: &Address) -> Result<bool> {
+        Ok(matches!(self.errand(person)?, Some(Errand::Look(_))))
+    }
+
     pub(super) fn moves(self, person: &Address) -> Result<Moves> {
         Ok(MOVES.get(self.0, person.as_bytes())?.map(|(_, moves)| moves).unwrap_or_default())
     }
@@ -304,6 +309,10 @@ impl Locks<'_> {
     fn set_errand(self, person: Address, errand: Option<Errand>) -> Result<()> {
         self.0.changes.borrow_mut().groups = true;
         self.0.changes.borrow_mut().mailboxes |= person == self.0.identity().address();
+        if self.is_looking_at(&person)? {
+            self.0.changes.borrow_mut().outbox.push(person.mailbox());
+            self.0.timers().review_overdue()?;
+        }
         match errand {
             Some(errand) => ERRANDS.put(self.0, person.as_bytes(), &(person, errand)),
             None => ERRANDS.remove(self.0, person.as_bytes()),

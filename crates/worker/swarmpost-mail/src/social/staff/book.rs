@@ -70,7 +70,7 @@ impl Staff<'_> {
         }
     }
 
-    pub(super) fn is_book_in_doubt(self) -> Result<bool> {
+    pub(in crate::social) fn is_book_in_doubt(self) -> Result<bool> {
         self.book_state().map(|state| state.doubts != state.doubts_answered)
     }
 
@@ -168,6 +168,7 @@ impl Staff<'_> {
                 self.adopt_book(&next)?;
             }
         }
+        self.0.timers().review_overdue()?;
         self.change_book(|state| state.doubts_answered = doubts)
     }
 

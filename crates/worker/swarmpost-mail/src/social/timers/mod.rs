@@ -1,6 +1,7 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
 mod listed;
+mod readers;
 mod setters;
 
 use std::collections::BTreeSet;
@@ -8,10 +9,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
-use swarmpost_store::{Record, Setting};
+use swarmpost_store::{Loss, Record, Setting};
 
 use super::table::{Kind, Table};
-use crate::{Error, Result, Row, Tx};
+use crate::{Error, Result, Row, State, Tx};
 
 const TIMERS: Table<Timer> = Table::new(Kind::Timer);
 /// Whose they are, since a timer may be all that is known of an address.
@@ -21,6 +22,8 @@ const TIMED: Table<Timed> = Table::new(Kind::Timed);
 const UNSTARTED: Table<Row> = Table::new(Kind::Unstarted);
 /// No message is due before it.
 const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
+/// Whether some message's time is up, and it waits for a reader, or for word of who set its timer.
+const OVERDUE: Setting<bool> = Setting::new("has overdue mail");
 /// The "off" under which a message was written, since a timer may be on again by the time that it leaves.
 const UNTIMED: Table<(MessageId, Timer)> = Table::new(Kind::Untimed);
 /// Each change is dated after the one that it replaces, so one fast clock dates all later ones ahead, and they must count.
@@ -71,18 +74,42 @@ impl Tx<'_> {
             later => return Ok(later),
         }
         self.timers().undo_forged()?;
-        let mut next = None;
-        for timed @ Timed { row, id, ends_at, .. } in TIMED.all(self)? {
-            let Some(at) = ends_at else { continue };
-            if at > self.wall() {
-                next = Some(next.map_or(at, |next| at.min(next)));
-            } else if self.db.messages().id(row)? != Some(id) {
-                self.timers().forget(row)?;
-            } else if !self.delete_unless_unsent(row)? {
-                self.timers().add(Timed { ends_at: None, ..timed })?;
+        let (timers, mut all) = (self.timers(), TIMED.all(self)?);
+        let due = Vec::from_iter(all.extract_if(.., |it| it.ends_at.is_some_and(|at| at <= self.wall())));
+        let (mut ends, mut is_overdue) = (Vec::from_iter(all.iter().filter_map(|it| it.ends_at)), false);
+        let untaken = timers.untaken(due.iter().map(|it| it.row).min().unwrap_or(Row(i64::MAX)))?;
+        for timed @ Timed { row, id, ends_at, .. } in due {
+            if self.db.messages().id(row)? != Some(id) {
+                timers.forget(row)?;
+            } else if timers.awaits_word_of_setter(&timed)? {
+                is_overdue = true;
+            } else if let Some(until) = timers.awaits_reader(&untaken, row, ends_at.unwrap_or_default())? {
+                ends.push(until);
+                is_overdue = true;
+            } else if self.db.outbox().get(row)?.is_some() {
+                timers.add(Timed { ends_at: None, ..timed })?;
+            } else {
+                timers.note_erasing(&untaken, row).and_then(|()| self.delete(row))?;
             }
         }
+        let next = ends.into_iter().min();
+        self.set_setting(OVERDUE, &is_overdue)?;
         self.set_setting(NEXT, &next).map(|()| next)
+    }
+
+    /// Starts a received message's timer, if what a person has been shown of it is all of its text.
+    pub fn note_text_shown(&self, row: Row) -> Result<()> {
+        if UNSTARTED.get(self, &subject(row))?.is_none() {
+            return Ok(());
+        }
+        let entry = self.entry(row)?;
+        match entry.state {
+            // Its swarm has yet to be asked.
+            State::Lost if entry.loss == Some(Loss::Elsewhere) => Ok(()),
+            State::Held { .. } | State::Lost if entry.text_bytes == 0 => self.timers().start(row),
+            State::Delivered => self.timers().start(row),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn timers(&self) -> Timers<'_> {
@@ -111,7 +138,9 @@ impl Timers<'_> {
 
     pub(crate) fn note_queued(self, row: Row, conversation: &PublicKey, id: MessageId) -> Result<()> {
         let known = self.in_force(conversation)?;
-        known.map_or(Ok(()), |timer| self.list(conversation, timer))?;
+        if let Some(timer) = known {
+            self.list(conversation, timer).and_then(|()| self.check_setter(conversation, timer))?;
+        }
         self.note_if_early(row, id, known)?;
         self.give(row, id, known)
     }
@@ -124,7 +153,7 @@ impl Timers<'_> {
         }
     }
 
-    /// A message gets the shorter of the timer that it has `brought` and its conversation's.
+    /// A message gets the timer that it has `brought`, which is what its author saw. Without one it gets its conversation's.
     pub(crate) fn note_received(
         self,
         row: Row,
@@ -132,21 +161,31 @@ impl Timers<'_> {
         record: &Record,
         brought: Option<Timer>,
     ) -> Result<()> {
-        let (tx, mut known) = (self.0, self.in_force(conversation)?);
-        if let Some(timer) = brought.filter(|_| brought > known)
-            && timer.set_at <= tx.wall().0 / 1000 + AHEAD_SECONDS_MAX
-            && self.may_set(conversation, record)?
-        {
-            self.put(conversation, timer)?;
-            self.list_unless_request(conversation, timer)?;
-            self.note_setter(conversation, record, known, timer)?;
-            known = brought;
-        }
-        let in_force = known.filter(|timer| timer.set_at < record.written_at.0 / 1000);
-        let timers = in_force.into_iter().chain(brought).filter(|timer| timer.seconds > 0);
-        let Some(timer) = timers.min_by_key(|timer| timer.seconds) else { return Ok(()) };
+        brought.map_or(Ok(()), |timer| self.hear(conversation, record, timer))?;
+        let in_force = self.in_force(conversation)?.filter(|timer| timer.set_at < record.written_at.0 / 1000);
+        let Some(timer) = brought.or(in_force).filter(|timer| timer.seconds > 0) else { return Ok(()) };
         self.add(Timed { row, id: record.id, timer, ends_at: None })?;
         self.start_if_read(row)
+    }
+
+    /// Takes a letter's timer for its conversation, if it is the latest.
+    fn hear(self, conversation: &PublicKey, record: &Record, timer: Timer) -> Result<()> {
+        let (tx, known) = (self.0, self.in_force(conversation)?);
+        // The list may have had it first, from a device that has fetched this same letter.
+        let before = if known == Some(timer) { TIMERS.get(tx, &conversation.0)? } else { known };
+        if Some(timer) <= before || timer.set_at > tx.wall().0 / 1000 + AHEAD_SECONDS_MAX {
+            return self.note_bearer(conversation, record, timer);
+        }
+        if tx.staff().doubts(record)? {
+            // Members who have yet to hear of the theft will write under it.
+            return self.note_setter(conversation, record, before, timer);
+        }
+        if tx.admin_of(conversation)?.is_none() || tx.admins(conversation)?.contains(&Address(record.from)) {
+            self.put(conversation, timer)?;
+            self.list_unless_request(conversation, timer)?;
+            self.note_setter(conversation, record, before, timer)?;
+        }
+        Ok(())
     }
 
     pub(super) fn in_force(self, conversation: &PublicKey) -> Result<Option<Timer>> {
@@ -170,7 +209,7 @@ impl Timers<'_> {
 
     /// Takes the timer that another of the worker's devices has for a conversation.
     pub(super) fn merge(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
-        let is_later = Some(timer) > self.in_force(conversation)?
+        let is_later = Some(timer) >= self.in_force(conversation)?
             && timer.set_at <= self.0.wall().0 / 1000 + AHEAD_SECONDS_MAX;
         if is_later { self.put(conversation, timer) } else { Ok(()) }
     }
@@ -219,8 +258,14 @@ impl Timers<'_> {
 
     pub(super) fn forget_conversation(self, conversation: &PublicKey) -> Result<()> {
         SUBJECTS.remove(self.0, &conversation.0)?;
+        setters::CHECKED.remove(self.0, &conversation.0)?;
         setters::SETTERS.remove(self.0, &conversation.0)?;
         TIMERS.remove(self.0, &conversation.0)
+    }
+
+    /// Hears that what some message has waited for may have happened.
+    pub(super) fn review_overdue(self) -> Result<()> {
+        if self.0.setting(OVERDUE)? == Some(true) { self.mend() } else { Ok(()) }
     }
 
     /// A repair may have lost the note of what is due.
@@ -240,12 +285,6 @@ impl Timers<'_> {
     fn put(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
         SUBJECTS.put(self.0, &conversation.0, conversation)?;
         TIMERS.put(self.0, &conversation.0, &timer)
-    }
-
-    fn may_set(self, conversation: &PublicKey, record: &Record) -> Result<bool> {
-        let (tx, from) = (self.0, Address(record.from));
-        let is_entitled = tx.admin_of(conversation)?.is_none() || tx.admins(conversation)?.contains(&from);
-        Ok(is_entitled && !tx.staff().doubts(record)?)
     }
 
     fn timed(self, row: Row, id: MessageId) -> Result<Option<Timed>> {

@@ -1,0 +1,103 @@
+//! Programs that keep their own place in the feed. No timer erases mail that one of them has yet to take.
+//!
+//! A line that has been printed may die in a pipe, so only the place that a reader comes back with shows what it has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_store::Setting;
+
+use super::Timers;
+use crate::{Result, Row, Tx};
+
+const READERS: Setting<Vec<Reader>> = Setting::new("readers of mail");
+/// The last place in the feed whose message a timer has erased.
+const ERASED: Setting<i64> = Setting::new("last place that has disappeared");
+/// How long a reader that stays away is waited for, and the longest that any message waits. A swarm waits as long by default.
+const WAIT_MAX: Duration = Duration::from_hours(14 * 24);
+const RENEWAL_GAP: Duration = Duration::from_hours(1);
+const READERS_MAX: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+struct Reader {
+    name: Option<String>,
+    place: i64,
+    heard_at: WallTime,
+}
+
+/// What the readers have yet to take, at one moment.
+pub(super) struct Untaken {
+    /// The place of the reader that is furthest behind, and when it is given up.
+    slowest: Option<(i64, WallTime)>,
+    places: BTreeMap<Row, i64>,
+}
+
+impl Tx<'_> {
+    /// Hears that a reader has taken the feed's mail as far as `place`. Unless it `is_new`, it has been here before.
+    pub fn note_reader(&self, name: Option<&str>, place: i64, is_new: bool) -> Result<()> {
+        let (mut readers, now) = (self.timers().readers()?, self.wall());
+        // Those without a name cannot be told apart. Moving the nearest one on leaves each of the others a place behind its own.
+        let earlier =
+            readers.iter_mut().filter(|it| !is_new && it.name.as_deref() == name && it.place <= place);
+        match earlier.max_by_key(|it| (it.place, std::cmp::Reverse(it.heard_at))) {
+            Some(known) if known.place == place && now - known.heard_at < RENEWAL_GAP => return Ok(()),
+            Some(known) => (known.place, known.heard_at) = (place, now),
+            None => readers.push(Reader { name: name.map(str::to_owned), place, heard_at: now }),
+        }
+        readers.sort_by_key(|it| std::cmp::Reverse(it.heard_at));
+        readers.truncate(READERS_MAX);
+        self.set_setting(READERS, &readers).and_then(|()| self.timers().review_overdue())
+    }
+
+    /// Whether a reader of this name has read mail lately.
+    pub fn knows_reader(&self, name: &str) -> Result<bool> {
+        Ok(self.timers().readers()?.iter().any(|it| it.name.as_deref() == Some(name)))
+    }
+
+    /// Whether a timer has erased any message that follows this place in the feed.
+    pub fn has_disappeared_after(&self, place: i64) -> Result<bool> {
+        Ok(self.setting(ERASED)? > Some(place))
+    }
+}
+
+impl Timers<'_> {
+    pub(super) fn untaken(self, first: Row) -> Result<Untaken> {
+        let slowest = self.readers()?.iter().map(|it| (it.place, it.heard_at + WAIT_MAX)).min();
+        Ok(Untaken { slowest, places: self.0.db.feed().places_from(first)? })
+    }
+
+    /// Until when a message whose time was up at `ended_at` waits for a reader, if it does.
+    pub(super) fn awaits_reader(
+        self,
+        untaken: &Untaken,
+        row: Row,
+        ended_at: WallTime,
+    ) -> Result<Option<WallTime>> {
+        let Some((place, given_up_at)) = untaken.slowest else { return Ok(None) };
+        let is_untaken = |row| untaken.places.get(&row).is_none_or(|its| *its > place);
+        let until = given_up_at.min(ended_at + WAIT_MAX);
+        Ok((self.received_half(row)?.is_some_and(is_untaken) && until > self.0.wall()).then_some(until))
+    }
+
+    pub(super) fn note_erasing(self, untaken: &Untaken, row: Row) -> Result<()> {
+        match self.received_half(row)?.and_then(|row| untaken.places.get(&row)) {
+            Some(place) if self.0.setting(ERASED)? < Some(*place) => self.0.set_setting(ERASED, place),
+            _ => Ok(()),
+        }
+    }
+
+    fn received_half(self, row: Row) -> Result<Option<Row>> {
+        match self.0.intact(row)? {
+            Some(record) if record.to.is_some() => self.0.other_half(row),
+            _ => Ok(Some(row)),
+        }
+    }
+
+    fn readers(self) -> Result<Vec<Reader>> {
+        let mut readers = self.0.setting(READERS)?.unwrap_or_default();
+        readers.retain(|it| it.heard_at + WAIT_MAX > self.0.wall());
+        Ok(readers)
+    }
+}
