@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** Such a card is refused if it would change the node's site. At a new address that holds only if `set-site` chose the site and the card names one, since only then can the card be stale.
 
+**Wrong at first.** It also refused a card that put back a name which a restore had undone. The table of decisions caught that. A later decision about a name that the key has had now wins.
+
 **Cost.** A real move of such a node needs `set-site` first.
 
 **Test.** `tests::sites::neither_a_former_hosts_name_…` in `swarmpost-directory`.

@@ -1,4 +1,4 @@
-"""`evict --site` shuts out every node of the site. Promises: O9, O15, O34; N1870 after its fix. Site d is seized, and the rest is restored.
+"""`evict --site` shuts out every node of the site. Promises: O9, O15, O34. Site d is seized, and the rest is restored.
 The directory waits for d's nodes, so the operator evicts d, and then runs `new-history`. Since the backup, one relay joined in d,
 and one storage host was put there with `set-site`. Control: `declare-lost` and `new-history` come first."""
 
@@ -37,9 +37,11 @@ later.start()
 op("network", "admit", *(m.folder for m in machines + [first, later])).must()
 status = settle().code
 left = [
-    (l["host"], l["ready"], l["shards"]) for l in run("node", "list", "--json").must().lines("node") if l["site"] == "d"
+    (line["host"], line["ready"], line["shards"])
+    for line in run("node", "list", "--json").must().lines("node")
+    if line["site"] == "d"
 ]
 verdict(
-    evicted != 0 or not left,
+    evicted == 0 and not left,
     f"evict exits {evicted}; the status exits {status}; listed in d (host, ready, shards): {left}",
 )
