@@ -80,12 +80,13 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
         }
         let person = match cells.iter().copied().filter(|cell| is_address(cell)).collect::<Vec<_>>()[..] {
             [] => {
-                headings = headings.or((cells.len() > 1).then_some(number));
+                let is_headings = cells.len() > 1 && cells.iter().any(|cell| names_addresses(cell));
+                headings = if is_headings { Some(number) } else { headings };
                 line.trim().trim_matches('"')
             }
             [address] => {
-                // What stands above a table's first address is its title and headings.
-                if !std::mem::replace(&mut has_address, true) && cells.len() > 1 {
+                // Only a table's headings, and its title above them, are passed over.
+                if !std::mem::replace(&mut has_address, true) && cells.len() > 1 && headings.is_some() {
                     if let Some((line, _)) = people.iter().find(|(line, _)| Some(*line) > headings) {
                         bail!("line {line} of the file has no address");
                     }
@@ -101,6 +102,10 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
     }
     ensure!(!people.is_empty(), "the file names nobody");
     Ok(people)
+}
+
+fn names_addresses(heading: &str) -> bool {
+    ["addr", "adres", "swarmpost"].iter().any(|word| heading.to_lowercase().contains(word))
 }
 
 /// A mistyped one counts, so that it is reported.
@@ -142,5 +147,7 @@ mod tests {
         assert!(people("name,address,manager\nAnn,ANN,BOB").unwrap_err().contains("line 2"));
         assert_eq!(people("name,address\nAnn,ANN\nBob,").unwrap(), [ANN, "Bob,"]);
         assert!(people("address\n\n").is_err());
+        assert_eq!(people("Amina\nDoe, Ann\nBOB  Bob").unwrap(), ["Amina", "Doe, Ann", BOB]);
+        assert_eq!(people("SP1,Ann,\nSP2,Bob,BOB").unwrap(), ["SP1,Ann,", BOB]);
     }
 }

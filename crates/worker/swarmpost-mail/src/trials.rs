@@ -29,7 +29,7 @@ impl Trials {
         self.has_host.set(true);
     }
 
-    /// The same for small files too, by a host whose store's own program lacks some codecs.
+    /// The same for small files too, by a browser, where the store's own program lacks some codecs.
     pub fn take_over_all(&self) {
         self.take_over();
         self.takes_small.set(true);
@@ -71,10 +71,14 @@ impl Tx<'_> {
         self.set_setting(TRIES.of(row), &self.tries(row)?.saturating_sub(1))
     }
 
-    /// Gives up a file whose trials keep being cut short, and returns whether it has. Its parts stay.
+    /// Ends the trials of a file if they keep being cut short, and returns whether it has. Its parts stay.
     pub(crate) fn give_up_trials(&self, row: Row) -> Result<bool> {
         if self.tries(row)? < TRIES_MAX {
             return Ok(false);
+        }
+        if self.trials().takes_small() {
+            // A browser ends its tabs all day, so that says nothing of the file. Opening it is its trial.
+            return self.end_trial(row, true).map(|()| true);
         }
         self.db.remove_setting(TRIES.of(row))?;
         self.db.files().remove_download(row)?;

@@ -152,6 +152,46 @@ test("the tab that is used has the mail, and the other goes on when that closes"
   assert.deepEqual(texts(amina.run("history", "Me")).sort(), [...written, "Both came"].sort());
 });
 
+test("a draft follows the worker from tab to tab", async (context) => {
+  const { phone, page } = await start(context);
+  const second = await phone.open();
+  await second.open("Amina");
+  await second.page.locator("#text").fill("The bridge is down");
+  // It is stored within a second.
+  await setTimeout(3000);
+  await second.page.close({ runBeforeUnload: false });
+  await page.locator("#text").click();
+  await page.waitForFunction(() => Object(document.querySelector("#text")).value === "The bridge is down");
+});
+
+test("texts pass a file while the host holds back the codecs", async (context) => {
+  const { page, message, write } = await start(context, (phone) => {
+    phone.host.answers = (request) => !!request.url?.includes(CODECS);
+  });
+  await page.locator("#file").setInputFiles(await drawPhoto());
+  await write("The pump");
+  await write("Help");
+  await message("Help").getByText("Saved").waitFor(PATIENCE);
+});
+
+test("a file that the codecs had no memory for can be tried again", async (context) => {
+  let hasMemory = false;
+  const trap = `$1 async unpack(bytes) {
+    if (!(await fetch("/memory", { method: "POST" })).ok) throw new RangeError("out of memory");
+    return unpack(bytes);
+  },`;
+  const { amina, message } = await start(context, (phone) => {
+    phone.host.publish("app/codec-worker.js", (text) => text.replace(/(answer\(\{ link: \w+, prepare,) unpack,/, trap));
+    phone.host.answers = (request, response) => request.url === "/memory" && hasMemory && !!response.end();
+  });
+  amina.run("send", "Me", "Hers", "--file", await drawPhoto(), "--wait");
+  const again = message("Hers").getByRole("button", { name: "Try again" });
+  await again.waitFor(PATIENCE);
+  hasMemory = true;
+  await again.click();
+  await message("Hers").locator(".save").waitFor(PATIENCE);
+});
+
 test("mail goes on after the browser's network service has died", async (context) => {
   const { amina, page, message, write } = await start(context);
   await write("Before");

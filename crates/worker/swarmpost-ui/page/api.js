@@ -11,6 +11,7 @@ import { shell } from "./shell.js";
  * @property {"here" | "fetching" | "waiting" | "lost" | "deleted"} state
  * @property {number | null} expires_at In milliseconds since 1970, like every time here.
  * @property {boolean} preview
+ * @property {boolean} [may_unpack] It is lost only because it has not unpacked.
  * @property {string | null} reason Why it is lost, if that is known.
  *
  * @typedef {object} Entry One message.

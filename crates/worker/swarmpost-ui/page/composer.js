@@ -298,6 +298,15 @@ window.onbeforeunload = (event) => {
   if (leaving.size > 0 || [...visited.keys()].some((key) => !isEmpty(draftOf(key)))) event.preventDefault();
 };
 
+// Another tab has changed a draft, or sent it.
+addEventListener("note", (event) => {
+  const { name, before } = Object(event).detail;
+  const draft = draftOf(name);
+  if (draft.text !== before) return;
+  if (name === open?.key) text.value = noteOf(name);
+  else draft.text = noteOf(name);
+});
+
 // What is written in an emptied box is a new message, and the one that was being edited shows again.
 text.oninput = () => {
   if (isEmpty(current())) replaces = undefined;

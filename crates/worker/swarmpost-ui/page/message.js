@@ -95,7 +95,7 @@ async function saveText(row) {
  * @param {Entry} entry
  * @param {Attachment} file
  */
-function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason }) {
+function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason, may_unpack }) {
   const [{ row }, best] = [entry, bestOf(entry)];
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const [open, fetchNow] = [attempt(() => view(entry)), attempt(() => call("RequestFile", { row }))];
@@ -115,6 +115,11 @@ function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason })
   } else {
     const why = `No longer available${reason ? `: ${reason}` : ""}. Ask for it to be sent again.`;
     box.append(...title, make("p", { className: "warning" }, why));
+    const onclick = attempt(async () => {
+      await fileOf(row);
+      await call("NoteUnpacking", { row, worked: true });
+    });
+    if (may_unpack) box.append(make("button", { onclick }, "Try again"));
   }
   return box;
 }

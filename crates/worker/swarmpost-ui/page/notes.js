@@ -5,21 +5,44 @@ import { call } from "./api.js";
 const WRITE_MILLISECONDS = 1000;
 
 /** @type {Record<string, string>} */
-let notes = {};
-/** @type {Promise<void> | undefined} */
-let loading;
-/** @type {Set<string>} */
-const unwritten = new Set();
+const notes = {};
+/**
+ * The store's, as this tab last knew them.
+ * @type {Record<string, string>}
+ */
+let stored = {};
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 let writing = Promise.resolve();
+let isLoaded = false;
 
-export function loadNotes() {
-  return (loading ??= call("GetPageNotes").then(
-    (stored) => void (notes = stored),
-    () => void (loading = undefined),
-  ));
+/** Takes in what other tabs have written. Where this one has written too, both texts stay. */
+async function read() {
+  const before = stored;
+  stored = await call("GetPageNotes");
+  isLoaded = true;
+  for (const name of Object.keys({ ...before, ...stored })) {
+    const [old, theirs, mine] = [before[name] ?? "", stored[name] ?? "", noteOf(name)];
+    if (theirs === old) continue;
+    notes[name] = mine === old ? theirs : mine.includes(theirs) ? mine : `${theirs}\n${mine}`;
+    dispatchEvent(new CustomEvent("note", { detail: { name, before: mine } }));
+  }
 }
+
+async function write() {
+  await read();
+  for (const [name, text] of unwritten()) {
+    await call("SetPageNote", { name, text });
+    stored[name] = text;
+  }
+}
+
+const unwritten = () => Object.entries(notes).filter(([name, text]) => text !== (stored[name] ?? ""));
+
+/** @param {() => Promise<void>} work */
+const inTurn = (work) => (writing = writing.then(work).catch(() => {}));
+
+export const loadNotes = async () => isLoaded || inTurn(read);
 
 /** @param {string} name */
 export const noteOf = (name) => notes[name] ?? "";
@@ -31,7 +54,6 @@ export const noteOf = (name) => notes[name] ?? "";
 export function setNote(name, text) {
   if (noteOf(name) === text) return;
   notes[name] = text;
-  unwritten.add(name);
   timer ??= setTimeout(writeNotes, WRITE_MILLISECONDS);
 }
 
@@ -39,12 +61,9 @@ export function setNote(name, text) {
 export function writeNotes() {
   clearTimeout(timer);
   timer = undefined;
-  for (const name of unwritten) {
-    const write = () => call("SetPageNote", { name, text: notes[name] }).catch(() => void unwritten.add(name));
-    writing = writing.then(write);
-  }
-  unwritten.clear();
+  if (unwritten().length > 0) inTurn(write);
 }
 
 // A phone may end a page that is out of sight, with no warning.
 document.addEventListener("visibilitychange", writeNotes);
+for (const name of ["focus", "turn"]) addEventListener(name, () => isLoaded && inTurn(read));

@@ -160,6 +160,9 @@ pub struct File {
     pub state: FileState,
     /// Why it is lost, if that is known.
     pub reason: Option<String>,
+    /// It is lost only because it has not unpacked, which may be tried again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_unpack: bool,
     /// When the swarm drops it, if it is waiting.
     pub expires_at: Option<WallTime>,
     /// Whether there is an [`Entry::preview`] of it.
@@ -396,6 +399,7 @@ impl File {
                     Loss::Damaged => "it was damaged on this device",
                 })
                 .map(str::to_owned),
+            may_unpack: whole && entry.parts > 0 && matches!(entry.loss, Some(Loss::Wrong | Loss::Untried)),
             expires_at,
             preview: entry.preview.is_some(),
         })

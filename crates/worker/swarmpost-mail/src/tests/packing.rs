@@ -68,6 +68,20 @@ fn a_file_that_its_sender_packed_wrongly_is_lost() {
 }
 
 #[test]
+fn a_browser_delivers_a_file_whose_trials_are_all_cut_short() {
+    let device = Device::new();
+    let trials = &device.store.trials;
+    trials.take_over_all();
+    receive_packed(&device, large_report(), true);
+    for _ in 0..3 {
+        assert_eq!((device.wanted(), trials.first()), (None, Some(Row(1))));
+        device.with(|tx| tx.begin_trial(Row(1)));
+        trials.remove(Row(1));
+    }
+    assert_eq!((device.wanted(), device.state(Row(1)), trials.first()), (None, State::Delivered, None));
+}
+
+#[test]
 fn a_large_file_is_delivered_only_after_a_trial_that_ends() {
     for (is_sound, cuts) in [(true, 0), (false, 0), (true, 2), (false, 2), (true, 3), (false, 3)] {
         let device = Device::new();

@@ -4,12 +4,21 @@ import { Thread } from "./calls.js";
 
 /** A photo's hundreds of megabytes go back only when its thread ends. */
 const IDLE_MILLISECONDS = 5000;
+/** Texts wait behind a file, so a file waits no longer than this for the app's site. */
+const DOWNLOAD_MILLISECONDS = 15_000;
+const CODECS = new URL("wasm/codecs_bg.wasm", import.meta.url);
 
 /** The codecs have not been downloaded, and cannot be now. */
-export class NoCodecs extends Error {}
+export class NoCodecs extends Error {
+  constructor() {
+    super("the part of the app for photos and files has yet to be downloaded from its site.");
+  }
+}
 
 /** @type {Thread | undefined} */
 let thread;
+/** @type {Promise<Thread> | undefined} */
+let starting;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let idle;
 /** @type {Promise<unknown>} */
@@ -25,8 +34,18 @@ async function start(first) {
   const fresh = new Thread("codec-worker.js");
   await fresh.call(first).catch(() => {
     fresh.end("not loaded");
-    throw new NoCodecs("the part of the app for photos and files has yet to be downloaded from its site.");
+    throw new NoCodecs();
   });
+  return fresh;
+}
+
+/** A slow download goes on, for the next caller. */
+async function started() {
+  const fresh = (starting ??= start("link")
+    .then((linked) => (thread = linked))
+    .finally(() => (starting = undefined)));
+  await Promise.race([fresh, new Promise((resolve) => setTimeout(resolve, DOWNLOAD_MILLISECONDS))]);
+  if (!thread && !(await caches.match(CODECS, { ignoreSearch: true }))) throw new NoCodecs();
   return fresh;
 }
 
@@ -38,7 +57,7 @@ async function start(first) {
 function inTurn(work) {
   const done = turn.then(async () => {
     clearTimeout(idle);
-    return work((thread ??= await start("link")));
+    return work(thread ?? (await started()));
   });
   turn = done.then(() => (idle = setTimeout(end, IDLE_MILLISECONDS)), end);
   return done;
