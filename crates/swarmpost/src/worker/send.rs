@@ -290,6 +290,10 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
         }
         LineState::Cancelled => Err(Exit::Failed.because("it was cancelled")),
         LineState::Refused => Err(Exit::Refused.because(outcome)),
+        // Each has an ID of its own, and no --id stands for them all.
+        _ if send.id.is_none() && send.file.len() > 1 => Err(Exit::Unknown.because(
+            "not confirmed in time; the files stay queued, so do not send them again. `swarmpost sync` goes on",
+        )),
         _ if send.id.is_none() => Err(Exit::Unknown
             .because(format!("not confirmed in time; sending it again with --id {} is safe", line.id))),
         _ => Err(Exit::Unknown.because("not confirmed in time; sending it again with the same --id is safe")),
