@@ -497,11 +497,11 @@ impl Office {
         }
     }
 
-    /// The entry from [`Office::draft`] was not appended, so its requests must be drafted again.
-    pub fn withdraw(&mut self, state: &State) {
-        self.sure_from.take_if(|version| *version > state.network.version);
+    /// The entry from [`Office::draft`] was not appended, or is undone. Whatever came after version `kept` must be drafted again.
+    pub fn withdraw(&mut self, kept: u64) {
+        self.sure_from.take_if(|version| *version > kept);
         for waiting in &mut self.requests {
-            waiting.granted.take_if(|(version, _)| *version > state.network.version);
+            waiting.granted.take_if(|(version, _)| *version > kept);
         }
     }
 }

@@ -489,6 +489,7 @@ impl Seat {
             }
         } else if applied_all && let Some(what) = self.unwarranted {
             tracing::warn!(what, "undoing a change that the operator has not signed");
+            office.withdraw(cx.network.version);
             let entry = self.state.entry_to_undo(cx.network, cx.now.wall, what);
             if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
                 tracing::error!(%error, "could not undo it");
@@ -514,7 +515,7 @@ impl Seat {
                         "the change is too large for the directory's log; make it in parts",
                     );
                 }
-                office.withdraw(&self.state);
+                office.withdraw(self.state.network.version);
             }
         }
         (self.sure_from, self.began) = (office.sure_from, office.began);

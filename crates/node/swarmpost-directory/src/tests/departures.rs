@@ -178,3 +178,17 @@ fn the_members_that_relays_reach_neither_retire_nor_all_stop() {
     assert!(status.why_not_stop(&reached[..1]).is_none() && status.why_not_stop(reached).is_some());
     assert!(bench.decide(Some(Request::Retire(vec![reached[0]]))).is_err());
 }
+
+#[test]
+#[should_panic(expected = "mail moves to a node that no middle reaches")]
+fn open_n2147_no_mail_moves_to_a_node_that_no_middle_reaches() {
+    let mut bench = Bench::new(5, 1);
+    let newcomer = admit(&mut bench, card(100, NodeRole::Storage));
+    for _ in 0..30 {
+        middles(&bench).into_iter().for_each(|middle| bench.fleet.hear_unlinked(middle, vec![newcomer]));
+        bench.decide(None).unwrap();
+        let plan = &bench.state.network.roster.shards[0];
+        assert!(!plan.target.contains(&newcomer), "mail moves to a node that no middle reaches");
+        bench.run(1);
+    }
+}
