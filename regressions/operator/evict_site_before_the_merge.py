@@ -28,7 +28,7 @@ each(Machine.start, machines, 20)
 time.sleep(18)
 op("network", "status")
 if CONTROL:
-    op("node", "declare-lost", "--site", "d").must()
+    op("node", "declare-lost", "--host", "first").must()
     op("network", "new-history", "--yes").must()
 evicted = op("node", "evict", "--site", "d", "--yes").code
 op("network", "new-history", "--yes").must()

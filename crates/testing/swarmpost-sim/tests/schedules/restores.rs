@@ -155,9 +155,12 @@ fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() 
     let [original, leaver, behind] = world.nodes(NodeRole::Directory)[..] else { panic!("there are three") };
     let backup = world.backup(original);
     let newcomer = world.admit(NodeRole::Directory);
+    // Only a silent node may retire before three others run.
+    world.set_paused(leaver, true);
+    world.admin(swarmpost_directory::admin::Request::Retire(vec![leaver])).unwrap();
+    world.set_paused(leaver, false);
     world.partition(&[behind], &[original, leaver, newcomer]);
     world.start(newcomer);
-    world.retire(leaver);
     world.wait_for("the replacement", seconds(120), |world| !world.is_running(leaver));
 
     let clone = world.start_clone(original, &backup);
