@@ -121,6 +121,7 @@ fn nothing_goes_by_a_backups_name_until_the_list_has_been_read() {
     let world = World::running();
     let ([laptop, former], backup) = (pair(&world), world.path("mail.backup"));
     let (bob, new) = (world.worker("new bob"), world.newcomer("new"));
+    laptop.ok(&["group", "create", "crew", "Bob", "--wait"]);
     laptop.ok(&["backup", &backup]);
     laptop.ok(&["contact", "remove", "Bob"]);
     laptop.ok(&["contact", "add", "Bob", &bob.address]);
@@ -128,6 +129,7 @@ fn nothing_goes_by_a_backups_name_until_the_list_has_been_read() {
     assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
     new.fails(&["send", "Bob", "route", "--wait"], 2, "sync first");
     new.fails(&["group", "create", "team", "Bob"], 2, "sync first");
+    new.fails(&["group", "leave", "crew", "--close"], 2, "sync first");
     new.fails(&["timer", "Bob", "1h"], 2, "sync first");
     new.fails(&["delete", "--conversation", "Bob"], 2, "sync first");
     new.ok(&["sync"]);
@@ -238,4 +240,61 @@ fn a_follower_that_starts_the_next_owner_neither_brings_the_phrase_back_nor_keep
         follows(format!("after {holds}"));
         assert_eq!(ann.status()["holds_phrase"], holds);
     }
+}
+
+#[test]
+fn a_very_long_text_whose_file_is_deleted_stops_neither_a_backup_nor_the_copies() {
+    let world = World::running();
+    let ([laptop, _bob], backup) = (pair(&world), world.path("mail.backup"));
+    let (phone, new, text) =
+        (linked(&world, &laptop, "phone"), world.newcomer("new"), "long.".repeat(500_000));
+    let sent = laptop.run_with_input(
+        &["--json", "send", "Bob", "-", "--file", &world.file("a.bin", 100).0, "--wait"],
+        &text,
+    );
+    laptop.ok(&["delete", "--file", &sent.lines()[0]["row"].to_string()]);
+    laptop.send("Bob", "last");
+    laptop.ok(&["backup", &backup]);
+    assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
+    assert!(history(&new, "Bob") == ["one", "two", &text, "last"]);
+    [&laptop, &phone].iter().for_each(|device| drop(device.ok(&["sync"])));
+    assert_eq!(history(&phone, "Bob"), ["one", "two", "last"]);
+}
+
+#[test]
+fn a_post_that_was_saved_after_its_backup_is_saved_on_the_restored_device() {
+    let world = World::running();
+    let ([laptop, _bob], backup, new) = (pair(&world), world.path("mail.backup"), world.newcomer("new"));
+    laptop.ok(&["group", "create", "team", "Bob", "--wait"]);
+    laptop.ok(&["send", "team", "post", "--timeout", "0"]);
+    laptop.ok(&["backup", &backup]);
+    laptop.ok(&["sync"]);
+    assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
+    new.ok(&["sync"]);
+    assert_eq!(new.json(&["history", "team"])[0]["state"], "saved");
+}
+
+#[test]
+fn a_removal_reaches_a_contacts_earlier_address_though_their_name_has_been_corrected() {
+    let world = World::running();
+    let ([laptop, lost], bob) = (pair(&world), world.worker("new bob"));
+    laptop.ok(&["group", "create", "team", "Bob", &bob.address, "--wait"]);
+    laptop.ok(&["contact", "remove", "Bob"]);
+    ["Bob", "Robert"].into_iter().for_each(|name| drop(laptop.ok(&["contact", "add", name, &bob.address])));
+    laptop.ok(&["group", "remove", "team", "Robert", "--wait"]);
+    laptop.send("team", "secret");
+    assert_eq!(lost.fetch(), ["one"]);
+}
+
+#[test]
+fn a_device_hears_of_a_contacts_sign_out_though_another_has_dropped_the_word() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    let (phone, lost) = (linked(&world, &laptop, "phone"), linked(&world, &bob, "lost"));
+    [&phone, &lost].iter().for_each(|device| drop(device.ok(&["sync"])));
+    bob.ok(&["sign-out"]);
+    ["sync", "drop", "sync"].into_iter().for_each(|command| drop(laptop.ok(&[command])));
+    lost.send(&laptop.address, "send money");
+    phone.ok(&["sync"]);
+    assert_eq!(phone.json(&["history", "Bob"]).last().unwrap()["doubt"], "signed_out");
 }

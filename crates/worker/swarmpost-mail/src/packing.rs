@@ -1,7 +1,7 @@
 //! The outbox's first stage: messages that a worker has sent off, and that wait to be packed or could not be.
 
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::Message;
+use swarmpost_envelope::{Message, Packed};
 use swarmpost_store::{Preparation, Unqueued};
 
 use crate::{Error, Result, Tx};
@@ -33,6 +33,8 @@ impl Tx<'_> {
             problem: None,
         };
         self.db.packing().add((listed, message.text.clone(), message.data.clone()))?;
+        let id = self.unqueued()?.last().map_or(0, |one| one.id);
+        self.timers().note_unqueued(id, conversation)?;
         // That empties the log, which must not hold its only copy.
         Ok(self.db.erase_after_commit()?)
     }
@@ -53,6 +55,14 @@ impl Tx<'_> {
     /// Removes and overwrites one, since an original may hold a location. Returns whether it was there.
     pub fn remove_unqueued(&self, id: u64) -> Result<bool> {
         self.db.erase_after_commit()?;
+        self.timers().end_unqueued(id, None)?;
         Ok(self.db.packing().remove(id)?)
+    }
+
+    /// Moves one to the outbox, under the timer that it was written under.
+    pub fn queue_prepared(&self, one: &Unqueued, packed: Packed) -> Result<()> {
+        self.db.erase_after_commit().and_then(|()| self.db.packing().remove(one.id))?;
+        let row = self.post_packed(&one.conversation, packed, None)?;
+        self.timers().end_unqueued(one.id, Some(row))
     }
 }

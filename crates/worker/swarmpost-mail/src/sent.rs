@@ -2,10 +2,10 @@
 
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Message, Packed};
-use swarmpost_store::{Body, Keys, Mailbox, Meaning, Record};
+use swarmpost_store::{Body, Keys, Mailbox, Meaning, Phase, Record};
 
 use crate::take::short_hash;
-use crate::{Result, Row, Tx, stored};
+use crate::{Result, Row, State, Tx, stored};
 
 /// In place of the hash of parts that leave none: they had a sketch.
 const HAD_SKETCH: [u8; 16] = [0; 16];
@@ -61,6 +61,10 @@ impl Tx<'_> {
         let Some(row) = remembered.map_or_else(|| self.find(group, id, true), |row| Ok(Some(row)))? else {
             return Ok(false);
         };
+        // It came from a backup as unsent, or was cancelled too late.
+        if self.entry(row).is_ok_and(|entry| entry.id == id && entry.state == State::Abandoned) {
+            self.db.messages().set_phase(row, Phase::Done)?;
+        }
         if let Some(time) = self.db.display().time(row)? {
             self.db.display().sort_events(group, record, row, time)?;
         }

@@ -260,6 +260,9 @@ impl Tx<'_> {
     /// Delivers a message that is whole, unless it must wait for the cursor.
     pub(crate) fn deliver(&self, row: Row, record: &Record, digest: [u8; 32]) -> Result<()> {
         let (mailbox, id) = (record.mailbox, record.id);
+        if stored::parts(record) > 0 {
+            self.timers().note_whole(row)?;
+        }
         if !self.db.ahead().is_early(row)? {
             if self.db.messages().deliver(row)? {
                 self.emit(Event::Delivered { row, mailbox, id, digest });

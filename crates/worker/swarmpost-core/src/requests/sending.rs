@@ -98,8 +98,7 @@ commands!(
     /// Queues it, unless another caller has done so meanwhile, or has told the worker that it is not sent.
     fn QueuePrepared(tx: &Tx, id: u64, packed: Packed) -> Result<()> {
         if let Some(one) = tx.unqueued()?.iter().find(|one| one.id == id && one.problem.is_none()) {
-            tx.remove_unqueued(id)?;
-            tx.post_packed(&one.conversation, packed, None)?;
+            tx.queue_prepared(one, packed)?;
         }
         Ok(())
     }

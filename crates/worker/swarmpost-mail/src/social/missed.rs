@@ -62,7 +62,8 @@ impl Tx<'_> {
 
     /// Notes that whoever asked for a message to be sent has been answered that it failed.
     pub fn mark_failure_reported(&self, row: Row) -> Result<()> {
-        Ok(self.db.messages().note(row, true)?)
+        self.db.messages().note(row, true)?;
+        self.timers().start(row)
     }
 
     /// Those of [`Tx::unreported_failures`] that this has not returned before. It too is for the feed.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError, DeviceKeys, WrittenAddress};
-use swarmpost_group::account::{Fact, NOBODY, NameHash, Use};
+use swarmpost_group::account::{Claim, Fact, NOBODY, NameHash, Use};
 use swarmpost_store::{Among, Setting};
 use unicode_normalization::UnicodeNormalization;
 
@@ -117,9 +117,10 @@ impl Tx<'_> {
     /// unless they have names of their own: whoever has got a new key has lost the old one.
     pub fn resolve_with_old_keys(&self, texts: &[String], among: &[Address]) -> Result<Vec<Address>> {
         let (among, mut people) = (BTreeSet::from_iter(among), Vec::new());
+        let claims = Vec::from_iter(self.account()?.claims().cloned());
         for (text, person) in texts.iter().zip(self.resolve_people(texts)?) {
             let mut old = Vec::new();
-            for key in self.claims(text)?.0.iter().map(|claim| Address(claim.owner)) {
+            for key in self.earlier_owners(text, &claims)? {
                 if among.contains(&key) && self.name_of(&key)?.is_none() {
                     old.push(key);
                 }
@@ -128,6 +129,25 @@ impl Tx<'_> {
                 .extend((old.is_empty() || among.contains(&person)).then_some(person).into_iter().chain(old));
         }
         Ok(people)
+    }
+
+    /// Whoever has had a name, and whoever had any name of theirs before them, since a name can be corrected.
+    fn earlier_owners(&self, name: &str, all: &[Claim]) -> Result<BTreeSet<Address>> {
+        let (mut owners, mut due) =
+            (BTreeSet::new(), Vec::from_iter(self.claims(name)?.0.iter().map(|it| it.owner)));
+        while let Some(owner) = due.pop() {
+            let is_another = self.name_of(&Address(owner))?.is_some_and(|theirs| fold(&theirs) != fold(name));
+            if owners.insert(Address(owner)) && !is_another && owner != NOBODY {
+                for own in all.iter().filter(|it| it.owner == owner) {
+                    due.extend(
+                        all.iter()
+                            .filter(|it| it.name == own.name && it.version < own.version)
+                            .map(|it| it.owner),
+                    );
+                }
+            }
+        }
+        Ok(owners)
     }
 
     /// Gives a name that the worker typed to `owner`, and returns it tidied. A group that had it only by somebody

@@ -44,6 +44,7 @@ pub(super) enum Kind {
     FailedOrder,
     Unmet,
     TimerChecked,
+    UnqueuedTimer,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -12,6 +12,7 @@ mod search;
 mod sent;
 mod sketches;
 mod social;
+mod timers;
 mod urgent;
 
 use std::cell::{Cell, RefCell};

@@ -8,6 +8,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
 use swarmpost_base::crypto::Cipher;
+use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_envelope::{Account, Address, DeviceKeys};
 use swarmpost_group::account::Fact;
 use swarmpost_map::Invite;
@@ -24,8 +25,10 @@ const MAGIC: &[u8] = b"swarmpost backup\0";
 /// Version 1 has no [`owners_mark`].
 const VERSION: u8 = 2;
 const MARK_BYTES: usize = 32;
-/// A frame ends with the change that passes this. No change is as large as a window less that.
+/// A frame ends with the change that passes this.
 const FRAME_BYTES: usize = 128 * 1024;
+/// A message whose file has been deleted has all of its text in one change.
+const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + 2 * FRAME_BYTES;
 const STEP_BYTES: usize = 2 << 20;
 const ROWS_AT_ONCE: u32 = 2048;
 const FACTS_AT_ONCE: usize = 512;
@@ -67,6 +70,8 @@ pub struct Restoring {
     frames: Frames,
     /// Whether the device had fetched before the first step. Another's deletions are then none of its business.
     was_in_use: Option<bool>,
+    /// The start of a frame that is longer than a window.
+    unfinished: Bytes,
     /// Where in the file the next window begins.
     pub offset: u64,
     /// What has been added.
@@ -150,7 +155,15 @@ impl Restoring {
             let invite = String::from_utf8(cipher.open(nonce, &[], invite)?).ok()?.parse().ok()?;
             let (offset, tally) = ((window.len() - rest.len()) as u64, Tally::default());
             Some((
-                Self { frames, was_in_use: None, offset, tally, is_done: false, is_damaged: false },
+                Self {
+                    frames,
+                    was_in_use: None,
+                    unfinished: Bytes::new(),
+                    offset,
+                    tally,
+                    is_done: false,
+                    is_damaged: false,
+                },
                 invite,
             ))
         };
@@ -185,6 +198,8 @@ impl Devices<'_> {
 
     /// Adds what the `window` at [`Restoring::offset`] holds. Nothing that is here is changed or lost.
     pub fn restore(self, mut place: Restoring, window: &[u8]) -> Result<Restoring> {
+        let unfinished = std::mem::take(&mut place.unfinished);
+        let (is_end, window) = (window.is_empty(), &[&unfinished, window].concat()[..]);
         // Until it has left the store's log, it is on the disk twice.
         self.0.check_room(2 * window.len() as u64)?;
         let (mut rest, was_in_use) = (window, *place.was_in_use.get_or_insert(self.0.has_synced()?));
@@ -202,10 +217,13 @@ impl Devices<'_> {
             }
             rest = after;
         }
-        place.offset += (window.len() - rest.len()) as u64;
         if !place.is_done && rest.len() == window.len() {
-            (place.is_done, place.is_damaged) = (true, true);
+            if is_end || window.len() > FRAME_BYTES_MAX {
+                (place.is_done, place.is_damaged) = (true, true);
+            }
+            place.unfinished = Bytes::copy_from_slice(std::mem::take(&mut rest));
         }
+        place.offset += (window.len() - rest.len()).saturating_sub(unfinished.len()) as u64;
         Ok(place)
     }
 

@@ -61,6 +61,7 @@ enum Owed {
     LateTimer(PublicKey, MessageId, Timer),
     Answer(CallKey),
     Need(CallId, swarmpost_envelope::Address),
+    Moves(swarmpost_envelope::Address),
 }
 
 impl Devices<'_> {
@@ -72,6 +73,12 @@ impl Devices<'_> {
 
     pub(crate) fn note_timer(self, conversation: &PublicKey) -> Result<()> {
         self.owe(self.has_peers()?.then_some(Owed::Timer(*conversation)))
+    }
+
+    /// Hears that somebody has signed devices out. Their word of it may be dropped before another device has fetched it.
+    pub(in crate::social) fn note_moves(self, person: swarmpost_envelope::Address) -> Result<()> {
+        let is_owed = self.has_peers()? && person != self.0.identity().address();
+        self.owe(is_owed.then_some(Owed::Moves(person)))
     }
 
     /// Hears that the answer to a roll call has been saved.
@@ -227,6 +234,7 @@ impl Devices<'_> {
                 Some(Owed::Need(call, person)) => {
                     changes.push(&Change::SafetyCall(tx.safety_calls().share_heard(call, person)?))
                 }
+                Some(Owed::Moves(person)) => self.carry_moves(person, &mut changes)?,
                 Some(Owed::Missed) => changes.push(&Change::Missed),
                 None => {}
             }
@@ -292,6 +300,14 @@ impl Devices<'_> {
             Some(Change::OnlyFor(device)) if Some(*device) != self.own_id()? => return Ok(()),
             first => matches!(first, Some(Change::OnlyFor(_))),
         };
+        for change in changes.iter().filter(|_| !is_history) {
+            // A thief can write copies too, so only the swarm's lock counts.
+            if let Change::Moves(person, moves, _) = change
+                && moves.latest() > self.0.locks().moves(person)?.latest()
+            {
+                self.0.groups().hear_sign_out(*person, None)?;
+            }
+        }
         changes.retain(|change| match change {
             Change::Message(carried) => is_history || self.is_direct(&carried.record),
             Change::Part { .. }
@@ -342,11 +358,11 @@ impl Devices<'_> {
         Ok(rows.into_iter().filter_map(move |row| self.sound(row).transpose()))
     }
 
-    /// A damaged message must not stop the engine.
+    /// A damaged message must not stop the engine. Nor must a text that fits no batch, and has lost its parts with its file.
     fn sound(self, row: Row) -> Result<Option<Listed>> {
         match self.0.listed(row) {
             Err(Error::Damaged(_) | Error::NoMessage) => Ok(None),
-            listed => listed.map(Some),
+            listed => Ok(Some(listed?).filter(|it| codec::encoded_len(&it.record) <= LONG_TEXT_BYTES_MAX)),
         }
     }
 

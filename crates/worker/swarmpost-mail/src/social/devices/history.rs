@@ -212,7 +212,7 @@ impl Devices<'_> {
                 files.want(row, bytes, crate::social::is_request(tx, conversation)?)?;
                 // The cursor delivers one that is ahead of it.
                 if !tx.db.ahead().is_early(row)? {
-                    self.deliver(row, is_new)?;
+                    self.deliver(row, is_new).and_then(|()| tx.timers().start_if_read(row))?;
                 }
             }
         }

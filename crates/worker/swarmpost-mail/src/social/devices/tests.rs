@@ -1,7 +1,7 @@
 use data_encoding::HEXLOWER;
 use rand::SeedableRng;
 use swarmpost_base::{MessageId, Random, WallTime};
-use swarmpost_envelope::{Destination, Identity, Message, Stamp};
+use swarmpost_envelope::{Content, Destination, Identity, Message, Postscript, Stamp};
 use swarmpost_map::testing::TestNetwork;
 use swarmpost_wire::mail::Page;
 
@@ -26,15 +26,23 @@ fn at<T>(store: &Store, hours: u64, work: impl FnOnce(&Tx) -> Result<T>) -> T {
     store.write(wall, |tx| tx.erase_expired().and_then(|_| work(tx))).unwrap().0
 }
 
-/// Reads a mailbox that holds these texts from person 2.
+/// Reads a mailbox that holds these texts from person 2, who knows the timer.
 fn fetch(tx: &Tx, texts: &[&str]) -> Result<()> {
     let to = Destination::Person(tx.identity().address());
+    let chat = |text: &str| Content::Chat {
+        message: Message::text(text),
+        manifest: None,
+        preview: None,
+        compress: false,
+    };
     let letter = |(text, number): (&&str, u16)| {
         let stamp = Stamp { sequence: number.into(), written_at: tx.wall(), ..Stamp::default() };
         let id = MessageId(u128::from(number).to_le_bytes());
-        swarmpost_envelope::seal(&person(2), &to, id, stamp, &Message::text(*text)).unwrap()
+        let timer = tx.timers().in_force(&person(2).address().0).unwrap();
+        let (content, postscript) = (chat(text), Postscript { timer, ..Postscript::default() });
+        swarmpost_envelope::seal_letter(&person(2), &to, postscript, id, stamp, &content).unwrap()
     };
-    let page = Page { items: texts.iter().zip(1..).flat_map(letter).collect(), end: true, ..Page::default() };
+    let page = Page { items: texts.iter().zip(1..).map(letter).collect(), end: true, ..Page::default() };
     tx.incoming().take_page(&tx.identity().mailbox(), &page).map(drop)
 }
 
@@ -201,17 +209,4 @@ fn a_damaged_message_costs_a_backup_no_other() {
         backup_of(tx)
     });
     assert_eq!(at(&store(1), 1, |tx| take_backup(tx, &file).and_then(|_| texts(tx))), ["one", "three"]);
-}
-
-#[test]
-fn a_reader_holds_a_message_for_two_weeks_at_most() {
-    let store = store(1);
-    at(&store, 0, |tx| tx.set_timer(&person(2).address().0, 60));
-    at(&store, 1, |tx| fetch(tx, &["one"]).and_then(|()| tx.mark_shown(tx.new_messages(1)?[0].row)));
-    for (hours, count) in [(1, 1), (13 * 24, 1), (15 * 24, 0)] {
-        assert_eq!(
-            at(&store, hours, |tx| tx.note_reader(None, 0, false).and_then(|()| texts(tx))).len(),
-            count
-        );
-    }
 }

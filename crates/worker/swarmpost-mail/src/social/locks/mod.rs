@@ -295,6 +295,7 @@ impl Locks<'_> {
         }
         let moves = lock.map(|lock| Moves::of(lock, tx.wall())).unwrap_or_default();
         if self.hear_moves(person, &moves)? {
+            tx.devices().note_moves(person)?;
             tx.groups().follow_moves(&BTreeSet::from([person]))?;
         }
         tx.groups().hear_doubted(person)?;

@@ -26,6 +26,8 @@ const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
 const OVERDUE: Setting<bool> = Setting::new("has overdue mail");
 /// The "off" under which a message was written, since a timer may be on again by the time that it leaves.
 const UNTIMED: Table<(MessageId, Timer)> = Table::new(Kind::Untimed);
+/// The timer under which a message was written that has yet to be packed.
+const UNQUEUED: Table<Option<Timer>> = Table::new(Kind::UnqueuedTimer);
 /// Each change is dated after the one that it replaces, so one fast clock dates all later ones ahead, and they must count.
 /// The limit only leaves room for a next date.
 const AHEAD_SECONDS_MAX: u64 = 500 * 365 * 24 * 60 * 60;
@@ -78,6 +80,7 @@ impl Tx<'_> {
         let due = Vec::from_iter(all.extract_if(.., |it| it.ends_at.is_some_and(|at| at <= self.wall())));
         let (mut ends, mut is_overdue) = (Vec::from_iter(all.iter().filter_map(|it| it.ends_at)), false);
         let untaken = timers.untaken(due.iter().map(|it| it.row).min().unwrap_or(Row(i64::MAX)))?;
+        let failures = self.unreported_failures()?;
         for timed @ Timed { row, id, ends_at, .. } in due {
             if self.db.messages().id(row)? != Some(id) {
                 timers.forget(row)?;
@@ -86,7 +89,7 @@ impl Tx<'_> {
             } else if let Some(until) = timers.awaits_reader(&untaken, row, ends_at.unwrap_or_default())? {
                 ends.push(until);
                 is_overdue = true;
-            } else if self.db.outbox().get(row)?.is_some() {
+            } else if self.db.outbox().get(row)?.is_some() || failures.contains(&row) {
                 timers.add(Timed { ends_at: None, ..timed })?;
             } else {
                 timers.note_erasing(&untaken, row).and_then(|()| self.delete(row))?;
@@ -103,13 +106,15 @@ impl Tx<'_> {
             return Ok(());
         }
         let entry = self.entry(row)?;
-        match entry.state {
-            // Its swarm has yet to be asked.
-            State::Lost if entry.loss == Some(Loss::Elsewhere) => Ok(()),
-            State::Held { .. } | State::Lost if entry.text_bytes == 0 => self.timers().start(row),
-            State::Delivered => self.timers().start(row),
-            _ => Ok(()),
-        }
+        let is_readable = match entry.state {
+            // The worker wrote it.
+            _ if entry.from == self.identity().address() => !entry.outgoing,
+            // With that loss, its swarm has yet to be asked.
+            State::Lost => entry.loss != Some(Loss::Elsewhere) || self.has_synced()?,
+            State::Held { .. } => entry.text_bytes == 0,
+            state => state == State::Delivered,
+        };
+        if is_readable { self.timers().start(row) } else { Ok(()) }
     }
 
     pub(crate) fn timers(&self) -> Timers<'_> {
@@ -145,6 +150,23 @@ impl Timers<'_> {
         self.give(row, id, known)
     }
 
+    pub(crate) fn note_unqueued(self, unqueued: u64, conversation: &PublicKey) -> Result<()> {
+        // A new device knows no timers yet.
+        if self.0.groups().awaits_list()? {
+            return Ok(());
+        }
+        UNQUEUED.put(self.0, &unqueued.to_le_bytes(), &self.in_force(conversation)?)
+    }
+
+    /// Gives that timer to the message's row, if it has been queued.
+    pub(crate) fn end_unqueued(self, unqueued: u64, row: Option<Row>) -> Result<()> {
+        let (tx, subject) = (self.0, unqueued.to_le_bytes());
+        if let Some((row, timer)) = row.zip(UNQUEUED.get(tx, &subject)?) {
+            self.forget(row).and_then(|()| self.give(row, tx.listed(row)?.record.id, timer))?;
+        }
+        UNQUEUED.remove(tx, &subject)
+    }
+
     fn give(self, row: Row, id: MessageId, timer: Option<Timer>) -> Result<()> {
         match timer {
             None => Ok(()),
@@ -153,7 +175,7 @@ impl Timers<'_> {
         }
     }
 
-    /// A message gets the timer that it has `brought`, which is what its author saw. Without one it gets its conversation's.
+    /// A message gets the timer that it has `brought`, which is what its author saw.
     pub(crate) fn note_received(
         self,
         row: Row,
@@ -162,8 +184,7 @@ impl Timers<'_> {
         brought: Option<Timer>,
     ) -> Result<()> {
         brought.map_or(Ok(()), |timer| self.hear(conversation, record, timer))?;
-        let in_force = self.in_force(conversation)?.filter(|timer| timer.set_at < record.written_at.0 / 1000);
-        let Some(timer) = brought.or(in_force).filter(|timer| timer.seconds > 0) else { return Ok(()) };
+        let Some(timer) = brought.filter(|timer| timer.seconds > 0) else { return Ok(()) };
         self.add(Timed { row, id: record.id, timer, ends_at: None })?;
         self.start_if_read(row)
     }
@@ -279,7 +300,16 @@ impl Timers<'_> {
             listed => listed?,
         };
         let is_read = listed.record.to.is_none() && !listed.unread;
-        if is_read { self.start(row) } else { Ok(()) }
+        if is_read { self.0.note_text_shown(row) } else { Ok(()) }
+    }
+
+    /// Hears that a message's parts have come. If they hold its text, no read mark from before was for that.
+    pub(crate) fn note_whole(self, row: Row) -> Result<()> {
+        match UNSTARTED.get(self.0, &subject(row))? {
+            None => Ok(()),
+            Some(_) if self.0.entry(row)?.text_bytes > 0 => Ok(self.0.db.messages().mark_one_unread(row)?),
+            Some(_) => self.start_if_read(row),
+        }
     }
 
     fn put(self, conversation: &PublicKey, timer: Timer) -> Result<()> {

@@ -1,0 +1,95 @@
+//! Which messages a timer erases, and when.
+
+use swarmpost_envelope::{Packed, Timer};
+use swarmpost_store::{Phase, Preparation};
+
+use super::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+impl Device {
+    /// Takes in a message's head, as if that had brought a timer of a minute. Returns its parts.
+    fn receive_timed(&self, message: &Message) -> Vec<Item> {
+        let mut items = self.letter(1, message);
+        self.receive(0, &[items.pop().unwrap()]);
+        let timer = Some(Timer { set_at: 0, seconds: 60 });
+        self.with(|tx| {
+            tx.timers().note_received(Row(1), &peer().address().0, &tx.listed(Row(1))?.record, timer)
+        });
+        items
+    }
+
+    fn count_after(&self, days: u64) -> usize {
+        self.wall.set(WallTime(self.wall.get().0 + days * DAY_MS));
+        self.with(|tx| tx.erase_expired());
+        self.thread().len()
+    }
+}
+
+#[test]
+fn a_reader_holds_a_message_for_two_weeks_at_most() {
+    let device = Device::new();
+    device.receive_timed(&Message::text("report"));
+    device.with(|tx| tx.mark_shown(Row(1)));
+    for (days, count) in [(13, 1), (2, 0)] {
+        device.with(|tx| tx.note_reader(None, 0, false));
+        assert_eq!(device.count_after(days), count);
+    }
+}
+
+#[test]
+fn no_read_mark_starts_a_timer_before_the_text_or_a_wanted_file_has_come() {
+    let long = Message::text(data_encoding::HEXLOWER.encode(&photo().data));
+    for (message, is_text) in [(long, true), (photo(), false)] {
+        let device = Device::new();
+        device.with(|tx| tx.set_low_data(is_text));
+        let parts = device.receive_timed(&message);
+        device.with(|tx| tx.mark_one_read(Row(1)));
+        assert_eq!(device.count_after(1), 1);
+        device.wall.set(WallTime(0));
+        device.with(|tx| tx.request_attachment(Row(1)));
+        for (index, part) in (0..).zip(&parts) {
+            device.with(|tx| tx.downloading().store_part(Row(1), index, Some(&part.body), false));
+        }
+        assert_eq!(device.count_after(1), usize::from(is_text));
+        device.with(|tx| tx.mark_one_read(Row(1)));
+        assert_eq!(device.count_after(1), 0);
+    }
+}
+
+#[test]
+fn a_letter_without_a_timer_gets_none_whatever_the_clocks_say() {
+    let (device, key) = (Device::new(), peer().address().0);
+    device.with(|tx| tx.set_timer(&key, 60));
+    let to = Destination::Person(device.store.identity().address());
+    let stamp = Stamp { written_at: WallTime(DAY_MS), ..Stamp::default() };
+    let letter = swarmpost_envelope::seal(&peer(), &to, MessageId([1; 16]), stamp, &Message::text("stays"));
+    device.receive(0, &letter.unwrap());
+    device.with(|tx| tx.mark_one_read(Row(1)));
+    assert_eq!(device.count_after(2), 1);
+}
+
+#[test]
+fn a_message_that_is_packed_later_has_the_timer_that_it_was_written_under() {
+    for (then, now) in [(None, 60), (Some(0), 60), (Some(60), 0)] {
+        let (device, key, message) = (Device::new(), peer().address().0, Message::text("waits"));
+        let sent = device.with(|tx| {
+            then.map_or(Ok(()), |seconds| tx.set_timer(&key, seconds))?;
+            tx.keep_unqueued(&key, &message, Preparation::Original).and_then(|()| tx.set_timer(&key, now))?;
+            tx.queue_prepared(&tx.unqueued()?[0], Packed::new(&message)?)?;
+            tx.timers().to_send(Row(1), &tx.listed(Row(1))?.record)
+        });
+        assert_eq!(sent.map(|timer| timer.seconds), then);
+    }
+}
+
+#[test]
+fn a_message_that_has_failed_stays_until_its_sender_has_been_told() {
+    let device = Device::new();
+    device.with(|tx| tx.set_timer(&peer().address().0, 60));
+    let row = device.queue(Message::text("fails"));
+    device.with(|tx| tx.outgoing().end(row, Phase::Failed, State::Failed));
+    assert_eq!(device.count_after(1), 1);
+    device.with(|tx| tx.mark_failure_reported(row));
+    assert_eq!(device.count_after(1), 0);
+}
