@@ -325,7 +325,8 @@ impl Link {
         let upload = owed.unsent.map(|(since, bytes)| {
             since.max(self.heard_at) + patience + self.packet_up_time + self.batch_time(bytes)
         });
-        let welcome = (!self.spoke).then(|| self.heard_at + patience);
+        // Only the handshake has been timed so far, and it may have sat through a hang.
+        let welcome = (!self.spoke).then(|| self.heard_at + patience.min(timing::REST));
         let pulse = self.pulse_missed_at(owed).map(|at| at + timing::echo(self.rtt));
         [upload, welcome, pulse].into_iter().flatten().min()
     }
@@ -343,5 +344,23 @@ impl Link {
         } else {
             failing.map(|since| since.max(self.flowed_at) + patience)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOTHING: Owed = Owed { unsent: None, mid_stream: false, following: false, anything: false };
+
+    #[test]
+    fn a_handshake_that_sat_through_a_hang_does_not_excuse_a_mute_guard() {
+        let hang = Duration::from_millis(9900);
+        let up_at = Moment::default() + hang;
+        let mut link = Link::new(LinkId(1), None, Moment::default()).come_up(up_at, hang);
+        assert_eq!(link.trouble(up_at + PAUSE, NOTHING), None);
+        assert_eq!(link.trouble(up_at + timing::REST, NOTHING), Some(Trouble::Silent));
+        link.note_word(up_at + timing::REST);
+        assert_eq!(link.trouble(up_at + hang, NOTHING), None);
     }
 }
