@@ -159,14 +159,14 @@ impl Chain {
     fn tend(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         let oldest = self.reading.min(self.writing);
         self.connections.retain(|&number, _| number >= oldest);
+        let has_guard_spoken = self.has_guard_spoken();
         loop {
             let joined = match &mut self.supply {
                 Supply::Guard { joins, .. } => match joins.poll_recv(cx) {
                     Poll::Ready(Some(joined)) => joined,
                     _ => return Ok(()),
                 },
-                // The guard's first word shows that it knows the token.
-                Supply::Worker(..) if self.window.is_unused() => return Ok(()),
+                Supply::Worker(..) if !has_guard_spoken => return Ok(()),
                 Supply::Worker(spares, told) => {
                     // The guard may have used its share up before it heard that there is none any more.
                     let is_cut = told.is_some() || self.reading != self.writing;
@@ -232,9 +232,21 @@ impl Chain {
         self.share.map_or(u64::MAX, |share| share.saturating_sub(self.spent + self.staged.len() as u64))
     }
 
+    /// Its first word shows that it knows the token. Until then no spare is dialled, so neither end may move on.
+    fn has_guard_spoken(&self) -> bool {
+        match self.supply {
+            Supply::Worker(..) => !self.window.is_unused(),
+            Supply::Guard { .. } => self.has_written(),
+        }
+    }
+
+    fn has_written(&self) -> bool {
+        self.credit < self.allowed
+    }
+
     /// Starts to write what is staged, and returns whether there was anything. An end follows one that has moved on.
     fn dispatch(&mut self) -> bool {
-        let is_last = self.reading > self.writing || self.room() <= WRITE_BYTES;
+        let is_last = self.has_guard_spoken() && (self.reading > self.writing || self.room() <= WRITE_BYTES);
         if is_last {
             frame::append(&Piece::Next, &mut self.staged);
         }
@@ -301,7 +313,7 @@ impl AsyncWrite for Chain {
 
     /// The opening waits for the hello, so that the two share a packet.
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.credit < self.allowed || !self.window.is_unused() {
+        while self.has_written() || !self.window.is_unused() {
             ready!(self.poll_clear(cx))?;
             if !self.dispatch() {
                 break;

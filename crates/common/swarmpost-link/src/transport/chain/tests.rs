@@ -47,43 +47,56 @@ async fn filler_has_a_limit_and_a_guard_that_is_behind_sends_none() {
     assert_eq!(open(&chains, &asked).await.1.read_to_end(&mut Vec::new()).await.unwrap(), 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn data_crosses_whole_both_ways_at_once_on_as_many_connections_as_it_takes() {
-    const BYTES: usize = 300_000;
+/// Sends so many bytes up and down a read link whose flows are capped, and returns how many spares it dialled.
+async fn cross_capped_link(up_bytes: usize, down_bytes: usize, pipe_bytes: usize) -> usize {
     let (chains, device, dials) =
         (Chains::default(), Arc::<Mutex<Gauge>>::default(), Arc::new(Mutex::new(0)));
     (0..2).for_each(|_| lock(&device).caps.note_tcp_death(Instant::now(), 20_000));
     let (guard_side, counted, handles) =
         (chains.clone(), dials.clone(), Arc::new(Semaphore::new(SPARES_MAX)));
     let redial: worker::Redial = Box::new(move || {
-        let ((near, far), chains, handles) = (duplex(1024), guard_side.clone(), handles.clone());
+        let ((near, far), chains, handles) = (duplex(pipe_bytes), guard_side.clone(), handles.clone());
         *lock(&counted) += 1;
         tokio::spawn(async move { chains.receive(BufReader::new(far), &handles).await.unwrap().is_none() });
         Box::pin(ready(Ok(Box::new(BufReader::new(near)) as Box<dyn Connection>)))
     });
-    let ((near, far), data) = (duplex(1024), Vec::from_iter((0..BYTES).map(|place| (place % 251) as u8)));
+    let (near, far) = duplex(pipe_bytes);
+    let [up, down] =
+        [up_bytes, down_bytes].map(|bytes| Vec::from_iter((0..bytes).map(|place| (place % 251) as u8)));
     let chain =
         Chain::at_worker(Box::new(BufReader::new(near)), RTT, Spares::new(TOKEN, Duty::Read, device, redial));
-    let exchange = async |mut wire: Wire| {
-        wire.outbox.push(1, Class::Part, &data, 0);
+    let exchange = async |mut wire: Wire, said: &Vec<u8>, expected: &Vec<u8>| {
+        wire.outbox.push(1, Class::Part, said, 0);
         let mut heard = Vec::new();
         while let Ok(events) = timeout(RTT, wire.next_events()).await {
             for event in events.unwrap() {
                 heard.extend(if let MuxEvent::Data(1, bytes) = event { bytes } else { Bytes::new() });
             }
         }
-        assert!(heard == frame::encode(&data));
+        assert!(heard == frame::encode(expected), "{} bytes came", heard.len());
         wire
     };
     let guard = async {
         let mut wire =
             chains.receive(BufReader::new(far), &Arc::new(Semaphore::new(0))).await.unwrap().unwrap();
         wire.mux.welcome();
-        exchange(wire).await
+        exchange(wire, &down, &up).await
     };
-    tokio::join!(exchange(Wire::new(TcpMux::new(chain, End::Worker, RTT))), guard);
+    tokio::join!(exchange(Wire::new(TcpMux::new(chain, End::Worker, RTT)), &up, &down), guard);
+    *lock(&dials)
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_crosses_whole_both_ways_at_once_on_as_many_connections_as_it_takes() {
+    const BYTES: usize = 300_000;
+    let dials = cross_capped_link(BYTES, BYTES, 1024).await;
     // A read link's connection carries a twelfth of the cap upwards.
-    assert!((BYTES / 1800..BYTES / 1000).contains(&lock(&dials)), "{dials:?}");
+    assert!((BYTES / 1800..BYTES / 1000).contains(&dials), "{dials:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_may_fill_its_first_connection_before_the_guard_has_spoken() {
+    cross_capped_link(5000, 100, 1 << 20).await;
 }
 
 #[tokio::test(start_paused = true)]
