@@ -120,8 +120,11 @@ fn a_slow_or_cut_off_site_delays_sends_and_catch_ups_by_seconds_and_nothing_is_s
 }
 
 #[test]
-#[ignore = "it takes minutes"]
-fn so_it_does_among_five_or_eight_sites() {
+fn so_it_does_among_five_sites() {
     assert_waits_are_short(1401, 5);
+}
+
+#[test]
+fn so_it_does_among_eight_sites() {
     assert_waits_are_short(1402, 8);
 }
