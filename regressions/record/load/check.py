@@ -435,8 +435,10 @@ class Check:
                 if max(send["t1"] for send in m.sends) < m.written + self.retention
                 and (self.retention == NEVER or len(m.sends) == 1)
             ]
+            # A device sends lost mail again by itself. That takes a new place, but keeps its sender's order.
+            unmoved = [message for message in order if message not in self.at_risk]
             latest = None
-            for message in order:
+            for message in unmoved:
                 self.expect(
                     not latest or message.saved >= latest.written,
                     "C6 saved before written comes first",
@@ -446,7 +448,7 @@ class Check:
                 )
                 latest = message if not latest or message.written > latest.written else latest
             for other, place in places[mailbox].items():
-                common = [message for message in order if message in place]
+                common = [message for message in unmoved if message in place]
                 wrong = [(a, b) for a, b in zip(common, common[1:], strict=False) if place[a] > place[b]]
                 self.expect(not wrong, "C6 C29 one order", f"{device} and {other} differ in {mailbox}: {wrong[:2]}")
             places[mailbox][device] = {message: index for index, message in enumerate(order)}
