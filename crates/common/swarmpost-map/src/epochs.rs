@@ -15,9 +15,16 @@ const EPOCHS: Column<Epochs> = Column::new(16);
 const TIME: Column<ServedTime> = Column::new(16);
 /// In the roster, by shard: a sender has claimed a loss there.
 const CLAIMED: Column<()> = Column::new(17);
+/// In the roster: the life of mail when the time last advanced, unless that life has ended since.
+const LIFE: Column<u32> = Column::new(18);
+/// In the map.
+const LIVES: Column<Lives> = Column::new(17);
 
-/// The most epochs that a shard lists.
-const EPOCHS_MAX: usize = 32;
+/// The most epochs that a shard lists. They fit one reply.
+const EPOCHS_MAX: usize = 768;
+/// So many of the latest are in the map, and at most as many earlier losses.
+const PUBLISHED_MAX: usize = 32;
+const LIVES_MAX: usize = 32;
 /// How long an epoch is listed after the next has begun.
 const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
 
@@ -101,6 +108,10 @@ pub struct SavedAt {
     pub time: ServedTime,
 }
 
+/// How long mail lived under each earlier retention, oldest first: until when, and for how many seconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lives(Vec<(ServedTime, u32)>);
+
 /// One shard's epochs. That of its founding is never listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epochs {
@@ -146,8 +157,44 @@ impl Epochs {
         self.after(other.current()).is_some_and(|later| !later.is_empty())
     }
 
+    /// What the map has room for: the latest, and the earlier ones in which a loss became known.
+    pub fn abridged(&self) -> Self {
+        let (earlier, latest) = self.split();
+        let losses = (0..earlier.len()).rev().filter(|&place| earlier[place].loss.is_some());
+        let losses = Vec::from_iter(losses.take(PUBLISHED_MAX));
+        let dropped = &earlier[..losses.last().copied().unwrap_or(earlier.len())];
+        Self {
+            before: dropped.last().map_or(self.before, |epoch| epoch.name),
+            listed: losses.iter().rev().map(|&place| &earlier[place]).chain(latest).copied().collect(),
+            ..*self
+        }
+    }
+
+    /// These, brought up to `later`. `None` if that may be [abridged](Self::abridged), and lack some in between.
+    pub fn followed_by(&self, later: &Self) -> Option<Self> {
+        let latest = later.split().1;
+        if latest.len() < PUBLISHED_MAX {
+            return Some(later.clone());
+        }
+        let own_place = |epoch: &Epoch| self.listed.iter().position(|own| own.name == epoch.name);
+        let (own, theirs) =
+            latest.iter().zip(0..).find_map(|(epoch, place)| Some((own_place(epoch)?, place)))?;
+        let mut all = Self { listed: self.listed[..own].to_vec(), life_seconds: later.life_seconds, ..*self };
+        latest[theirs..].iter().for_each(|&epoch| all.push(epoch));
+        Some(all)
+    }
+
+    /// As many as a sender needs who knows them up to `known`.
+    pub fn for_sender_in(&self, known: EpochName) -> Self {
+        if self.split().1.iter().any(|epoch| epoch.name == known) { self.abridged() } else { self.clone() }
+    }
+
+    fn split(&self) -> (&[Epoch], &[Epoch]) {
+        self.listed.split_at(self.listed.len().saturating_sub(PUBLISHED_MAX))
+    }
+
     /// Whether the shard lost that mail before it expired.
-    pub fn has_lost(&self, saved: SavedAt) -> bool {
+    pub fn has_lost(&self, saved: SavedAt, lives: &Lives) -> bool {
         let cut = match self.after(saved.epoch) {
             Some(later) => cut(later, saved),
             None if Some(saved.time) <= self.forgotten => None,
@@ -157,12 +204,17 @@ impl Epochs {
                 first => first,
             },
         };
-        cut.is_some_and(|cut| self.was_waiting(saved, cut))
+        cut.is_some_and(|cut| self.was_waiting(saved, cut, lives))
     }
 
     /// Whether that mail may have been unexpired when `epoch` began.
-    pub fn was_waiting(&self, saved: SavedAt, epoch: &Epoch) -> bool {
-        epoch.began.since(saved.time).as_secs() < self.life_seconds.into()
+    pub fn was_waiting(&self, saved: SavedAt, epoch: &Epoch, Lives(lives): &Lives) -> bool {
+        let ended = lives.partition_point(|(until, _)| *until < epoch.began);
+        let last = (epoch.began, lives.get(ended).map_or(self.life_seconds, |(_, life)| *life));
+        lives[..ended]
+            .iter()
+            .chain([&last])
+            .all(|&(until, life)| until.since(saved.time).as_secs() < life.into())
     }
 
     /// Whether that mail shows a loss later than the last that is known.
@@ -180,9 +232,12 @@ impl Epochs {
 
     /// Adds an epoch, and forgets the oldest.
     pub fn begin(&mut self, epoch: Epoch, retention: Duration) {
-        // A shard's clock loses a little at each restart, and a leader's time may be one step old.
-        let life = retention.saturating_add(retention / 14 + 2 * time_step(retention));
-        self.life_seconds = life.as_secs().try_into().unwrap_or(u32::MAX);
+        self.life_seconds = life_seconds(retention);
+        self.push(epoch);
+    }
+
+    fn push(&mut self, epoch: Epoch) {
+        let life = Duration::from_secs(self.life_seconds.into());
         self.listed.push(epoch);
         while let [first, second, ..] = self.listed[..] {
             if epoch.began.since(second.began) > LISTED_FOR.max(life) {
@@ -218,6 +273,12 @@ fn cut(later: &[Epoch], saved: SavedAt) -> Option<&Epoch> {
     next.or_else(|| later.iter().find(|epoch| epoch.kept.index() < saved.index))
 }
 
+/// A shard's clock loses a little at each restart, and a leader's time may be one step old.
+fn life_seconds(retention: Duration) -> u32 {
+    let life = retention.saturating_add(retention / 14 + 2 * time_step(retention));
+    life.as_secs().try_into().unwrap_or(u32::MAX)
+}
+
 /// How often the directory advances [`Roster::time`].
 pub fn time_step(retention: Duration) -> Duration {
     (retention / 14).clamp(Duration::from_secs(30), Duration::from_hours(1))
@@ -232,6 +293,26 @@ impl Map {
     /// Publishes them.
     pub fn set_epochs(&mut self, shard: ShardId, epochs: &Epochs) {
         self.annex.set(EPOCHS, shard.0.into(), epochs);
+    }
+
+    /// The earlier retentions.
+    pub fn lives(&self) -> Lives {
+        self.annex.get(LIVES, 0).unwrap_or_default()
+    }
+
+    /// Adds to them, if the retention has changed since the time last advanced.
+    pub fn note_retention(&mut self, roster: &mut Roster) {
+        let ended = roster.annex.get(LIFE, 0).filter(|&life| life != life_seconds(roster.policy.retention));
+        let Some(life) = ended else { return };
+        roster.annex.remove(LIFE, 0);
+        let Lives(mut lives) = self.lives();
+        lives.push((roster.time(), life));
+        if lives.len() > LIVES_MAX {
+            // The longer life can only cause a needless resend.
+            let (_, oldest) = lives.remove(0);
+            lives[0].1 = lives[0].1.max(oldest);
+        }
+        self.annex.set(LIVES, 0, &Lives(lives));
     }
 
     /// The shards whose last loss no operator has declared, if a sender proved it within a message's life of `now`.
@@ -269,14 +350,23 @@ impl Roster {
     /// Sets it.
     pub fn set_time(&mut self, time: ServedTime) {
         self.annex.set(TIME, 0, &time);
+        self.annex.set(LIFE, 0, &life_seconds(self.policy.retention));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use swarmpost_base::{codec, limits::REPLY_FRAME_BYTES_MAX};
+
     use super::*;
 
     const DAY: u32 = 24 * 3600;
+
+    impl Epochs {
+        fn lacks(&self, saved: SavedAt) -> bool {
+            self.has_lost(saved, &Lives::default())
+        }
+    }
 
     /// Each is a name, the index that it kept, and its day.
     fn epochs(all: &[(u8, u64, u32)]) -> Epochs {
@@ -302,21 +392,21 @@ mod tests {
     #[test]
     fn mail_is_lost_if_a_later_epoch_cut_it_or_its_own_is_gone() {
         let epochs = epochs(&[(1, 50, 1), (2, 90, 2)]);
-        assert!(![saved(0, 50, 0), saved(1, 90, 1), saved(2, 999, 2)].iter().any(|at| epochs.has_lost(*at)));
-        assert!([saved(0, 51, 0), saved(1, 91, 1), saved(7, 3, 1)].iter().all(|at| epochs.has_lost(*at)));
-        assert!(Epochs::default().has_lost(saved(7, 3, 1)) && !Epochs::default().has_lost(saved(0, 3, 1)));
+        assert!(![saved(0, 50, 0), saved(1, 90, 1), saved(2, 999, 2)].iter().any(|at| epochs.lacks(*at)));
+        assert!([saved(0, 51, 0), saved(1, 91, 1), saved(7, 3, 1)].iter().all(|at| epochs.lacks(*at)));
+        assert!(Epochs::default().lacks(saved(7, 3, 1)) && !Epochs::default().lacks(saved(0, 3, 1)));
     }
 
     #[test]
     fn mail_of_a_term_that_the_log_never_saw_is_lost_whatever_its_index() {
-        assert!(epochs(&[(1, 50, 1)]).has_lost(SavedAt { term: 4, ..saved(0, 49, 0) }));
+        assert!(epochs(&[(1, 50, 1)]).lacks(SavedAt { term: 4, ..saved(0, 49, 0) }));
     }
 
     #[test]
     fn mail_that_had_expired_before_the_cut_stays_gone_however_late_its_sender_looks() {
         let burnt = epochs(&[(5, 0, 30), (6, 70, 60)]);
         for name in [0, 7] {
-            assert!(!burnt.has_lost(saved(name, 9, 14)) && burnt.has_lost(saved(name, 9, 16)));
+            assert!(!burnt.lacks(saved(name, 9, 14)) && burnt.lacks(saved(name, 9, 16)));
         }
     }
 
@@ -327,14 +417,36 @@ mod tests {
         assert_eq!(epochs.listed().len(), 20);
         for n in 0..200 {
             let at = saved(n, u64::from(n) * 10 + 10, u32::from(n) * 5 + 5);
-            assert!(!epochs.has_lost(at) && !epochs.is_news_of_loss(at), "{n}");
+            assert!(!epochs.lacks(at) && !epochs.is_news_of_loss(at), "{n}");
         }
     }
 
     #[test]
     fn an_epoch_that_was_crowded_out_causes_a_resend_but_no_alarm() {
-        let epochs = epochs(&Vec::from_iter((1..50).map(|n| (n, 10, 0))));
-        assert!(epochs.has_lost(saved(2, 5, 0)) && !epochs.is_news_of_loss(saved(2, 5, 0)));
+        let epochs = epochs(&Vec::from_iter((1..50).map(|n| (n, 10, 0)))).abridged();
+        assert!(epochs.lacks(saved(2, 5, 0)) && !epochs.is_news_of_loss(saved(2, 5, 0)));
+    }
+
+    #[test]
+    fn whoever_follows_the_map_knows_every_epoch_and_whoever_was_away_knows_to_ask() {
+        let (mut shard, mut follower) = (epochs(&[(1, 5, 0)]), Epochs::default());
+        shard.note_proof();
+        let away = shard.clone();
+        for n in 2..200 {
+            begin(&mut shard, (n, 10, n.into()));
+            follower = follower.followed_by(&shard.abridged()).unwrap();
+            assert_eq!(follower, shard);
+            assert_eq!(shard.abridged().last_loss(), shard.last_loss());
+            assert_eq!(away.followed_by(&shard.abridged()), (n <= 32).then(|| shard.clone()));
+        }
+    }
+
+    #[test]
+    fn the_longest_list_fits_a_reply() {
+        let (kept, began) = (Kept::new(1 << 39, Some(u8::MAX)), ServedTime(u32::MAX));
+        let epoch = Epoch { name: EpochName([1; 4]), kept, began, loss: Some(LossKind::Proven) };
+        let all = Epochs { listed: vec![epoch; EPOCHS_MAX], ..Epochs::default() };
+        assert!(codec::encoded_len(&all) + 1024 < REPLY_FRAME_BYTES_MAX);
     }
 
     #[test]

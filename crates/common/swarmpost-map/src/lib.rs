@@ -28,7 +28,7 @@ mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
 pub use card::NodeCard;
-pub use epochs::{Epoch, EpochName, Epochs, Kept, LossKind, SavedAt, ServedTime, time_step};
+pub use epochs::{Epoch, EpochName, Epochs, Kept, Lives, LossKind, SavedAt, ServedTime, time_step};
 pub use genesis::{Genesis, GenesisError};
 pub use history::History;
 pub use invite::{Invite, InvitedRelay, Pass, PassRecord};

@@ -18,6 +18,8 @@ pub(crate) struct EpochNews {
     claimed: BTreeSet<(ShardId, NodeId)>,
     /// Since the roster's time last advanced.
     served: Duration,
+    /// All of that was under this.
+    retention: Duration,
     all_served_at: Option<Moment>,
 }
 
@@ -52,6 +54,10 @@ impl EpochNews {
         claimed.into_iter().for_each(|(shard, _)| roster.note_claimed_loss(shard));
         let before = std::mem::replace(&mut self.all_served_at, is_served.then_some(now.running));
         self.served += before.filter(|_| is_served).map_or(Duration::ZERO, |before| now.running - before);
+        if std::mem::replace(&mut self.retention, roster.policy.retention) != self.retention {
+            self.served = Duration::ZERO;
+        }
+        map.note_retention(roster);
         if self.served >= time_step(roster.policy.retention) {
             let seconds = std::mem::take(&mut self.served).as_secs().try_into().unwrap_or(0);
             roster.set_time(ServedTime(roster.time().0.saturating_add(seconds)));

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId};
+use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId, limits::REPLY_FRAME_BYTES_MAX};
 use swarmpost_map::{Epochs, Founder, Map, NodeRole};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
@@ -44,7 +44,7 @@ const MISSED_HEARTBEATS: Duration = Duration::from_secs(1);
 const BALLAST_BYTES_MAX: u64 = 16 << 20;
 
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
-const OUTCOME_BYTES_MAX: usize = 1024;
+const OUTCOME_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX - 1024;
 
 // One turn's work on new onions, which takes a few milliseconds. Replication and pings are heard between turns.
 const SENDS_PEELED_PER_TURN: usize = 64;
@@ -463,11 +463,12 @@ impl Role for Member {
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {
         let led = self.shards.held.iter().filter_map(|(&id, shard)| {
             let Lead::Here { start, .. } = shard.lead? else { return None };
-            Some((id, &shard.serving().filter(|ledger| ledger.applied() >= start)?.custody()?.epochs))
+            Some((
+                id,
+                shard.serving().filter(|ledger| ledger.applied() >= start)?.custody()?.epochs.abridged(),
+            ))
         });
-        led.filter(|(id, epochs)| map.epochs(*id) != **epochs)
-            .map(|(id, epochs)| (id, epochs.clone()))
-            .collect()
+        led.filter(|(id, epochs)| map.epochs(*id) != *epochs).collect()
     }
 
     fn check_files(&mut self) {

@@ -21,7 +21,9 @@ impl World {
         let epochs = self.network.map.epochs(self.shard_of(mailbox));
         let stubs = self.ledger.stubs.iter();
         stubs
-            .filter(|((to, _), stub)| *to == mailbox.id && epochs.has_lost(stub.saved))
+            .filter(|((to, _), stub)| {
+                *to == mailbox.id && epochs.has_lost(stub.saved, &self.network().map.lives())
+            })
             .map(|((_, id), _)| *id)
             .collect()
     }

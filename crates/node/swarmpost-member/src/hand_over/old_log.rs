@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use swarmpost_base::MailboxId;
 use swarmpost_log::{Entry, Error, Log, Result};
-use swarmpost_map::{Epochs, SavedAt, ServedTime};
+use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
 
 use super::OldMail;
@@ -75,7 +75,7 @@ impl OldLog {
                 let epoch = own.map(|own| own.epochs.current()).unwrap_or_default();
                 let term = own.map_or(0, |own| own.term_in_epoch(term).unwrap_or(u8::MAX));
                 let saved = SavedAt { epoch, term, index, time: ServedTime(u32::MAX) };
-                self.lost.extend(epochs.has_lost(saved).then_some(index));
+                self.lost.extend(epochs.has_lost(saved, &Lives::default()).then_some(index));
             }
             Ok(Command::Drop { mailbox, through }) => {
                 raise(self.dropped.entry(mailbox).or_default(), through)

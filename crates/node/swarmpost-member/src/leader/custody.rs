@@ -16,6 +16,8 @@ use crate::command::Command;
 use crate::custody::{Custody, FEATURE_LEVEL_MIN};
 use crate::ledger::Fault;
 
+/// Below this feature level, a member may drop a reply that has all the epochs.
+const LONG_LISTS_LEVEL: u32 = 5;
 const SPENT_MAX: usize = 64;
 /// How many declared losses a restore may have undone, for a stub from after them to prove it.
 const UNDONE_LOSSES_MAX: usize = 8;
@@ -71,7 +73,7 @@ impl Desk<'_> {
             return Ok(());
         }
         self.adopt_rules()?;
-        let (mut custody, kept) = match self.custody() {
+        let (mut custody, mut kept) = match self.custody() {
             Some(last) => (last.clone(), self.kept(last)),
             // This log has given no stub, so any that exists is from another.
             None => {
@@ -79,6 +81,13 @@ impl Desk<'_> {
             }
         };
         let (term, age) = (self.leader.term, self.age_after(&custody));
+        let published = self.network.map.epochs(self.shard);
+        let is_behind = self.custody().is_none() || published.is_later_than(&custody.epochs);
+        if age.history != custody.age.history && is_behind {
+            // The loss took some epochs too, and only the map still knows when they began.
+            (custody.epochs, kept) =
+                (custody.epochs.followed_by(&published).unwrap_or(published), Kept::default());
+        }
         if custody.term_in_epoch(term).is_none() || age != custody.age {
             let kind =
                 if age.history == custody.age.history { LossKind::Restored } else { LossKind::Declared };
@@ -93,6 +102,9 @@ impl Desk<'_> {
                 loss: (age != custody.age || ends_restore).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
+            if self.rules().feature_level < LONG_LISTS_LEVEL {
+                custody.epochs = custody.epochs.abridged();
+            }
             custody.mark.take_if(|_| age.history != custody.age.history);
             if age != custody.age {
                 // This loss covers every stub so far, which must not prove it a second time after the next election.
@@ -131,7 +143,9 @@ impl Desk<'_> {
         };
         let Some((custody, stub)) = self.custody().zip(extras.get(LOST)).filter(is_proof) else {
             let both = self.custody().zip(extras.get(LOST));
-            if both.is_some_and(|(custody, stub)| custody.epochs.has_lost(stub.saved)) {
+            if both
+                .is_some_and(|(custody, stub)| custody.epochs.has_lost(stub.saved, &self.network.map.lives()))
+            {
                 self.leader.draft.loss_claimed_at = Some(self.now.moment);
             }
             return Ok(());
@@ -164,7 +178,7 @@ impl Desk<'_> {
         };
         let epoch = custody.epochs.current();
         if checked.epoch != epoch || asked.extras.get(LOST).is_some() {
-            extras.set(EPOCHS, &custody.epochs);
+            extras.set(EPOCHS, &custody.epochs.for_sender_in(checked.epoch));
         }
         let mut last = None;
         for head in called_saved(&asked.request.op, reply).into_iter().filter(|item| item.part.is_none()) {

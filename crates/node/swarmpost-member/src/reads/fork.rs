@@ -29,7 +29,7 @@ impl Fork {
         let Some((latest, custody)) = self.latest.as_mut().zip(source.ledger.custody()) else { return };
         let epochs = &custody.epochs;
         if std::mem::replace(latest, epochs.current()) != *latest {
-            self.told.set(EPOCH_NAMES, &epochs.names());
+            self.told.set(EPOCH_NAMES, &epochs.abridged().names());
             self.is_news = true;
         }
         let is_new = |number: &u64| {

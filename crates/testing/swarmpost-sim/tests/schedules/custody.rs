@@ -24,6 +24,11 @@ fn reboot_everything(world: &mut World) {
     world.wait_for("a new epoch", seconds(10), |world| epochs(world).is_later_than(&before));
 }
 
+fn set_retention(world: &mut World, retention: Duration) {
+    world.insist(world.setting(swarmpost_facts::Setting::Retention(retention)));
+    world.run(seconds(2));
+}
+
 fn send_with(world: &mut World, mailbox: &Mailbox, extras: &Extras) -> (Sent, Extras) {
     let request = Request { mailbox: mailbox.id, op: Op::Send(vec![world.item(100)]) };
     let follower = world.members(mailbox).into_iter().find(|node| Some(*node) != world.leader(SHARD));
@@ -162,6 +167,40 @@ fn mail_that_had_expired_before_its_swarm_burnt_is_not_called_lost_however_long_
     world.heal();
     world.wait_for("its epoch", seconds(5), |world| epochs(world).last_loss().is_some());
     assert_eq!(world.called_lost(&mailbox), sorted(lost));
+}
+
+#[test]
+fn a_second_fire_neither_hides_the_first_nor_revives_what_had_expired() {
+    let day = seconds(30);
+    let policy = Policy { retention: 14 * day, ..Policy::default() };
+    let (mut world, mailbox, _) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let mut lost = Vec::new();
+    for fire in 1..=2 {
+        world.save_many(&mailbox, 1);
+        world.run(19 * day);
+        lost.extend(world.save_many(&mailbox, 2));
+        let before = epochs(&world).last_loss().copied();
+        world.burn_swarm(SHARD);
+        world.wait_for("its epoch", seconds(5), |world| epochs(world).last_loss().copied() != before);
+        assert_eq!(world.called_lost(&mailbox), sorted(lost.clone()), "after fire {fire}");
+    }
+}
+
+#[test]
+fn a_loss_is_judged_by_the_retentions_before_it_and_by_no_later_one() {
+    let (short, long) = (seconds(30), seconds(3600));
+    let policy = Policy { retention: short, ..Policy::default() };
+    let (mut world, mailbox, _) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    world.run(seconds(150));
+    set_retention(&mut world, long);
+    let lost = world.save_many(&mailbox, 1);
+    world.run(seconds(150));
+    world.burn_swarm(SHARD);
+    world.wait_for("its epoch", seconds(5), |world| epochs(world).last_loss().is_some());
+    assert_eq!(world.called_lost(&mailbox), lost, "mail that had expired is called lost");
+    set_retention(&mut world, short);
+    reboot_everything(&mut world);
+    assert_eq!(world.called_lost(&mailbox), lost, "the resend is cancelled");
 }
 
 #[test]

@@ -127,6 +127,31 @@ fn a_sender_who_returns_after_20_days_heals_a_burnt_swarm_for_two_devices_and_re
 }
 
 #[test]
+fn seventy_reboots_cause_no_resend_and_hide_no_loss_whether_a_sender_is_away_or_not() {
+    let (mut world, away, reader) = pair(30, 5);
+    let daily = writer(&mut world);
+    let mut kept = Vec::new();
+    for _ in 0..2 {
+        for sender in [away, daily] {
+            kept.push((sender, text(&mut world, sender, reader)));
+            finish(&mut world, sender);
+        }
+        reboot(&mut world);
+    }
+    let backup = world.backup_everything();
+    let lost = text(&mut world, away, reader);
+    finish(&mut world, away);
+    restore(&mut world, &backup);
+    for _ in 0..70 {
+        reboot(&mut world);
+        finish(&mut world, daily);
+    }
+    finish(&mut world, away);
+    assert_eq!(Vec::from_iter(kept.iter().map(|&(sender, id)| times_saved(&world, sender, id))), [1; 4]);
+    assert_eq!(times_saved(&world, away, lost), 2);
+}
+
+#[test]
 fn healed_mail_is_healed_again_by_a_sender_who_stays_online() {
     let (mut world, sender, reader) = pair(2, 5);
     world.set_receive(sender, Receive::Push);

@@ -128,7 +128,7 @@ fn a_loss_that_the_shard_lists_does_not_explain_lost_mail_to_a_group_that_has_no
     epochs.begin(Epoch { name, kept, began: ServedTime(1), loss }, std::time::Duration::from_hours(24));
     let mut stub = Stub::default();
     stub.saved.epoch = EpochName([7; 4]);
-    assert!(epochs.has_lost(stub.saved) && !epochs.is_news_of_loss(stub.saved));
+    assert!(epochs.has_lost(stub.saved, &Default::default()) && !epochs.is_news_of_loss(stub.saved));
     device.hear_of_group();
     assert!(!device.holds_posts());
     device.with(|tx| tx.groups().hear_of_lost_mail(&map, swarmpost_base::ShardId(0), &epochs, &[stub]));

@@ -46,6 +46,7 @@ impl Custody<'_> {
         let published = Vec::from_iter(self.shards().map(|shard| self.map.epochs(shard)));
         losses.retain(|(_, loss, _)| !is_of_every_swarm(loss, &published));
 
+        let lives = self.map.lives();
         let mut taken = BTreeSet::from_iter(losses.iter().map(|(shard, ..)| *shard));
         for (lost, loss, epochs) in losses {
             let decoys =
@@ -53,7 +54,9 @@ impl Custody<'_> {
             // What the shard has kept is covered too, or a loss of only its last hour would stand out.
             for shard in decoys.chain([lost]) {
                 for (id, row, saved) in self.tx.db.stubs().in_shard::<Saved>(shard)? {
-                    if saved.stub.saved.time <= loss.began && epochs.was_waiting(saved.stub.saved, &loss) {
+                    if saved.stub.saved.time <= loss.began
+                        && epochs.was_waiting(saved.stub.saved, &loss, &lives)
+                    {
                         repeats.insert(id.dummy_place(), (row, saved));
                     }
                 }

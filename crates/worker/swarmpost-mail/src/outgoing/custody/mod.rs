@@ -134,7 +134,16 @@ impl Custody<'_> {
                 Some(known) if known.epochs.is_later_than(&published.epochs) => {
                     Known { published: published.published, ..known }
                 }
-                _ => published,
+                Some(known) => match known.epochs.followed_by(&published.epochs) {
+                    Some(epochs) => Known { epochs, ..published },
+                    // Only the shard still lists the epochs that began while the device was away.
+                    None => {
+                        stubs.put_shard(shard, &Known { published: published.published, ..known })?;
+                        stubs.set_doubted(shard, true)?;
+                        continue;
+                    }
+                },
+                None => published,
             };
             self.check(shard, known, &mut repeats)?;
         }
@@ -156,6 +165,7 @@ impl Custody<'_> {
             // It was overtaken by the same news, or by later.
             return Ok(());
         }
+        let epochs = known.epochs.followed_by(&epochs).unwrap_or(epochs);
         if named == epochs.current() {
             // Only a proof gets that answer, which says whether it was taken.
             let is_same = named == known.epochs.current();
@@ -233,7 +243,7 @@ impl Custody<'_> {
     fn check_new(self, shard: ShardId, stub: Stub) -> Result<()> {
         let mut repeats = Repeats::default();
         match self.tx.db.stubs().shard::<Known>(shard)? {
-            Some(known) if !known.epochs.has_lost(stub.saved) => {
+            Some(known) if !known.epochs.has_lost(stub.saved, &self.map.lives()) => {
                 return self.tx.groups().hear_of_saved_mail(self.map, shard);
             }
             known => self.check(shard, known.unwrap_or_else(|| self.published(shard)), &mut repeats)?,
@@ -247,8 +257,9 @@ impl Custody<'_> {
     /// Stores what is now `known` of a shard, and finds what it has lost. Returns whether the shard is unaware of that.
     fn check(self, shard: ShardId, mut known: Known, repeats: &mut Repeats) -> Result<bool> {
         let (stubs, mut is_news, mut lost) = (self.tx.db.stubs(), false, Vec::new());
+        let lives = self.map.lives();
         for (id, row, saved) in stubs.in_shard::<Saved>(shard)? {
-            if known.epochs.has_lost(saved.stub.saved) {
+            if known.epochs.has_lost(saved.stub.saved, &lives) {
                 if known.epochs.is_news_of_loss(saved.stub.saved) {
                     (known.proof, is_news) = (Some(saved.stub), true);
                 }
@@ -262,7 +273,7 @@ impl Custody<'_> {
             stubs.set_doubted(shard, true)?;
         }
         let groups = self.tx.groups();
-        groups.carry_unproved(shard, &known.epochs)?;
+        groups.carry_unproved(shard, &known.epochs, &lives)?;
         groups.hear_of_lost_mail(self.map, shard, &known.epochs, &lost)?;
         groups.review_unproved(shard, &known.epochs)?;
         Ok(is_news)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, ShardId};
-use swarmpost_map::{EpochName, Epochs, Map};
+use swarmpost_map::{EpochName, Epochs, Lives, Map};
 use swarmpost_store::Setting;
 use swarmpost_wire::custody::Stub;
 
@@ -70,9 +70,9 @@ impl Groups<'_> {
     }
 
     /// Hears a shard's present `epochs`. A second restore may have taken the one in which its loss was noticed.
-    pub(crate) fn carry_unproved(self, shard: ShardId, epochs: &Epochs) -> Result<()> {
+    pub(crate) fn carry_unproved(self, shard: ShardId, epochs: &Epochs, lives: &Lives) -> Result<()> {
         let mut all = self.unproved()?;
-        match all.get_mut(&shard).filter(|loss| epochs.has_lost(loss.stub.saved)) {
+        match all.get_mut(&shard).filter(|loss| epochs.has_lost(loss.stub.saved, lives)) {
             Some(loss) => loss.noticed_in = epochs.current(),
             None => return Ok(()),
         }
