@@ -297,6 +297,15 @@ impl Held {
         Ok(Put::pieces(&record, Vec::new(), Vec::new()).pop())
     }
 
+    /// The same for a lock that a swarm once had as `record`. If that is simply the later, it keeps its number and its dates.
+    pub fn put_back(&self, mailbox: &MailboxId, record: &SignedRecord) -> Option<Put> {
+        let (lock, offered) =
+            (Lock::of(record)?, Offered { at: swarmpost_base::WallTime(u64::MAX), by: None });
+        let merged = self.put_for(mailbox, &lock, offered).ok()??;
+        let is_later = record.record.number > self.id.number && Lock::of(&merged.record) == Some(lock);
+        if is_later { Put::pieces(record, Vec::new(), Vec::new()).pop() } else { Some(merged) }
+    }
+
     /// Whether it has all that `other` has, and so may take its place.
     pub fn follows(&self, other: &Self) -> bool {
         match self.lock().zip(other.lock()) {

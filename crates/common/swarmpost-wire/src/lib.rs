@@ -9,6 +9,7 @@
 
 pub mod custody;
 pub mod dates;
+pub mod deposits;
 mod health;
 pub mod held;
 pub mod keeping;

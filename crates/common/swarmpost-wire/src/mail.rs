@@ -573,6 +573,9 @@ pub enum Refusal {
     /// The network's feature level is too low for a [`Lock`].
     #[error("the network's nodes have not all been upgraded")]
     NotUpgraded,
+    /// The shard has had a loss, and has yet to hear whether the mailbox had a [`Lock`].
+    #[error("after a loss, the swarm waits for other nodes to tell it which devices were signed out")]
+    AwaitsLocks,
 }
 
 impl From<RecordError> for Refusal {

@@ -43,6 +43,8 @@ pub enum FrameOf<P> {
     Control(P),
     /// From a middle to a guard, from feature level 2.
     Reach(Reach),
+    /// A [`crate::deposits::Slip`] between a shard's leader and a directory node, from feature level 5.
+    Deposits(P),
 }
 
 impl<P> FrameOf<P> {
@@ -73,6 +75,7 @@ impl<P> FrameOf<P> {
             ),
             Self::Ping => FrameOf::Ping,
             Self::Pong => FrameOf::Pong,
+            Self::Deposits(payload) => FrameOf::Deposits(convert(payload)),
             Self::Reach(reach) => FrameOf::Reach(reach),
             Self::Replica(payload) => FrameOf::Replica(convert(payload)),
             Self::Member(payload) => FrameOf::Member(convert(payload)),

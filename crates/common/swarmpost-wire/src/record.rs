@@ -316,7 +316,8 @@ pub struct Put {
 }
 
 impl Put {
-    pub(crate) fn pieces(record: &SignedRecord, successions: Vec<Succession>, slots: Vec<Slot>) -> Vec<Self> {
+    /// The puts that carry `record`, in order.
+    pub fn pieces(record: &SignedRecord, successions: Vec<Succession>, slots: Vec<Slot>) -> Vec<Self> {
         let hash = blake3::derive_key("swarmpost 2 record upload", &codec::encode(&(record, &slots)));
         let upload = *hash.first_chunk().expect("a hash has 32 bytes");
         let batches = batches(slots, PUT_BYTES_MAX);

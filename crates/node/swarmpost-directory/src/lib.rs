@@ -35,6 +35,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod updates;
+mod vault;
 mod vigil;
 mod warrant;
 

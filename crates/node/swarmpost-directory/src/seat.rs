@@ -23,6 +23,7 @@ use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::status::some;
 use crate::updates::Updates;
+use crate::vault::Vault;
 use crate::vigil::Vigil;
 use crate::{seating, warrant};
 
@@ -63,6 +64,7 @@ pub(crate) struct Seat {
     office: Option<Office>,
     lookout: Lookout,
     updates: Updates,
+    vault: Vault,
     /// The version last signed, the leader that it went to, and when to send it again.
     endorsed: Option<(u64, NodeId, Moment)>,
     /// See [`Office::sure_from`]. It is never stored, since a backup would bring it back.
@@ -86,6 +88,7 @@ impl Seat {
             ballast_bytes_max: BALLAST_BYTES,
             ..Settings::new(cx.me, genesis.network.map.network_id())
         };
+        let vault = Vault::new(disks.data.clone());
         let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
         // A node that has ever seen a signed map has one beside its keys, so a wiped node does not found again.
         if let Some(snapshot) = genesis.snapshot().filter(|_| cx.network.version == GENESIS_VERSION) {
@@ -111,6 +114,7 @@ impl Seat {
             office: None,
             lookout: Lookout::default(),
             updates: Updates::default(),
+            vault,
             endorsed: None,
             sure_from: None,
             began: None,
@@ -547,6 +551,7 @@ impl Role for Seat {
                     self.control(cx, from, control);
                 }
             }
+            Some(Event::Peer(from, PeerFrame::Deposits(bytes))) => self.vault.hear(cx, from, &bytes),
             // It was only away, and may sign maps that this node does not hear of.
             Some(Event::PeerUp(node)) if self.told_lost.remove(&node) => self.name_the_lost(cx),
             Some(Event::PeerDown(node)) => {
@@ -561,6 +566,7 @@ impl Role for Seat {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         self.replicas.take_changed();
+        self.vault.flush(cx);
         if let Err(error) = self.apply_committed() {
             cx.out
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::index::Index;
 use crate::ledger::Checkpoint;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// A cheap disk reads this much log in under a second.
 const LOG_BYTES: u64 = 8 << 20;
 /// Short messages make one due this many times between two batches.

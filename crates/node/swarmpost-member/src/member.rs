@@ -9,6 +9,7 @@ use swarmpost_map::{Epochs, Founder, Map, NodeRole};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
+use swarmpost_wire::deposits::Slip;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RATIONING, Reached, RoleReport, ShardReport, Wait};
@@ -280,6 +281,7 @@ impl Member {
                 Message::Mirror(letter).send(cx, node);
             }
         }
+        self.shards.slips.drain(..).for_each(|(node, slip)| cx.send(node, slip.frame()));
     }
 
     fn hear_outcome(&mut self, cx: &mut Context<'_>, from: NodeId, ticket: Ticket, outcome: Outcome) {
@@ -347,6 +349,9 @@ impl Role for Member {
                 }
             },
             Some(Event::Peer(from, PeerFrame::Member(bytes))) => self.hear(cx, from, &bytes),
+            Some(Event::Peer(from, PeerFrame::Deposits(bytes))) => {
+                Slip::decode(&bytes).into_iter().for_each(|answer| self.shards.hear_stock(from, answer))
+            }
             Some(Event::PeerUp(peer)) => {
                 if self.told_lost.extract_if(.., |lost| *lost == peer).count() > 0 {
                     placement::name_the_lost(cx, &mut self.shards.replicas, &self.told_lost);

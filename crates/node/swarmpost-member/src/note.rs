@@ -63,6 +63,14 @@ pub fn keeping(mailbox: &MailboxId, held: &Held) -> Option<Keeping> {
     Some(Keeping { receipt: note.receipt, whole_in: note.whole_in, awaits_mirror })
 }
 
+/// The [`keys`] that count as mirrored before any are. Only a lock can shut somebody out by its first record.
+pub fn first_keys(mailbox: &MailboxId, held: &Held) -> [u8; 16] {
+    match held.lock().is_some_and(|lock| lock.shuts_out()) {
+        true => keys(mailbox, &Held::default()),
+        false => keys(mailbox, held),
+    }
+}
+
 /// A hash of all that changes when a record shuts somebody out.
 pub fn keys(mailbox: &MailboxId, held: &Held) -> [u8; 16] {
     let poster = held.record().map(|signed| signed.record.poster);

@@ -8,6 +8,7 @@ use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId}
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
+use swarmpost_wire::deposits::{Change, Slip, Stock};
 use swarmpost_wire::mail::{Refusal, Reply};
 
 use crate::command::{Command, Rules};
@@ -36,6 +37,8 @@ pub struct Shards {
     pub outcomes: Vec<(Asker, Outcome)>,
     /// Letters for it to send.
     pub letters: Vec<(NodeId, Letter)>,
+    /// Questions for directory nodes.
+    pub slips: Vec<(NodeId, Slip<Change>)>,
     /// Whether some shard has a new leader since the member last looked.
     pub leader_found: bool,
     pub rebuilds_total: u64,
@@ -67,6 +70,7 @@ impl Shards {
             held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
             outcomes: Vec::new(),
             letters: Vec::new(),
+            slips: Vec::new(),
             leader_found: false,
             rebuilds_total: 0,
             applied_bytes_total: 0,
@@ -178,20 +182,32 @@ impl Shards {
         }
     }
 
-    /// A leader's work that even an empty shard has: its epochs and its mirrors.
+    /// A leader's work that even an empty shard has: its epochs, its mirrors and its deposits.
     fn tend(&mut self, cx: &Context<'_>, id: ShardId) {
         let applied = self.held.get(&id).and_then(|shard| shard.ledger.as_ref()).map(Ledger::applied);
         if !matches!(self.replicas.lead(cx.now, id), Lead::Here { start, .. } if applied >= Some(start)) {
             return;
         }
         if self.desk(cx, id).is_none_or(|mut desk| {
-            desk.begin_epoch().is_err() | (desk.tend_mirrors() == Chores::Unfinished) | desk.is_epoch_due()
+            desk.begin_epoch().is_err()
+                | (desk.tend_deposits() != Ok(Chores::Done))
+                | (desk.tend_mirrors() == Chores::Unfinished)
+                | desk.is_epoch_due()
         }) {
             self.unfinished.insert(id);
             self.next_retry.get_or_insert(next_tick(cx.now.moment));
         }
         if let Some(leader) = self.held.get_mut(&id).and_then(|shard| shard.leader.as_mut()) {
             leader.mirrors.collect(&mut self.letters, &mut self.outcomes);
+            self.slips.append(&mut leader.depositor.questions);
+        }
+    }
+
+    /// Takes a directory node's answer.
+    pub fn hear_stock(&mut self, from: NodeId, answer: Slip<Stock>) {
+        if let Some(leader) = self.held.get_mut(&answer.shard).and_then(|shard| shard.leader.as_mut()) {
+            self.due.insert(answer.shard);
+            leader.depositor.hear(from, answer);
         }
     }
 
@@ -210,8 +226,10 @@ impl Shards {
 
     pub fn node_down(&mut self, node: NodeId) {
         self.ration.forget(node);
-        let leaders = self.held.values_mut().filter_map(|shard| shard.leader.as_mut());
-        leaders.for_each(|leader| leader.mirrors.node_down(node));
+        for leader in self.held.values_mut().filter_map(|shard| shard.leader.as_mut()) {
+            leader.mirrors.node_down(node);
+            leader.depositor.node_down(node);
+        }
     }
 
     /// `None` unless this node leads the shard, and knows everything in its log.

@@ -14,6 +14,8 @@ use swarmpost_base::{
 };
 use swarmpost_map::Network;
 use swarmpost_replica::Topics;
+use swarmpost_wire::deposits::Deposit;
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 use swarmpost_wire::record::Put;
 
@@ -55,6 +57,10 @@ pub enum Command<'a> {
     Note { mailbox: MailboxId, note: Bytes },
     /// The shard's epochs from here on.
     Custody(Box<Custody>),
+    /// Sealed locks that the directory has given back.
+    Deposits(Vec<Deposit>),
+    /// Every lock that the losses up to this age may have taken is back.
+    LocksSettled(Age),
 }
 
 impl<'a> Command<'a> {
@@ -79,7 +85,7 @@ impl<'a> Command<'a> {
                 | Self::Lapse(mailbox),
             ) => is_read(mailbox),
             Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_)) => false,
-            Ok(Self::Expire(_)) | Err(_) => true,
+            Ok(Self::Expire(_) | Self::Deposits(_) | Self::LocksSettled(_)) | Err(_) => true,
         }
     }
 

@@ -94,7 +94,11 @@ impl Draft {
                     parts: None,
                 });
             }
-            Command::Confirm | Command::Lapse(_) | Command::Note { .. } => {}
+            Command::Confirm
+            | Command::Lapse(_)
+            | Command::Note { .. }
+            | Command::Deposits(_)
+            | Command::LocksSettled(_) => {}
             Command::Stamp { .. } => self.last_chore = index,
             Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
             Command::Rules(rules) => self.rules = Some(rules),

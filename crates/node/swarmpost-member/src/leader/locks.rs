@@ -3,14 +3,27 @@
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::dates::Offered;
 use swarmpost_wire::lock::Lock;
-use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::mail::{Op, Refusal, Reply};
 
 use super::{Desk, Verdict};
+use crate::locks::{is_unsettled, may_lack_lock};
 
 /// Below this, a member might come to lead that takes a lock for a plain record, and lets the address key drop mail.
 const FEATURE_LEVEL_MIN: u32 = 3;
 
 impl Desk<'_> {
+    /// Brings back any lock that a loss has taken from a mailbox. While one may be missing, only mail goes in.
+    pub(super) fn settle_lock(&mut self, mailbox: &MailboxId, op: &Op) -> Result<(), Refusal> {
+        let is_mail = matches!(op, Op::Send(_) | Op::PostIn { .. } | Op::Probe(_) | Op::Find(_));
+        if !is_mail
+            && is_unsettled(self.network, self.age(), self.ledger)
+            && may_lack_lock(self.held(mailbox))
+        {
+            return Err(Refusal::AwaitsLocks);
+        }
+        self.open_deposits(mailbox)
+    }
+
     pub(super) fn judge_lock(&mut self, mailbox: &MailboxId, offer: &Lock, by: Option<PublicKey>) -> Verdict {
         // These rules are in the log ahead of the lock, and a member that does not know their level stops there.
         if self.rules().feature_level < FEATURE_LEVEL_MIN {

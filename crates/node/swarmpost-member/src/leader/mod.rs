@@ -4,6 +4,7 @@ mod allowance;
 mod backlog;
 mod chores;
 mod custody;
+mod deposits;
 mod draft;
 mod judge;
 mod locks;
@@ -28,6 +29,7 @@ use self::allowance::Allowance;
 pub use self::backlog::NodeBacklog;
 use self::backlog::{Backlog, is_bystander};
 pub use self::chores::Chores;
+use self::deposits::Depositor;
 use self::draft::Draft;
 use self::mirrors::Mirrors;
 pub use self::mirrors::{Answer, Body, Letter};
@@ -56,6 +58,7 @@ pub struct Leader {
     allowance: Allowance,
     renewals: Renewals,
     pub mirrors: Mirrors,
+    pub depositor: Depositor,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
     next_lease_review: ShardTime,
@@ -108,6 +111,7 @@ impl Leader {
             allowance: Allowance::default(),
             renewals: Renewals::default(),
             mirrors: Mirrors::default(),
+            depositor: Depositor::default(),
             clock,
             next_lease_review: ShardTime::default(),
             spare_room_since: None,
@@ -175,8 +179,10 @@ impl Desk<'_> {
                 Refusal::Busy { .. } if is_bystander(self.leader, &unchecked.request) => Ok(()),
                 _ => Err(refusal),
             });
-        if let Err(refusal) =
-            admitted.and_then(|()| self.adopt_rules()).and_then(|()| self.keep_custody(&unchecked.extras))
+        if let Err(refusal) = admitted
+            .and_then(|()| self.adopt_rules())
+            .and_then(|()| self.keep_custody(&unchecked.extras))
+            .and_then(|()| self.settle_lock(&mailbox, op))
         {
             return Ok(Some(refused(op, refusal).into()));
         }
@@ -256,8 +262,7 @@ impl Desk<'_> {
     }
 
     fn age(&self) -> Age {
-        let history = self.replicas.history(self.shard).map_or(0, |history| history.number);
-        Age { maps: self.network.map.about.history_start(), history }
+        crate::locks::age(self.network, self.replicas, self.shard)
     }
 
     fn time(&self) -> ShardTime {

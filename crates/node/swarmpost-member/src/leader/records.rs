@@ -89,6 +89,9 @@ impl Desk<'_> {
             self.pay_if_new(mailbox)?;
         }
         let index = self.propose(&command)?;
+        if held.is_lock() {
+            self.leader.depositor.note_lock(index);
+        }
         self.leader.draft.note_lease(index, *mailbox, Lease { held, reserved, renewed: at });
         if offered < needed {
             self.leader.spare_room_since = Some(at);

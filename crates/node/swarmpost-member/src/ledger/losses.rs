@@ -7,10 +7,15 @@ use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 use super::{Fault, Ledger, Slot};
 use crate::command::{LANES, Mail};
 use crate::custody::Custody;
+use crate::locks::Recovery;
 
 impl Ledger {
     pub fn custody(&self) -> Option<&Custody> {
         self.header.custody.as_ref()
+    }
+
+    pub fn recovery(&self) -> &Recovery {
+        &self.header.recovery
     }
 
     /// No mail that this log has ever held is at a later index.

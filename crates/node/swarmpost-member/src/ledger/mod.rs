@@ -41,6 +41,7 @@ use self::table::Table;
 use crate::command::{Command, LANES, Lanes, Mail, Rules};
 use crate::custody::Custody;
 use crate::index::Index;
+use crate::locks::Recovery;
 
 /// About what memory spends on a head, beside its body.
 const HEAD_OVERHEAD_BYTES: u64 = 96;
@@ -114,6 +115,7 @@ struct Header {
     custody: Option<Custody>,
     /// The first entry that an accepted loss has blanked, of those that this ledger has applied.
     first_blank: Option<u64>,
+    recovery: Recovery,
 }
 
 /// The log index that a batch reached.
@@ -128,7 +130,7 @@ impl Ledger {
         (applied, applied_term): (u64, u64),
         snapshot: &[u8],
     ) -> Result<Self, Fault> {
-        let Snapshot { rules, expired, time, records_through, mailboxes, custody } =
+        let Snapshot { rules, expired, time, records_through, mailboxes, custody, recovery } =
             Snapshot::decode(snapshot).map_err(|_| Fault::Unsupported)?;
         // Release 0.1.0 did not say how far ahead a snapshot was. Replaying the log brings its expiries back.
         let expired = Lanes::from_fn(|lane| expired[lane].min(applied.max(records_through.1)));
@@ -141,6 +143,7 @@ impl Ledger {
             calendar,
             records_through,
             custody,
+            recovery,
             ..Header::default()
         };
         let mut ledger =
@@ -168,8 +171,9 @@ impl Ledger {
         let Header { rules, expired, ref calendar, .. } = self.header;
         let mailboxes = self.mailboxes.all().map(|mailbox| Remains::of(&mailbox)).collect();
         let records_through = self.header.records_through.max((self.applied_term(), self.applied()));
-        let custody = self.header.custody.clone();
-        Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes, custody }.encode()
+        let (custody, recovery) = (self.header.custody.clone(), self.header.recovery.clone());
+        Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes, custody, recovery }
+            .encode()
     }
 
     pub fn generation(&self) -> Generation {
@@ -411,6 +415,8 @@ impl Ledger {
             Command::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
             Command::Rules(rules) => self.header.rules = Some(rules),
             Command::Custody(custody) => self.header.custody = Some(*custody),
+            Command::Deposits(deposits) => self.header.recovery.deposits.0.extend(deposits),
+            Command::LocksSettled(age) => self.header.recovery.settled_in = age,
         }
         (self.header.applied, self.header.applied_term) = (index, term);
         Ok(recipient)

@@ -1,6 +1,6 @@
 //! Mailboxes' records. They are held in memory, and outlive the log in its snapshot.
 
-use std::sync::LazyLock;
+use std::{borrow::Cow, sync::LazyLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use swarmpost_wire::held::Held;
 
 use super::Ledger;
 use crate::clock::ShardTime;
+use crate::locks::with_deposits;
 
 /// A mailbox's record, and its terms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,6 +64,12 @@ impl Ledger {
         let lease = mailbox.lease.get_or_insert_default();
         let old_poster = poster(&lease.held);
         change(&mut lease.held);
+        let deposits = &mut self.header.recovery.deposits;
+        if deposits.of(&mailbox.id).next().is_some()
+            && matches!(with_deposits(&mailbox.id, &lease.held, deposits.of(&mailbox.id)), Cow::Borrowed(_))
+        {
+            deposits.forget(&mailbox.id);
+        }
         self.header.reserved = self.header.reserved + reserved - lease.reserved;
         (lease.reserved, lease.renewed) = (reserved, self.header.calendar.time());
         // Whoever filled the mailbox may just have been shut out, and the others must be able to go on.

@@ -132,8 +132,9 @@ impl Ledger {
     /// The ledger as it was last saved under `generation`. The caller must check it against the log.
     pub fn load(index: Arc<dyn Index>, generation: Generation) -> Result<Self, Fault> {
         let row = index.get(&generation.header_key())?.ok_or(Fault::Mismatch)?;
-        // Release 0.4.0 wrote neither of the last two fields.
-        let header: Header = codec::decode(&row).or_else(|_| codec::decode(&[&row[..], &[0, 0]].concat()))?;
+        // Release 0.5.0 did not write the last field, and 0.4.0 none of the last three. Zeros are their defaults.
+        let padded = |zeros| codec::decode::<Header>(&[&row[..], &vec![0; zeros]].concat());
+        let header = padded(0).or_else(|_| padded(3)).or_else(|_| padded(5))?;
         let mut mailboxes = Vec::new();
         let [from, through] = [0, u32::MAX].map(|place| generation.mailbox_key(place));
         index.scan(&from[..]..=&through[..], &mut |_, value| {

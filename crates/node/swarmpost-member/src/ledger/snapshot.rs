@@ -10,9 +10,12 @@ use super::{Lease, Mailbox};
 use crate::clock::ShardTime;
 use crate::command::{Lanes, Rules};
 use crate::custody::Custody;
+use crate::locks::Recovery;
 
 /// A [`Snapshot`], and then the lapses of each mailbox that has any, by its place. Custody follows in the next version.
 const VERSION: u8 = 3;
+/// Once a shard has had a loss, its [`Recovery`] follows those.
+const VERSION_WITH_RECOVERY: u8 = 5;
 const VERSION_WITHOUT_LAPSES: u8 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub struct Snapshot {
     pub mailboxes: Vec<Remains>,
     #[serde(skip)]
     pub custody: Option<Custody>,
+    #[serde(skip)]
+    pub recovery: Recovery,
 }
 
 /// What is left of a mailbox without its items.
@@ -46,7 +51,12 @@ impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         let lapses = self.mailboxes.iter().map(|mailbox| &mailbox.lapses).enumerate();
         let lapses = Vec::from_iter(lapses.filter(|(_, lapses)| !lapses.is_empty()));
-        encode_with_tail(VERSION, &(self, lapses), &self.custody)
+        match self.recovery == Recovery::default() {
+            true => encode_with_tail(VERSION, &(self, lapses), &self.custody),
+            false => {
+                codec::encode_versioned(VERSION_WITH_RECOVERY, &(self, lapses, &self.custody, &self.recovery))
+            }
+        }
     }
 
     /// A new shard's is empty.
@@ -61,12 +71,15 @@ impl Snapshot {
             }
             [VERSION_WITHOUT_LAPSES, rest @ ..] => codec::decode(rest),
             _ => {
-                let ((mut snapshot, all), custody): ((Self, Vec<(usize, Lapses)>), _) =
-                    decode_with_tail(VERSION, bytes)?;
+                let ((body, custody), recovery) = match bytes[0] {
+                    VERSION_WITH_RECOVERY => codec::decode(&bytes[1..])?,
+                    _ => (decode_with_tail(VERSION, bytes)?, Recovery::default()),
+                };
+                let (mut snapshot, all): (Self, Vec<(usize, Lapses)>) = body;
                 for (place, lapses) in all {
                     snapshot.mailboxes.get_mut(place).ok_or(DecodeError::Malformed)?.lapses = lapses;
                 }
-                Ok(Self { custody, ..snapshot })
+                Ok(Self { custody, recovery, ..snapshot })
             }
         }
     }

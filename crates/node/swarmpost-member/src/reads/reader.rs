@@ -3,13 +3,14 @@
 use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::RecordPages;
-use swarmpost_wire::mail::{Fetch, Op, Reply, SKIP_THROUGH, Span};
+use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, SKIP_THROUGH, Span};
 use swarmpost_wire::record::TURNS;
 
 use super::fork::Fork;
 use super::source::Source;
 use super::task::{Failure, Next, Task};
 use crate::checked::{CheckedRequest, record_wanted};
+use crate::locks::{may_lack_lock, with_deposits};
 
 /// The newest fifty usually end within this, so their last does not wait for a long frame.
 const NEWEST_BYTES: u64 = 32 * 1024;
@@ -59,6 +60,11 @@ impl Reader {
             return Ok(next(Reply::Record(page.into())));
         }
         let held = source.ledger.held(source.mailbox);
+        if source.is_unsettled && may_lack_lock(held) {
+            return source.once_certain(Next::Last(Reply::Declined(Refusal::AwaitsLocks)));
+        }
+        let held =
+            &*with_deposits(source.mailbox, held, source.ledger.recovery().deposits.of(source.mailbox));
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
         if let Some(known) = record_wanted(&self.unchecked.request.op, held) {
             if !source.is_certain()? {

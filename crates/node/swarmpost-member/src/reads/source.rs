@@ -25,6 +25,8 @@ pub struct Source<'a> {
     pub asked_at: Moment,
     /// Whether the reader has waited as long as it should for a read index.
     pub overdue: bool,
+    /// See [`crate::locks::is_unsettled`].
+    pub is_unsettled: bool,
     pub shard: ShardId,
     pub mailbox: &'a MailboxId,
     pub ledger: &'a Ledger,

@@ -13,6 +13,7 @@ use super::reader::Reader;
 use super::source::Source;
 use super::task::{Failure, Next};
 use crate::circuit::{self, Circuit};
+use crate::locks;
 use crate::metrics::Totals;
 use crate::placement;
 use crate::shard::Shard;
@@ -59,6 +60,11 @@ impl Stream {
             overdue: self
                 .awaiting_freshness_since
                 .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
+            is_unsettled: locks::is_unsettled(
+                cx.network,
+                locks::age(cx.network, &shards.replicas, shard),
+                ledger,
+            ),
             shard,
             mailbox: &self.mailbox,
             ledger,

@@ -6,6 +6,7 @@ mod costs;
 mod devices;
 mod earlier;
 mod in_force;
+mod losses;
 mod roll_calls;
 mod stories;
 mod undoing;

@@ -86,7 +86,11 @@ impl Failure {
         match self {
             Self::Declined(refusal) => matches!(
                 refusal,
-                Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Busy { .. } | Refusal::Damaged
+                Refusal::NoQuorum
+                    | Refusal::Elsewhere(_)
+                    | Refusal::Busy { .. }
+                    | Refusal::Damaged
+                    | Refusal::AwaitsLocks
             ),
             _ => true,
         }

@@ -123,6 +123,22 @@ impl Desk<'_> {
         waits
     }
 
+    /// Whether all that the mirrors have has come back. No wait for them is too long, but a former one gets only a while.
+    pub(super) fn has_heard_mirrors(&self) -> bool {
+        let Mirrors { peers, wanted, age, .. } = &self.leader.mirrors;
+        let is_needed = |shard| self.is_patient() || wanted.iter().any(|mirror| mirror.shard == shard);
+        *age == self.age()
+            && peers.iter().all(|(&shard, peer)| match peer.history {
+                Some(_) => peer.copies.keys().all(|mailbox| self.mirror_ahead(mailbox).is_none()),
+                None => !is_needed(shard),
+            })
+    }
+
+    /// Whether the leader has only lately begun to ask what a loss may have taken.
+    pub(super) fn is_patient(&self) -> bool {
+        self.now.moment < self.leader.mirrors.patient_until
+    }
+
     /// Chooses mirrors by the newest map. Returns whether the network has any use for them yet.
     fn follow_network(&mut self) -> bool {
         if self.published.feature_level.max(self.rules().feature_level) < FEATURE_LEVEL_MIN {

@@ -60,7 +60,7 @@ impl Desk<'_> {
         }
         let mirrors = &self.leader.mirrors;
         self.mirror_ahead(mailbox).is_some()
-            || self.now.moment < mirrors.patient_until
+            || self.is_patient()
                 && mirrors.peers.values().any(|peer| peer.history.is_none())
                 && self.current_note(mailbox).is_none()
                 && self.finding(mailbox) != Finding::Whole
@@ -72,6 +72,13 @@ impl Desk<'_> {
             self.leader.mirrors.unreviewed.insert(*mailbox);
             // The review tries again.
             _ = self.write_note(mailbox);
+        }
+    }
+
+    /// Hears that the directory may have taken a lock.
+    pub(in crate::leader) fn note_deposit(&mut self, mailbox: &MailboxId) {
+        if note::keeping(mailbox, self.held(mailbox)).is_some_and(|it| it.awaits_mirror) {
+            self.leader.mirrors.unreviewed.insert(*mailbox);
         }
     }
 
@@ -188,7 +195,7 @@ impl Desk<'_> {
             whole_in: is_whole.then_some(era),
             mirrors,
             former,
-            mirrored_keys: old.map_or_else(|| note::keys(mailbox, held), |old| old.mirrored_keys),
+            mirrored_keys: old.map_or_else(|| note::first_keys(mailbox, held), |old| old.mirrored_keys),
         };
         let rivals = self.copies(mailbox).map(|(_, copy)| copy).filter(|copy| {
             let order = copy.note.order;
@@ -213,5 +220,7 @@ impl Desk<'_> {
                 && peer(mirror).is_some_and(|peer| peer.refused.get(mailbox) == Some(&note.order))
         };
         [&note.mirrors, &note.former].iter().all(|set| set.iter().any(has_it) || set.iter().all(is_full))
+            // A mirror in the same swarm would burn with the shard.
+            && (note.mirrors.iter().any(|mirror| mirror.history.is_some() && has_it(mirror)) || !self.awaits_deposit(mailbox))
     }
 }

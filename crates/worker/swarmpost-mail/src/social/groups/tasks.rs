@@ -261,7 +261,11 @@ impl Groups<'_> {
         let refusal = refusal.filter(|refusal| {
             !matches!(
                 refusal,
-                Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. }
+                Refusal::NoQuorum
+                    | Refusal::Elsewhere(_)
+                    | Refusal::Damaged
+                    | Refusal::Busy { .. }
+                    | Refusal::AwaitsLocks
             )
         });
         let is_refused = refusal.is_some();

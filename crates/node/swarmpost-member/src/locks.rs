@@ -1,0 +1,60 @@
+//! What a shard has got back of the locks that a loss may have taken. Until it has them all, no person's mailbox opens.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, ShardId};
+use swarmpost_map::Network;
+use swarmpost_replica::Replicas;
+use swarmpost_wire::deposits::{Deposit, Deposits};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Age;
+
+use crate::ledger::Ledger;
+
+/// Earlier releases keep no deposits, and could not apply the entries that bring them back.
+pub const FEATURE_LEVEL_MIN: u32 = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The last age in which the directory and the mirrors have given back all that they had.
+    pub settled_in: Age,
+    /// Those that no leader has opened. That takes a request which names the mailbox.
+    pub deposits: Deposits,
+}
+
+/// A shard's age, by this node's log and map.
+pub fn age(network: &Network, replicas: &Replicas, shard: ShardId) -> Age {
+    let history = replicas.history(shard).map_or(0, |history| history.number);
+    Age { maps: network.map.about.history_start(), history }
+}
+
+/// Whether some lock may still be missing.
+pub fn is_unsettled(network: &Network, age: Age, ledger: &Ledger) -> bool {
+    let level =
+        ledger.rules().map_or(0, |rules| rules.feature_level).max(network.roster.policy.feature_level);
+    // This node's map may be behind its leader's.
+    let maps = ledger.custody().map_or(0, |custody| custody.age.maps).max(age.maps);
+    let settled_in = ledger.recovery().settled_in;
+    level >= FEATURE_LEVEL_MIN && (settled_in.history != age.history || settled_in.maps < maps)
+}
+
+/// Whether a mailbox with this record could have had a lock, or a later one.
+pub fn may_lack_lock(held: &Held) -> bool {
+    held.record().is_none() || held.is_lock()
+}
+
+/// A mailbox's record, with what `deposits` add to it.
+pub fn with_deposits<'a, 'b>(
+    mailbox: &MailboxId,
+    held: &'a Held,
+    deposits: impl IntoIterator<Item = &'b Deposit>,
+) -> Cow<'a, Held> {
+    let mut held = Cow::Borrowed(held);
+    for record in deposits.into_iter().filter_map(|deposit| deposit.open(mailbox)) {
+        if let Some(put) = held.put_back(mailbox, &record) {
+            held.to_mut().apply(&put);
+        }
+    }
+    held
+}
