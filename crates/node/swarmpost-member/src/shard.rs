@@ -85,9 +85,11 @@ impl Shard {
         replicas: &mut Replicas,
         keeper: &mut Keeper,
     ) -> Result<Step, Fault> {
-        // An election is over in a moment, or else there is no quorum.
-        let is_served = !matches!(replicas.lead(now, id), Lead::NoQuorum | Lead::Absent);
+        // An election is over in a moment, unless there is no quorum, or full disks vote and cannot commit.
+        let is_served = !matches!(replicas.lead(now, id), Lead::NoQuorum | Lead::Absent)
+            && (replicas.is_term_committed(id) || replicas.has_room(now, id));
         self.clock.run_if(is_served, now);
+        self.leader.iter_mut().for_each(|leader| leader.clock.run_if(is_served, now));
         let (Some(committed), Some(snapshot)) = (replicas.committed(id), replicas.snapshot(id)) else {
             if !matches!(self.standing, Standing::Absent(_)) {
                 self.standing = Standing::Absent(now.moment);

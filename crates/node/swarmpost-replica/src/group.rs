@@ -303,6 +303,10 @@ impl ShardCopy {
         !self.disk.is_refusing && rule::is_majority(&self.membership, |voter| node.has_room(now, voter))
     }
 
+    pub fn is_term_committed(&self) -> bool {
+        self.term_at(self.committed()) == Some(self.raft.term)
+    }
+
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
     }

@@ -244,7 +244,7 @@ impl Tx<'_> {
         self.listed(row)
     }
 
-    fn add_parts(&self, row: Row, parts: &[Bytes]) -> Result<()> {
+    pub(crate) fn add_parts(&self, row: Row, parts: &[Bytes]) -> Result<()> {
         Ok((0..).zip(parts).try_for_each(|(index, part)| self.db.files().add_part(row, index, part))?)
     }
 

@@ -97,7 +97,8 @@ impl Tx<'_> {
             Stage::Queued | Stage::Refused => Phase::Cancelled,
             Stage::Sending | Stage::Unknown => Phase::Abandoned,
         };
-        Ok(self.db.messages().set_phase(row, phase).map(|()| true)?)
+        self.db.messages().set_phase(row, phase)?;
+        self.end_text_alone(row).map(|()| true)
     }
 
     /// Has refused mail tried again now, instead of after its back-off.

@@ -423,7 +423,8 @@ impl Outgoing<'_> {
     pub(crate) fn end(&self, row: Row, phase: Phase, state: State) -> Result<()> {
         self.announce(row, state)?;
         self.0.leave_outbox(row)?;
-        Ok(self.0.db.messages().set_phase(row, phase)?)
+        self.0.db.messages().set_phase(row, phase)?;
+        self.0.end_text_alone(row)
     }
 
     fn announce(&self, row: Row, state: State) -> Result<()> {

@@ -60,7 +60,7 @@ pub struct Leader {
     pub mirrors: Mirrors,
     pub depositor: Depositor,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
-    clock: Clock,
+    pub clock: Clock,
     next_lease_review: ShardTime,
     /// Since when a record has waited for a share of the spare room, or the last one got it.
     spare_room_since: Option<ShardTime>,

@@ -30,6 +30,11 @@ impl Replicas {
         self.working(group).filter(|group| !group.is_on_trial()).map(ShardCopy::committed)
     }
 
+    /// Whether an entry of the present term is committed. Until then no read can be shown to be fresh.
+    pub fn is_term_committed(&self, group: GroupId) -> bool {
+        self.working(group).is_some_and(ShardCopy::is_term_committed)
+    }
+
     /// The last index, committed or not.
     pub fn last_index(&self, group: GroupId) -> Option<u64> {
         self.working(group).map(ShardCopy::last_index)

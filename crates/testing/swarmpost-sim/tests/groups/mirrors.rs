@@ -132,6 +132,23 @@ fn a_removal_is_in_force_while_the_mirrors_are_down_and_says_that_it_awaits_them
 }
 
 #[test]
+fn a_removal_is_mirrored_soon_after_the_mirrors_disks_have_room_again() {
+    let mut world = network(330, 2);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let (mailbox, person) = (mailbox_of_group(&world, admin), world.address(carol));
+    let others = nodes_of(&world, &other_swarms(&world, mailbox));
+    world.run(Duration::from_secs(5));
+    others.iter().for_each(|&node| world.set_free_space(node, Some(40 << 10)));
+    world.run(Duration::from_secs(20));
+    world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+    world.run(Duration::from_secs(20));
+    assert!(record(&mut world, mailbox).1.awaits_mirror);
+    others.iter().for_each(|&node| world.set_free_space(node, None));
+    world.run(Duration::from_secs(60));
+    assert!(!record(&mut world, mailbox).1.awaits_mirror);
+}
+
+#[test]
 fn after_one_swarms_loss_posts_go_with_no_admin_and_a_removal_holds() {
     let mut world = network(305, 3);
     let (group, [admin, bob, dan, carol]) = team(&mut world, 0);

@@ -53,6 +53,30 @@ fn time_without_a_quorum_does_not_count_against_mail_at_a_member_that_stayed_on(
 }
 
 #[test]
+fn time_for_which_full_disks_keep_mail_from_its_reader_does_not_count_against_it() {
+    let policy = swarmpost_map::Policy { retention: seconds(60), ..Default::default() };
+    let (mut world, mailbox, [leader, sound, dead, full @ ..]) =
+        swarm_in::<5>(Layout { policy, ..Layout::default() });
+    each(&mut world, &full, |world, node| world.set_free_space(node, Some(0)));
+    let items = [(); 9].map(|()| world.item(3000));
+    items[..8].iter().for_each(|item| world.save(&mailbox, item));
+    world.run(seconds(2));
+    world.set_paused(dead, true);
+    world.begin_send(leader, &mailbox, &items[8..]);
+    world.run(seconds(1));
+    world.kill(dead);
+    for node in [sound, leader] {
+        world.kill(node);
+        world.start(node);
+        world.run(seconds(3));
+    }
+    world.run(seconds(90));
+    each(&mut world, &full, |world, node| world.set_free_space(node, None));
+    world.run(seconds(15));
+    assert!(world.read(sound, &mailbox).ids.contains(&items[0].id));
+}
+
+#[test]
 fn mail_expires_under_a_leader_whose_first_send_came_with_its_last_vote() {
     (0..6).for_each(elect_amid_sends);
 }

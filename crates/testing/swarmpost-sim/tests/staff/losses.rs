@@ -13,17 +13,19 @@ impl Org {
         self.world.network().map.shard_of(&self.world.address(worker).mailbox())
     }
 
-    /// Destroys `nodes`, and accepts the loss of just the shards that they had.
-    fn lose(&mut self, nodes: &[NodeId]) {
-        let map = &self.world.network().map;
-        let shards = (0..map.shards.len() as u32).map(ShardId);
-        let shards = Vec::from_iter(shards.filter(|shard| nodes.contains(&map.members(*shard)[0])));
+    /// Destroys `nodes`, and accepts the loss just as those that are `away` stop.
+    fn lose(&mut self, nodes: &[NodeId], away: &[NodeId]) {
+        let shard = (0..)
+            .map(ShardId)
+            .find(|shard| self.world.network().map.members(*shard).contains(&nodes[0]))
+            .unwrap();
         nodes.iter().for_each(|node| self.world.destroy(*node));
         nodes.iter().for_each(|_| _ = self.world.join(NodeRole::Storage));
         self.world.insist(Order::DeclareLost(nodes.to_vec()));
-        self.world.run(Duration::from_secs(20));
+        let shards = self.world.await_stranded(shard);
         self.world.give_up(&shards, &[]);
         self.world.insist(Order::AcceptLoss(shards));
+        away.iter().for_each(|node| self.world.set_paused(*node, true));
         self.world.run(Duration::from_secs(40));
     }
 }
@@ -38,7 +40,7 @@ fn the_loss_of_every_swarm_undoes_no_sign_out_or_revocation_however_often() {
         for _ in 0..2 {
             let map = &org.world.network().map;
             let all = (0..map.shards.len() as u32).flat_map(|shard| map.members(ShardId(shard)).to_vec());
-            org.lose(&Vec::from_iter(std::collections::BTreeSet::from_iter(all)));
+            org.lose(&Vec::from_iter(std::collections::BTreeSet::from_iter(all)), &[]);
             assert!(!org.can_fetch(thief) && !org.can_fetch(leaver) && org.can_fetch(owner));
         }
         assert!(!org.swarm_lets(thief, Op::Drop { through: 0, cursor: Default::default() }));
@@ -55,8 +57,7 @@ fn while_its_mirror_is_out_of_reach_a_lost_mailbox_takes_mail_and_opens_to_nobod
     let burnt = org.world.network().map.members(org.shard_of(owner)).to_vec();
     let away =
         Vec::from_iter(org.world.nodes(NodeRole::Storage).into_iter().filter(|node| !burnt.contains(node)));
-    away.iter().for_each(|node| org.world.kill(*node));
-    org.lose(&burnt);
+    org.lose(&burnt, &away);
 
     let key = org.world.look(thief, |tx| tx.keys()).signing_key().clone();
     let send = Op::Send(vec![org.world.item(100)]);
@@ -74,7 +75,7 @@ fn while_its_mirror_is_out_of_reach_a_lost_mailbox_takes_mail_and_opens_to_nobod
     ] {
         assert_eq!(ask(op), Reply::Declined(Refusal::AwaitsLocks));
     }
-    away.iter().for_each(|node| org.world.start(*node));
+    away.iter().for_each(|node| org.world.set_paused(*node, false));
     assert!(!org.can_fetch(thief) && org.can_fetch(owner) && org.can_fetch(colleague));
 }
 
@@ -91,4 +92,19 @@ fn with_one_swarm_a_first_sign_out_is_not_done_until_the_directory_has_it() {
     assert!(!org.can_fetch(thief) && org.world.look(owner, |tx| tx.is_lock_open()));
     directory.iter().for_each(|node| org.world.start(*node));
     org.world.wait_for("the sign-out", PATIENCE, |world| !world.look(owner, |tx| tx.is_lock_open()));
+}
+
+#[test]
+fn a_sign_out_outlives_its_swarm_though_the_mirror_had_no_room_for_it() {
+    let (mut org, [_]) = Org::of(73, 2);
+    let owner = device(&mut org.world);
+    org.try_sync(owner);
+    let (thief, burnt) = (org.seize(owner), org.world.network().map.members(org.shard_of(owner)).to_vec());
+    let full =
+        Vec::from_iter(org.world.nodes(NodeRole::Storage).into_iter().filter(|node| !burnt.contains(node)));
+    full.iter().for_each(|node| org.world.set_free_space(*node, Some(40 << 10)));
+    org.world.run(Duration::from_secs(20));
+    assert!(org.sign_out(owner, false));
+    org.lose(&burnt, &[]);
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
 }

@@ -361,6 +361,37 @@ fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
 }
 
 #[test]
+fn the_text_of_a_deleted_file_goes_again_alone_after_each_loss_and_is_seen_once() {
+    let (mut world, sender, reader) = pair(31, 5);
+    let (early, with_file) = (world.restore_from_phrase(reader), file(&mut world, sender, sender, 50_000).1);
+    let texts = ["the bridge is down".to_owned(), String::from_iter((0..9000).map(|n| format!("{n} ")))];
+    let ids = texts
+        .clone()
+        .map(|text| world.queue(sender, world.address(reader), Message { text, ..with_file.clone() }));
+    finish(&mut world, sender);
+    finish(&mut world, early);
+    let rows = ids.map(|id| row_of(&world, sender, reader, id));
+    world.command(sender, |tx| rows.iter().try_for_each(|row| tx.delete_file(*row))).unwrap();
+    for _ in 0..2 {
+        burn(&mut world, reader);
+        finish(&mut world, sender);
+    }
+    world.sync(&[reader, early]);
+    for device in [reader, early] {
+        let history = world.look(device, |tx| tx.history(&world.address(sender).0, None, 9));
+        let read =
+            Vec::from_iter(history.iter().map(|entry| world.look(device, |tx| tx.content(entry.row)).text));
+        assert!(
+            read == texts,
+            "{device:?} has texts of {:?} bytes",
+            Vec::from_iter(read.iter().map(String::len))
+        );
+    }
+    assert_eq!(world.command(sender, |tx| tx.take_failures()).unwrap(), rows);
+    assert!(rows.iter().all(|row| world.look(sender, |tx| tx.entry(*row)).file_deleted));
+}
+
+#[test]
 fn new_mail_goes_before_lost_files_and_their_cover() {
     let (mut world, sender, reader) = pair(9, 10);
     let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();

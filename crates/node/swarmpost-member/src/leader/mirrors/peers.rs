@@ -12,6 +12,8 @@ use crate::leader::Desk;
 use crate::note::{Note, Order};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A mirror that has no room may soon have some.
+const REFUSAL_LIFE: Duration = Duration::from_secs(20);
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 
@@ -104,7 +106,11 @@ impl Desk<'_> {
                 match (rest, answer) {
                     (Some(_), _) => {}
                     (None, Answer::Taken) => drop(peer.copies.insert(mailbox, piece.summary)),
-                    (None, _) => drop(peer.refused.insert(mailbox, piece.summary.note.order)),
+                    (None, _) => {
+                        peer.refused.insert(mailbox, piece.summary.note.order);
+                        let survey = &mut self.leader.mirrors.next_survey;
+                        *survey = (*survey).min(self.now.moment + REFUSAL_LIFE);
+                    }
                 }
                 peer.failures = 0;
                 self.leader.mirrors.unreviewed.insert(mailbox);
@@ -120,6 +126,9 @@ impl Desk<'_> {
                 let rest = rest_after(transfer, piece.rest(), &answer);
                 match (rest, answer) {
                     (_, Answer::Elsewhere(_)) => return self.put_off(shard, mailbox),
+                    (_, Answer::Refused) if !self.replicas.has_room(self.now, self.shard) => {
+                        return self.start_over(shard, None);
+                    }
                     (Some(_), _) | (None, Answer::Taken) => {}
                     (None, _) => drop(self.peer(shard).rivals.insert(mailbox)),
                 }

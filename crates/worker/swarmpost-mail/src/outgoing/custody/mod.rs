@@ -4,6 +4,7 @@
 //! another device. Only deleting a message does.
 
 mod allowance;
+mod captions;
 mod decoys;
 mod requeue;
 

@@ -35,9 +35,13 @@ impl Custody<'_> {
             tx.begin_allowance()?;
         }
         for (place, (row, saved)) in repeats {
-            let message = match row.map(|row| tx.listed(row)).transpose() {
+            let mut message = match row.map(|row| tx.listed(row)).transpose() {
                 Err(Error::Damaged(_) | Error::NoMessage) => continue,
                 message => message?,
+            };
+            let is_alone = match &mut message {
+                Some(message) if dummy_at(place).is_none() => tx.begin_text_alone(message)?,
+                _ => false,
             };
             let is_whole = message.as_ref().map_or(Ok(true), |it| tx.can_be_sent(it.row, &it.record))?;
             match &message {
@@ -45,7 +49,18 @@ impl Custody<'_> {
                     self.requeue_message(place, message, is_whole)?
                 }
                 _ if is_whole => self.queue_unlisted(place, saved)?,
+                Some(Listed { record: Record { body: Body::FileDeleted { text, .. }, .. }, .. })
+                    if !text.is_empty() =>
+                {
+                    // Its dummy stands for the text, which is all that would go again.
+                    let parts_bytes = if text.len() > saved.head_bytes { text.len() } else { 0 };
+                    self.queue_unlisted(place, Saved { parts_bytes, ..saved })?
+                }
                 _ => {}
+            }
+            // The swarm may still hold parts of the file.
+            if let Some(message) = message.as_ref().filter(|it| is_alone && stored::parts(&it.record) > 0) {
+                tx.take_next_item(message.row, &message.record, message.record.id)?;
             }
             // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
             if let Some((message, queued)) = message.zip(tx.db.outbox().at(place)?)

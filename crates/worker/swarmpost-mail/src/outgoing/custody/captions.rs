@@ -1,0 +1,48 @@
+//! A lost message whose file has been deleted goes again as its text alone. It keeps its ID, so no reader sees it twice.
+
+use std::collections::BTreeMap;
+
+use swarmpost_envelope::{Message, Packed};
+use swarmpost_store::{Body, Listed, Loss, Record, Setting};
+
+use crate::{Result, Row, Tx, stored};
+
+/// The messages that are in the outbox as plain texts.
+const TEXTS_ALONE: Setting<BTreeMap<Row, DeletedFile>> = Setting::new("texts that go alone");
+
+/// Its name, its size, and whether it was packed.
+type DeletedFile = (Option<String>, u64, bool);
+
+impl Tx<'_> {
+    /// Makes such a message a plain text, for as long as it is in the outbox. Returns whether it was one.
+    pub(super) fn begin_text_alone(&self, message: &mut Listed) -> Result<bool> {
+        let Body::FileDeleted { label, text, file_name, bytes, packed } = message.record.body.clone() else {
+            return Ok(false);
+        };
+        if text.is_empty() {
+            return Ok(false);
+        }
+        // Its sender may have turned compression off.
+        let alone = Packed::with_compression(&Message { label, ..Message::text(text) }, false)?;
+        let (content, parts) = alone.seal_parts(self.identity(), &message.conversation, message.record.id);
+        message.record.body = stored::body(content);
+        self.db.messages().put(message.row, &message.record)?;
+        self.add_parts(message.row, &parts)?;
+        let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
+        all.insert(message.row, (file_name, bytes, packed));
+        self.set_setting(TEXTS_ALONE, &all).map(|()| true)
+    }
+
+    /// Undoes that for a message that has left the outbox, so that its sender is told of the file.
+    pub(crate) fn end_text_alone(&self, row: Row) -> Result<()> {
+        let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
+        let Some((file_name, bytes, packed)) = all.remove(&row) else { return Ok(()) };
+        self.set_setting(TEXTS_ALONE, &all)?;
+        if let Some(Message { label, text, .. }) = self.unless_rejected(|| self.content(row))? {
+            let body = Body::FileDeleted { label, text, file_name, bytes, packed };
+            self.drop_parts(row)?;
+            self.db.messages().put(row, &Record { body, ..self.listed(row)?.record })?;
+        }
+        Ok(self.db.messages().lose(row, Loss::GivenUp)?)
+    }
+}
