@@ -44,9 +44,10 @@ impl Transaction<'_> {
 impl Stubs<'_> {
     /// Keeps or replaces the stub of a message, if that is saved.
     pub fn put<T: Serialize>(&self, row: Row, shard: ShardId, stub: &T) -> Result<()> {
-        let sql = "INSERT INTO stubs SELECT NULL, row, ?2, 0, ?3 FROM messages WHERE row = ?1 AND phase = 1
+        let sql = "INSERT INTO stubs SELECT NULL, row, ?2, 0, ?3 FROM messages WHERE row = ?1
+                   AND (phase = 1 OR phase = 3 AND EXISTS (SELECT 1 FROM lost WHERE row = ?1 AND why = ?4))
                    ON CONFLICT DO UPDATE SET shard = ?2, is_lost = 0, sealed = ?3";
-        self.0.run(sql, (row, shard.0, self.0.seal(stub)))
+        self.0.run(sql, (row, shard.0, self.0.seal(stub), crate::Loss::GivenUp as u8))
     }
 
     /// Keeps that of a notice, in place of an `earlier` one.

@@ -13,20 +13,17 @@ impl Org {
         self.world.network().map.shard_of(&self.world.address(worker).mailbox())
     }
 
-    /// Destroys `nodes`, and accepts the loss just as those that are `away` stop.
+    /// Empties the disks of `nodes`, and accepts the loss while those that are `away` stand still.
     fn lose(&mut self, nodes: &[NodeId], away: &[NodeId]) {
-        let shard = (0..)
-            .map(ShardId)
-            .find(|shard| self.world.network().map.members(*shard).contains(&nodes[0]))
-            .unwrap();
-        nodes.iter().for_each(|node| self.world.destroy(*node));
-        nodes.iter().for_each(|_| _ = self.world.join(NodeRole::Storage));
-        self.world.insist(Order::DeclareLost(nodes.to_vec()));
-        let shards = self.world.await_stranded(shard);
+        let map = &self.world.network().map;
+        let shards = (0..map.shards.len() as u32).map(ShardId);
+        let shards = Vec::from_iter(shards.filter(|shard| nodes.contains(&map.members(*shard)[0])));
+        nodes.iter().for_each(|node| self.world.wipe(*node));
+        nodes.iter().for_each(|node| self.world.start(*node));
+        away.iter().for_each(|node| self.world.set_paused(*node, true));
         self.world.give_up(&shards, &[]);
         self.world.insist(Order::AcceptLoss(shards));
-        away.iter().for_each(|node| self.world.set_paused(*node, true));
-        self.world.run(Duration::from_secs(40));
+        self.world.run(Duration::from_secs(30));
     }
 }
 
@@ -69,7 +66,7 @@ fn while_its_mirror_is_out_of_reach_a_lost_mailbox_takes_mail_and_opens_to_nobod
     assert_eq!(ask(send), Reply::Sent { saved: 1, rest: None });
     for op in [
         Op::Fetch(Fetch::default()),
-        Op::Drop { through: 1, cursor: Default::default() },
+        Op::Drop { through: 0, cursor: Default::default() },
         Op::Lock(Lock::pinned(&key, key.public()).into()),
         Op::GetRecord(Known::default()),
     ] {

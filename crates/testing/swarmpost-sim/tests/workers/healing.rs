@@ -363,6 +363,8 @@ fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
 #[test]
 fn the_text_of_a_deleted_file_goes_again_alone_after_each_loss_and_is_seen_once() {
     let (mut world, sender, reader) = pair(31, 5);
+    // The judge of pages knows no item but a message's first.
+    world.allow_groups();
     let (early, with_file) = (world.restore_from_phrase(reader), file(&mut world, sender, sender, 50_000).1);
     let texts = ["the bridge is down".to_owned(), String::from_iter((0..9000).map(|n| format!("{n} ")))];
     let ids = texts
