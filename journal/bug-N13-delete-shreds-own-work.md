@@ -13,4 +13,4 @@ serves no message that is kept. Any other with those bytes is named in `staying`
 
 **Cost.** One more commit for each file that is written. A copy that the worker has renamed now stays, and is named. So does one whose note was lost to a kill just after the write.
 
-**Tests.** `a_file_goes_only_if_the_program_wrote_it_and_with_the_last_message_that_it_serves`, and `regressions/device/delete_shreds_own_work`.
+**Tests.** `a_file_goes_only_if_the_program_wrote_it_for_that_message`, and `regressions/device/delete_shreds_own_work`.

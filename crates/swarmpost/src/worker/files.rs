@@ -102,9 +102,10 @@ pub fn write_copy(
     name: &str,
     data: &[u8],
 ) -> anyhow::Result<PathBuf> {
-    let (path, is_new) = match write_new(folder, name, data) {
+    let may_reuse = |path: &Path| matches!(Downloads::of(home).is_anothers(client, row, path), Ok(false));
+    let (path, is_new) = match write_new(folder, name, data, may_reuse) {
         Err(error) if error.downcast_ref().is_some_and(is_name_refused) => {
-            write_new(folder, &plain_name(row, name), data)
+            write_new(folder, &plain_name(row, name), data, may_reuse)
         }
         written => written,
     }?;
@@ -125,8 +126,13 @@ fn plain_name(row: Row, name: &str) -> String {
 
 /// Writes `data` under a safe `name`, or under that name and a number. It replaces nothing, and follows no link.
 ///
-/// Returns the path, and `false` if the same file was there already.
-fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf, bool)> {
+/// Returns the path, and `false` if the same file was there already, at a path that it `may_reuse`.
+fn write_new(
+    folder: &Path,
+    name: &str,
+    data: &[u8],
+    may_reuse: impl Fn(&Path) -> bool,
+) -> anyhow::Result<(PathBuf, bool)> {
     let write = || {
         create_private_folders(folder)?;
         // Text must still find room.
@@ -141,7 +147,7 @@ fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf,
             match file.name(&path) {
                 Ok(()) => return Ok((path, true)),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                Err(_) if Downloads::is_copy(&path, data)? => return Ok((path, false)),
+                Err(_) if Downloads::is_copy(&path, data)? && may_reuse(&path) => return Ok((path, false)),
                 Err(_) if number == NUMBERS_IN_TURN => number += 1 + number_of(data),
                 Err(_) => number += 1,
             }
@@ -191,6 +197,10 @@ pub fn left_readable(home: &Home) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf, bool)> {
+        super::write_new(folder, name, data, |_| true)
+    }
 
     #[test]
     fn a_file_replaces_nothing_and_follows_no_link() {

@@ -19,7 +19,7 @@ fn delete(worker: &Worker, line: &Value) -> Value {
 }
 
 #[test]
-fn a_file_goes_only_if_the_program_wrote_it_and_with_the_last_message_that_it_serves() {
+fn a_file_goes_only_if_the_program_wrote_it_for_that_message() {
     let world = World::running();
     let (ann, bob) = (world.worker("ann"), world.worker("bob"));
     let send = |from: &Worker, to: &Worker, file: &str| {
@@ -29,15 +29,16 @@ fn a_file_goes_only_if_the_program_wrote_it_and_with_the_last_message_that_it_se
     (0..2).for_each(|_| drop(send(&ann, &bob, &form)));
     let received = bob.json(&["fetch"]);
     let copy = path(&received[0]);
-    assert_eq!(path(&received[1]), copy);
+    let second = path(&received[1]);
+    assert_ne!(second, copy);
 
     let forward = send(&bob, &ann, copy.to_str().unwrap());
-    for line in [&forward, &received[0]] {
-        assert_eq!(delete(&bob, line), json!([false, [copy]]));
-        assert!(copy.exists());
-    }
+    assert_eq!(delete(&bob, &forward), json!([false, [second, copy]]));
+    assert!(copy.exists());
+    assert_eq!(delete(&bob, &received[0]), json!([false, [second]]));
+    assert!(second.exists());
     assert_eq!(delete(&bob, &received[1]), json!([true, []]));
-    assert!(!copy.exists());
+    assert!(!copy.exists() && !second.exists());
 
     // The worker's own work is sent, and comes back.
     fs::write(&copy, "filled in").unwrap();
@@ -102,7 +103,8 @@ fn an_earlier_releases_copy_goes_with_the_last_message_that_it_serves() {
         bob.json(&["fetch"]).remove(0)
     };
     let old = [receive(), receive()];
-    // This is how an upgrade leaves the list.
+    // This is how an upgrade leaves the folder and the list.
+    fs::remove_file(path(&old[1])).unwrap();
     let unlist = format!("DELETE FROM copies; INSERT INTO copies VALUES ({}, x'')", old[1]["row"]);
     let store = Home::unlock(&bob.home, None).unwrap().store(StoreMode::Shared).unwrap();
     store.database().connection().execute_batch(&unlist).unwrap();

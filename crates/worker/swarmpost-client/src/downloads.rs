@@ -56,14 +56,25 @@ impl Downloads {
         entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
     }
 
-    /// Notes that the file at `path` is a copy of a message's, if it lies here. It `is_new` if it has just been made.
+    /// Notes that the file at `path` is a copy of a message's. It `is_new` if it has just been made.
     pub fn note_copy(&self, client: &Handle, row: Row, path: &Path, is_new: bool) -> Result<()> {
-        let real = |folder: &Path| folder.canonicalize().ok();
-        if path.parent().and_then(real) != real(&self.0) {
-            return Ok(());
+        client.call(NoteCopy { rows: vec![row], copy: self.name_in_store(path)?, is_new })
+    }
+
+    /// Whether the file at `path` was given out for another message, whose reader may remove it.
+    pub fn is_anothers(&self, client: &Handle, row: Row, path: &Path) -> Result<bool> {
+        let owners = client.call(CopyOwners { copy: self.name_in_store(path)?, row })?.unwrap_or_default();
+        Ok(!owners.is_empty() && owners.iter().all(|(owner, _)| *owner != row))
+    }
+
+    /// A copy in another folder must not pass for one here, which [`Downloads::remove_copies`] would erase.
+    fn name_in_store(&self, path: &Path) -> Result<Vec<u8>> {
+        let real = path.canonicalize().map_err(at(path))?;
+        let mut name = copy_name(path, &fs::read(path).map_err(at(path))?);
+        if real.parent() != self.0.canonicalize().ok().as_deref() {
+            name.extend(real.as_os_str().as_encoded_bytes());
         }
-        let copy = copy_name(path, &fs::read(path).map_err(at(path))?);
-        client.call(NoteCopy { rows: vec![row], copy, is_new })
+        Ok(name)
     }
 
     /// [`Handle::remove_copies`], for some messages or for all. Returns the files that have the same contents as one of these messages', and stay.

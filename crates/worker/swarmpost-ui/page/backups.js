@@ -46,6 +46,7 @@ submitsOnce(find("form", "backup-form"), async () => {
     `swarmpost-${new Date().toISOString().slice(0, 10)}.backup`,
   );
   outcome.textContent = `The backup has ${describe(step.tally)}.`;
+  if (step.tally.damaged) outcome.append(` It lacks ${count(step.tally.damaged, "damaged message")}.`);
 });
 
 submitsOnce(form, async () => {

@@ -68,7 +68,10 @@ function draw({ id, called, office, address, state, teams, contested, isRegistra
   };
   const replace = async () => {
     const question = `Revoke the address of ${name} for good? Whoever uses the new invite gets their name and teams.`;
-    if (await ask(question, "Replace")) await call("ReplaceStaff", { id }).then(() => showInvite(id));
+    if (!(await ask(question, "Replace"))) return;
+    await checkStaff();
+    await call("ReplaceStaff", { id });
+    await showInvite(id);
   };
   const write = async () => {
     const key = keyText(await call("OpenConversation", { person: address }));
@@ -88,7 +91,9 @@ function draw({ id, called, office, address, state, teams, contested, isRegistra
       state === "enrolled" && button("Write", write),
       isRegistrar && state === "invited" && button("Invite", () => showInvite(id)),
       isRegistrar && state !== "revoked" && button("Revoke", revoke),
-      isRegistrar && state === "revoked" && button("Reinstate", () => call("ReinstateStaff", { id })),
+      isRegistrar &&
+        state === "revoked" &&
+        button("Reinstate", () => checkStaff().then(() => call("ReinstateStaff", { id }))),
       isRegistrar && button("Replace", replace),
     ),
   );
@@ -116,7 +121,7 @@ async function checkStaff() {
   await call("CheckStaff", {});
   const end = performance.now() + CHECK_MS;
   while (!(await call("IsStaffChecked", {}))) {
-    if (performance.now() > end) throw new Error("An import needs the network, which has not answered.");
+    if (performance.now() > end) throw new Error("This change needs the network, which has not answered.");
     await new Promise((resolve) => setTimeout(resolve, 200));
   }
 }
