@@ -127,6 +127,31 @@ fn a_sender_who_returns_after_20_days_heals_a_burnt_swarm_for_two_devices_and_re
 }
 
 #[test]
+fn seventy_reboots_cause_no_resend_and_hide_no_loss_whether_a_sender_is_away_or_not() {
+    let (mut world, away, reader) = pair(30, 5);
+    let daily = writer(&mut world);
+    let mut kept = Vec::new();
+    for _ in 0..2 {
+        for sender in [away, daily] {
+            kept.push((sender, text(&mut world, sender, reader)));
+            finish(&mut world, sender);
+        }
+        reboot(&mut world);
+    }
+    let backup = world.backup_everything();
+    let lost = text(&mut world, away, reader);
+    finish(&mut world, away);
+    restore(&mut world, &backup);
+    for _ in 0..70 {
+        reboot(&mut world);
+        finish(&mut world, daily);
+    }
+    finish(&mut world, away);
+    assert_eq!(Vec::from_iter(kept.iter().map(|&(sender, id)| times_saved(&world, sender, id))), [1; 4]);
+    assert_eq!(times_saved(&world, away, lost), 2);
+}
+
+#[test]
 fn healed_mail_is_healed_again_by_a_sender_who_stays_online() {
     let (mut world, sender, reader) = pair(2, 5);
     world.set_receive(sender, Receive::Push);
@@ -333,6 +358,39 @@ fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
     let Line { state, resend, reason, .. } = line(&world, sender, without_file);
     assert_eq!((state, resend), (LineState::Saved, Some(LineState::Failed)));
     assert!(reason.unwrap().contains("the network lost it"));
+}
+
+#[test]
+fn the_text_of_a_deleted_file_goes_again_alone_after_each_loss_and_is_seen_once() {
+    let (mut world, sender, reader) = pair(31, 5);
+    // The judge of pages knows no item but a message's first.
+    world.allow_groups();
+    let (early, with_file) = (world.restore_from_phrase(reader), file(&mut world, sender, sender, 50_000).1);
+    let texts = ["the bridge is down".to_owned(), String::from_iter((0..9000).map(|n| format!("{n} ")))];
+    let ids = texts
+        .clone()
+        .map(|text| world.queue(sender, world.address(reader), Message { text, ..with_file.clone() }));
+    finish(&mut world, sender);
+    finish(&mut world, early);
+    let rows = ids.map(|id| row_of(&world, sender, reader, id));
+    world.command(sender, |tx| rows.iter().try_for_each(|row| tx.delete_file(*row))).unwrap();
+    for _ in 0..2 {
+        burn(&mut world, reader);
+        finish(&mut world, sender);
+    }
+    world.sync(&[reader, early]);
+    for device in [reader, early] {
+        let history = world.look(device, |tx| tx.history(&world.address(sender).0, None, 9));
+        let read =
+            Vec::from_iter(history.iter().map(|entry| world.look(device, |tx| tx.content(entry.row)).text));
+        assert!(
+            read == texts,
+            "{device:?} has texts of {:?} bytes",
+            Vec::from_iter(read.iter().map(String::len))
+        );
+    }
+    assert_eq!(world.command(sender, |tx| tx.take_failures()).unwrap(), rows);
+    assert!(rows.iter().all(|row| world.look(sender, |tx| tx.entry(*row)).file_deleted));
 }
 
 #[test]
