@@ -18,4 +18,4 @@ Status: fixed
 
 **Cost.** Three more libraries, and five more passes over a file that is no picture.
 
-**Tests.** `tests/wrappings.rs` of `swarmpost-pack`: six files in 29 wrappings each, and files that only look like pictures.
+**Tests.** `tests/wrappings.rs` of `swarmpost-pack`: six files in 31 wrappings each, and files that only look like pictures.

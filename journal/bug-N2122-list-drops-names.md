@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A line counts as headings only if one of its cells names the column of addresses. Every other line is a person, and one that names nobody is refused by its number.
 
-**Cost.** A table whose headings have no cell with "addr", "adres" or "swarmpost" is refused until that line is changed or removed.
+**Cost.** A table whose headings do not call that column "address", "adresse" or "Swarmpost" is refused until that line is changed or removed.
 
 **Tests.** `no_row_is_passed_over_or_guessed_at`.

@@ -67,6 +67,7 @@ impl Lines {
 
 fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
     let (mut people, mut has_address, mut headings) = (Vec::new(), false, None);
+    let mut titles = Vec::new();
     for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
         // No address holds any of these, so it does not matter which one parts the cells, or which are quoted.
         let cells = Vec::from_iter(
@@ -80,6 +81,8 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
         }
         let person = match cells.iter().copied().filter(|cell| is_address(cell)).collect::<Vec<_>>()[..] {
             [] => {
+                // A spreadsheet fills a title's row up with empty cells.
+                titles.extend(line.ends_with([',', ';', '\t']).then_some(number));
                 let is_headings = cells.len() > 1 && cells.iter().any(|cell| names_addresses(cell));
                 headings = if is_headings { Some(number) } else { headings };
                 line.trim().trim_matches('"')
@@ -90,7 +93,7 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
                     if let Some((line, _)) = people.iter().find(|(line, _)| Some(*line) > headings) {
                         bail!("line {line} of the file has no address");
                     }
-                    people.clear();
+                    people.retain(|(line, _)| Some(*line) != headings && !titles.contains(line));
                 }
                 address
             }
@@ -105,7 +108,8 @@ fn parse(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
 }
 
 fn names_addresses(heading: &str) -> bool {
-    ["addr", "adres", "swarmpost"].iter().any(|word| heading.to_lowercase().contains(word))
+    let is_usual = |word: &str| ["address", "adresse", "swarmpost"].contains(&&*word.to_lowercase());
+    heading.split([' ', '_']).all(is_usual)
 }
 
 /// A mistyped one counts, so that it is reported.
@@ -148,6 +152,8 @@ mod tests {
         assert_eq!(people("name,address\nAnn,ANN\nBob,").unwrap(), [ANN, "Bob,"]);
         assert!(people("address\n\n").is_err());
         assert_eq!(people("Amina\nDoe, Ann\nBOB  Bob").unwrap(), ["Amina", "Doe, Ann", BOB]);
+        assert_eq!(people("Patel, Bhadresh\nAnn,no address\nBob,BOB").unwrap().len(), 3);
+        assert_eq!(people("Amina\nname,address\nBob,BOB").unwrap(), ["Amina", BOB]);
         assert_eq!(people("SP1,Ann,\nSP2,Bob,BOB").unwrap(), ["SP1,Ann,", BOB]);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use regex::bytes::Regex;
 
 use crate::containers::{Budget, Container, Embedded, Part, take_embedded};
-use crate::formats::is_metafile;
+use crate::formats::{is_drawing, is_metafile};
 use crate::location::{Location, in_exif, in_other_format, in_picture};
 
 /// How many containers may lie one inside another.
@@ -38,7 +38,8 @@ pub(crate) fn in_container(container: Container, file: &[u8], depth: usize, budg
 
 fn in_part(file: &[u8], depth: usize, budget: &mut Budget) -> Location {
     if let Some(container) = Container::of(file) {
-        return in_container(container, file, depth, budget);
+        let found = in_container(container, file, depth, budget);
+        return if is_drawing(file) { found.max(in_other_format(file)) } else { found };
     }
     in_picture(file, budget).unwrap_or_else(|| {
         if is_metafile(file) { in_records(file, depth, budget) } else { in_other_format(file) }

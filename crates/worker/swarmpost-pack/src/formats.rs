@@ -67,7 +67,7 @@ fn is_markup(file: &[u8]) -> bool {
     file.strip_prefix(b"\xef\xbb\xbf").unwrap_or(file).trim_ascii_start().starts_with(b"<")
 }
 
-fn is_drawing(file: &[u8]) -> bool {
+pub(crate) fn is_drawing(file: &[u8]) -> bool {
     let start = &file[..file.len().min(SVG_PROLOGUE_BYTES_MAX)];
     is_markup(start) && memmem::find(start, b"<svg").is_some()
 }

@@ -32,6 +32,7 @@ fn texts(file: &[u8]) -> Vec<(&'static str, String)> {
     let quoted: Vec<_> = quoted.as_bytes().chunks(75).map(String::from_utf8_lossy).collect();
     vec![
         ("page", page(&line)),
+        ("page with a logo", format!("<svg></svg>{}", page(&line))),
         ("CDATA", format!("<photo><![CDATA[{line}]]></photo>")),
         ("hexadecimal", format!("<photo>{}</photo>", HEXLOWER.encode(file))),
         ("SQL", format!("INSERT INTO wells VALUES (1, 0x{});", HEXUPPER.encode(file))),

@@ -81,8 +81,8 @@ impl Container {
             None if pdf::is_pdf(file) => Some(Self::Pdf),
             None => match family(file) {
                 Family::Archive => Some(Self::Unopened),
-                Family::Other | Family::Unknown => Some(Self::Other),
-                Family::Tiff | Family::Picture | Family::Drawing => None,
+                Family::Other | Family::Unknown | Family::Drawing => Some(Self::Other),
+                Family::Tiff | Family::Picture => None,
             },
         }
     }
