@@ -9,8 +9,16 @@ Status: partly fixed
 **Fix.** For an admin it is now the chore that holds posts, as after a leave. Their posts also wait while the member's lock is being read. **Cost:** a few round trips for an admin's post after each sign-out.
 No test isolates that race.
 
-**Left.** Any other member posts under the old key until an admin has changed it. A leaf's holder is sealed for admins, so a member cannot tell whether the key in force is from before a sign-out.
-Waiting for the next key was weighed: a member who hears after the admin has acted would wait for ever. The record must say which moves it has followed, which is a change of format that was not built.
-Nor was a hold for a revoked member whom the record still lists.
+## Other members
+A leaf's holder is sealed for admins, so a member could not tell whether the key in force was from before a sign-out.
+Waiting for the next key was weighed: a member who hears after the admin has acted would wait for ever.
 
-**Test.** `groups/knowing_member_posts_to_thief` is expected to fail.
+**Fix.** The record of a group of up to 200 lists the moves that it has followed, in a slot that was unused. 0.5.0 carries that slot over unread, so it is sealed under the record's number, and a stale one does not open.
+A member's posts wait while they know of a later move, or while the record lists somebody whom they know to be revoked. It is the same wait as after a bare leave note.
+
+**Cost.** After a sign-out or a revocation, those who know cannot post until an admin connects, or they run `group join`. That includes whoever signed out. An admin from outside the organisation never hears of a revocation, and must be asked.
+Each record has one more slot: 17 bytes, and up to 18 for each member who has moved.
+
+**Left.** A member who has not heard still posts under the old key. So do members of a group of over 200, who have no list of addresses, and, after a sign-out, those of a group that 0.5.0 last changed.
+
+**Tests.** `shut_out::the_posts_of_a_member_who_knows_…` and `they_also_go_after_…`. `groups/knowing_member_posts_to_thief` had been expected to fail. `shut_out::open_n1847_…` shows the member who has not heard.

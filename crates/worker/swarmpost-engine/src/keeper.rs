@@ -18,6 +18,7 @@ use crate::paths::Aim;
 use crate::reader::Reader;
 use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry};
+use crate::sender::HASTY_WAIT;
 
 /// Few enough that a person's mail never finds much ahead of it on the link.
 const NOTICES_OPEN_MAX: usize = 8;
@@ -64,6 +65,8 @@ struct Job {
     held_until: Option<Moment>,
     /// A device that only sends opens its read link late, unless it is asked to.
     has_asked_for_link: bool,
+    /// See [`Urgency::BesideMail`].
+    awaits_mail_until: Option<Moment>,
 }
 
 impl Keeper {
@@ -124,6 +127,7 @@ impl Keeper {
         self.jobs
             .values()
             .filter_map(Job::due_at)
+            .chain(self.jobs.values().filter_map(|job| job.awaits_mail_until))
             .chain(self.beat.timer())
             .chain(self.reply_at.map(|(at, _)| at))
     }
@@ -182,9 +186,17 @@ impl Keeper {
             self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine)
         {
             let room = &mut room[usize::from(yields(name))];
-            if job.urgency == Urgency::AfterMail
-                && !reader.freshen_one(network, now, &tx.identity().mailbox())
-            {
+            let mut is_unread = || !reader.freshen_one(network, now, &tx.identity().mailbox());
+            let awaits_mail = match job.urgency {
+                Urgency::AfterMail => is_unread(),
+                Urgency::BesideMail => {
+                    now < *job.awaits_mail_until.get_or_insert(now + HASTY_WAIT)
+                        && is_unread()
+                        && job.task.is_some()
+                }
+                _ => false,
+            };
+            if awaits_mail {
                 ask_for_read_link(network, &mut job.has_asked_for_link);
             } else if *room > 0 && job.due_at().is_some_and(|at| at <= now) {
                 job.ask(tx, network, now, *name)?;

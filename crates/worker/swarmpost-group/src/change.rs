@@ -525,6 +525,10 @@ impl Work {
         }
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
+        if self.leaves.len() <= LISTED_MAX && !self.state.announce {
+            draft.put_followed(&key.1, self.holders.iter().flatten());
+        }
+
         self.state.count = self.leaves.len() as u32;
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };

@@ -6,9 +6,30 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_wire::lock::Rank;
+use swarmpost_wire::record::SUMS;
 
+use crate::draft::Draft;
 use crate::tree::Holder;
-use crate::{Group, MembershipId};
+use crate::{Group, MembershipId, Secret};
+
+/// The slot of the shelf [`SUMS`] that tells ordinary members which moves the record has followed. It opens only under
+/// the number of the record that wrote it, since 0.5.0 carries it over unchanged.
+const FOLLOWED_SLOT: u32 = 0;
+const FOLLOWED: &str = "followed moves";
+
+/// By the start of each address.
+type Followed = BTreeMap<[u8; 12], Rank>;
+
+fn start_of(address: &Address) -> [u8; 12] {
+    *address.as_bytes().first_chunk().expect("an address has 32 bytes")
+}
+
+impl Draft<'_> {
+    pub(crate) fn put_followed<'a>(&mut self, key: &Secret, holders: impl Iterator<Item = &'a Holder>) {
+        let moved = holders.filter_map(|holder| Some((start_of(&holder.address), holder.moved?.rank)));
+        self.put(SUMS, FOLLOWED_SLOT, key.seal(&(FOLLOWED, self.number), &Followed::from_iter(moved)));
+    }
+}
 
 /// The key in force of each person who is known to have moved.
 pub type LatestKeys = BTreeMap<Address, (Rank, PublicKey)>;
@@ -51,6 +72,23 @@ impl Group {
     pub(crate) fn has_outdated_leaves(&self, keys: &LatestKeys) -> bool {
         let holders = self.is_admin().then_some(self).filter(|_| !keys.is_empty()).and_then(Self::holders);
         holders.into_iter().flatten().flatten().any(|holder| holder.next_key(keys, 0).is_some())
+    }
+
+    /// Whether this is an ordinary member who can tell that their posts would reach somebody who is revoked, or a device
+    /// that has been signed out.
+    pub(crate) fn lets_in_shut_out(&self, keys: &LatestKeys, is_revoked: impl Fn(&Address) -> bool) -> bool {
+        if self.is_admin() || self.post_key().is_none() {
+            return false;
+        }
+        let number = self.notes.first().map_or(self.held.id(), |note| note.parent).number;
+        let sealed = self.held.slots().get(SUMS, FOLLOWED_SLOT);
+        let followed =
+            sealed.and_then(|sealed| self.signed_key.open::<Followed>(&(FOLLOWED, number), sealed));
+        let has_moved_on = |member: &Address| {
+            let known = followed.as_ref().zip(keys.get(member));
+            known.is_some_and(|(followed, (rank, _))| followed.get(&start_of(member)) < Some(rank))
+        };
+        self.state.listed.iter().any(|member| has_moved_on(member) || is_revoked(member))
     }
 
     /// For an admin, the members whose leaves were sealed to a new key after record `number`, and after they joined.

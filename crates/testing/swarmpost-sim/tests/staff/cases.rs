@@ -240,7 +240,7 @@ fn posts_wait_while_every_admin_is_revoked() {
 }
 
 /// Zoe's group, with Amina and a third member.
-fn friends(seed: u64) -> (Org, [Worker; 3], PublicKey) {
+pub fn friends(seed: u64) -> (Org, [Worker; 3], PublicKey) {
     let (mut org, all @ [amina, zoe, third]) = Org::of(seed, 1);
     let members = [amina, third].map(|worker| org.world.address(worker));
     let key = org.world.command(zoe, |tx| tx.create_group("friends")).unwrap();

@@ -73,7 +73,7 @@ fn an_invitation_that_nobody_stands_for_is_only_a_request() {
     let thief = org.seize(amina);
     let trap = found(&mut org, thief, "trap", zoe);
     org.write(thief, trap, "early");
-    let post = org.world.command(thief, |tx| tx.post(&trap, Message::text("bait"), None)).unwrap();
+    org.world.command(thief, |tx| tx.post(&trap, Message::text("bait"), None)).unwrap();
     org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
     // Only the move reaches the swarm before the thief posts. The owner's device would change the group's keys too.
     let name = TaskName::Lock(org.world.address(amina));
@@ -81,11 +81,16 @@ fn an_invitation_that_nobody_stands_for_is_only_a_request() {
     let leader = org.world.leader(org.world.network().map.shard_of(&offer.request.mailbox)).unwrap();
     let exchange = org.world.ask(leader, offer.request, offer.key.as_ref());
     assert_eq!(org.world.finish(exchange), [Reply::RecordPut]);
-    // It does not fetch, since a device that hears that it is out holds its posts.
-    org.world.set_online(thief, true);
-    org.world
-        .wait_for("the post", PATIENCE, |world| world.look(thief, |tx| tx.entry(post)).state == State::Saved);
-    org.world.set_online(thief, false);
+    // It goes as an altered program would send it, since an admin's device first hears that it is out.
+    let seal = |tx: &Tx| {
+        let (outgoing, queue) = (tx.outgoing(), swarmpost_base::MailboxId(trap));
+        let parcel = outgoing.head_parcel(&queue, outgoing.ready_heads(&queue, 1)?[0])?;
+        outgoing.request(&queue, parcel.as_slice(), false)
+    };
+    let (post, key) = org.world.command(thief, seal).unwrap();
+    let leader = org.world.leader(org.world.network().map.shard_of(&post.mailbox)).unwrap();
+    let exchange = org.world.ask(leader, post, key.as_ref());
+    assert!(matches!(org.world.finish(exchange)[..], [Reply::Sent { saved: 1, .. }]));
     org.try_sync(amina);
     org.settle(&[]);
     org.settle(&[zoe]);

@@ -8,6 +8,7 @@ mod earlier;
 mod in_force;
 mod losses;
 mod roll_calls;
+mod shut_out;
 mod stories;
 mod undoing;
 

@@ -92,7 +92,7 @@ enum Chore {
     Renew,
     /// It lacks steps that were lost. Nothing is posted meanwhile.
     Merge,
-    /// A leaver, or a device that has been signed out, still has the key. Nothing is posted meanwhile.
+    /// Somebody who has left or been revoked, or a device that has been signed out, still has the key. Nothing is posted meanwhile.
     Rekey,
     /// The same, for a member who has chosen to post regardless.
     RekeyWaived,
@@ -247,8 +247,10 @@ pub struct Pieces {
 pub struct Context<'a, R> {
     /// The worker.
     pub me: &'a DeviceKeys,
-    /// The keys that people have moved to. Only an admin needs them.
+    /// The keys that people have moved to. Only those who may post need them.
     pub keys: &'a crate::LatestKeys,
+    /// Whether the worker's organisation has revoked somebody.
+    pub is_revoked: &'a dyn Fn(&Address) -> bool,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// Those of its last upload.
@@ -479,7 +481,7 @@ impl Tracker {
         })
     }
 
-    /// Whether posts wait for an admin to change a key that a leaver has.
+    /// Whether posts wait for an admin to change a key that somebody has who is out.
     pub fn awaits_new_key(&self) -> bool {
         self.view.as_ref().is_some_and(|view| !view.is_admin && view.chore == Some(Chore::Rekey))
     }

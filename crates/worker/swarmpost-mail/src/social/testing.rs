@@ -149,6 +149,11 @@ pub fn take_backup(tx: &Tx, file: &[u8]) -> Result<super::Restoring> {
 }
 
 /// Leaves a group as 0.5.0 did, even if it is the all-staff list.
-pub fn leave_regardless(tx: &Tx, group: &swarmpost_base::PublicKey) -> Result<()> {
+pub fn leave_regardless(tx: &Tx, group: &PublicKey) -> Result<()> {
     tx.begin_leaving(group, false)
+}
+
+/// Where a group lives, if the worker can post to it.
+pub fn group_mailbox(tx: &Tx, group: &PublicKey) -> Result<MailboxId> {
+    Ok(tx.outgoing().request(&MailboxId(*group), &[], true)?.0.mailbox)
 }

@@ -33,9 +33,19 @@ impl Kept {
         self.tracker.standing() == Standing::Member
             && self.tracker.view.as_ref().is_some_and(|view| view.is_admin)
     }
+
+    /// Whether the worker is its admin, and it has other members.
+    pub(super) fn answers_for_others(&self) -> bool {
+        self.tracker.view.as_ref().is_some_and(|view| view.is_admin && view.state.count > 1)
+    }
 }
 
 impl Groups<'_> {
+    /// Whether the worker is a group's admin, and it has other members.
+    pub fn answers_for_others(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.answers_for_others()))
+    }
+
     /// Sends a notice, as invitations are sent.
     pub(in crate::social) fn tell(self, to: Address, notice: staff::Notice) -> Result<()> {
         self.notify(&NO_GROUP, to, Notice::Staff(notice))
@@ -171,7 +181,19 @@ impl Groups<'_> {
 
     /// Has those groups' records fetched that hold people who have moved to new keys. An admin then seals their leaves anew.
     pub(in crate::social) fn follow_moves(self, people: &BTreeSet<Address>) -> Result<()> {
-        self.with_any(people)?.iter().try_for_each(|key| self.doubt(key).map(drop))
+        self.with_any(people)?.iter().try_for_each(|key| self.doubt(key).map(drop))?;
+        self.review_exposure(people)
+    }
+
+    /// The same where the worker is an ordinary member, whose posts wait while somebody who is shut out has the key.
+    pub(in crate::social) fn review_exposure(self, people: &BTreeSet<Address>) -> Result<()> {
+        for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
+            let view = kept.tracker.view.as_ref().filter(|view| !view.is_admin && view.may_post());
+            if view.is_some_and(|view| view.state.listed.iter().any(|member| people.contains(member))) {
+                self.doubt(&kept.key())?;
+            }
+        }
+        Ok(())
     }
 
     /// The groups that the worker has taken up and administers, and that have any of `people`.

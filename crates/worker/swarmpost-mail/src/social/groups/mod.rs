@@ -138,12 +138,16 @@ impl Groups<'_> {
         let was_gone = kept.tracker.standing() == Standing::Gone;
         let (has_other_devices, inherited) =
             (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
-        let is_admin = kept.tracker.view.as_ref().is_none_or(|view| view.is_admin);
-        let (me, keys) = (tx.keys()?, if is_admin { tx.locks().latest_keys()? } else { Default::default() });
+        let is_reader = kept.tracker.view.as_ref().is_some_and(|view| !view.is_admin && !view.may_post());
+        let (me, keys) = (tx.keys()?, if is_reader { Default::default() } else { tx.locks().latest_keys()? });
+        let has_staff = tx.staff().organisation()?.is_some();
+        // If the store cannot say, posts wait.
+        let is_revoked = |person: &Address| has_staff && *person != me.address() && tx.staff().has_revoked(person).unwrap_or(true);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
                 keys: &keys,
+                is_revoked: &is_revoked,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,

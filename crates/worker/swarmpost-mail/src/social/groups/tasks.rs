@@ -51,6 +51,9 @@ pub enum Urgency {
     /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
     /// whose leave lies there; or it leaves one, and an invitation to a new membership may lie there.
     AfterMail,
+    /// As [`Urgency::Plain`], but the worker's own mailbox is read beside its first request, and the next waits briefly
+    /// for that. It makes a record, which should shut out any device that was signed out.
+    BesideMail,
 }
 
 /// What a reply did for a request.
@@ -137,6 +140,7 @@ impl Groups<'_> {
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
                     tracker if tracker.is_leave_waiting() && !tracker.is_changing() => Urgency::AfterMail,
                     _ if self.is_handing_over(&kept)? => Urgency::AfterMail,
+                    _ if self.is_changing_for_others(&kept)? => Urgency::BesideMail,
                     tracker if !tracker.is_busy() => Urgency::Routine,
                     _ => Urgency::Plain,
                 };
@@ -413,6 +417,13 @@ impl Groups<'_> {
         let (archive, me) = (self.archive(&kept.key())?, self.0.identity().address());
         Ok(archive.wishes().any(|wish| wish.ousts(&me))
             && !archive.wishes().any(|wish| matches!(wish, Wish::Remove(_))))
+    }
+
+    fn is_changing_for_others(self, kept: &Kept) -> Result<bool> {
+        Ok(kept.answers_for_others()
+            && kept.tracker.is_changing()
+            && !kept.tracker.is_amid_upload()
+            && self.archive(&kept.key())?.wishes().any(|wish| *wish != Wish::Renew))
     }
 
     /// Whether an admin who steps down has posts that are free to go, and that only an admin may send.

@@ -105,6 +105,17 @@ impl Tx<'_> {
         Ok([orders::FAILED.all(self)?, self.staff().team_failures()?].concat())
     }
 
+    /// Has a worker's book fetched, with the key that opens it. A registrar's devices put the revoked out themselves.
+    pub fn ask_for_revocations(&self) -> Result<()> {
+        let Some(Role::Worker(by)) = self.setting(ROLE)? else { return Ok(()) };
+        self.groups().doubt(&teams::all_staff(&by)).and_then(|_| self.staff().read_book_again())
+    }
+
+    /// Whether that has yet to be answered.
+    pub fn are_revocations_coming(&self) -> Result<bool> {
+        Ok(!self.staff().is_registrar()? && self.staff().is_book_coming()?)
+    }
+
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
     pub fn is_checking_senders(&self) -> Result<bool> {
         Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)
@@ -225,6 +236,7 @@ impl Staff<'_> {
     /// Acts on rows that have changed, each with what it was.
     fn follow(self, changed: &[(Option<Entry>, Entry)]) -> Result<()> {
         let (tx, mut gone, mut come, mut moved) = (self.0, BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut back = BTreeSet::new();
         for (old, new) in changed {
             let was_out = |address: &Address| {
                 old.as_ref().is_some_and(|old| {
@@ -234,6 +246,7 @@ impl Staff<'_> {
             gone.extend(
                 new.addresses().filter(|address| new.active() != Some(*address) && !was_out(address)),
             );
+            back.extend(new.active().filter(was_out));
             come.extend(new.active().filter(|_| old.as_ref().and_then(Entry::active) != new.active()));
             if let Some(holder) = &new.holder
                 && tx.locks().hear_moves(holder.address, &holder.moves)?
@@ -244,6 +257,7 @@ impl Staff<'_> {
         gone.union(&moved).try_for_each(|person| self.want_dates(*person))?;
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
+        tx.groups().review_exposure(&(&gone | &back))?;
         tx.groups().hear_of_return(&come)?;
         tx.groups().trust_any(&come)
     }
