@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::Address;
+use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::lock::Rank;
 use swarmpost_wire::record::SUMS;
 
@@ -76,8 +76,16 @@ impl Group {
 
     /// Whether this is an ordinary member who can tell that their posts would reach somebody who is revoked, or a device
     /// that has been signed out.
-    pub(crate) fn lets_in_shut_out(&self, keys: &LatestKeys, is_revoked: impl Fn(&Address) -> bool) -> bool {
-        if self.is_admin() || self.post_key().is_none() {
+    pub(crate) fn lets_in_shut_out(
+        &self,
+        me: &DeviceKeys,
+        keys: &LatestKeys,
+        is_revoked: impl Fn(&Address) -> bool,
+    ) -> bool {
+        // No new key will come to a device that is shut out itself.
+        let is_signed_out =
+            keys.get(&me.address()).is_some_and(|(_, key)| *key != me.latest().signing_key().public());
+        if self.is_admin() || self.post_key().is_none() || is_signed_out || is_revoked(&me.address()) {
             return false;
         }
         let number = self.notes.first().map_or(self.held.id(), |note| note.parent).number;

@@ -103,3 +103,32 @@ fn they_also_go_after_a_reinstatement_or_if_their_author_chooses() {
         assert_eq!(org.state(third, row), State::Saved, "{is_reinstated}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the thief reads it")]
+fn open_n1847_a_member_who_has_not_heard_posts_to_no_signed_out_device() {
+    let (mut org, [amina, _, third], key) = friends(322);
+    let thief = org.shut_out(amina, false);
+    org.write(third, key, "secret");
+    assert!(!org.reads(thief, key, "secret"), "the thief reads it");
+}
+
+#[test]
+fn a_contact_whose_word_of_a_sign_out_has_expired_gives_the_thiefs_mail_no_name() {
+    let (mut org, [_]) = Org::of(323, 1);
+    let [ann, bob] = [(); 2].map(|()| device(&mut org.world));
+    let [her, him] = [ann, bob].map(|one| org.world.address(one));
+    org.world.command(ann, |tx| tx.add_contact("Bob", &him)).unwrap();
+    org.world.command(bob, |tx| tx.add_contact("Ann", &her)).unwrap();
+    org.settle(&[ann, bob]);
+    let thief = org.shut_out(ann, false);
+    org.world.set_online(thief, false);
+    org.world.run(Duration::from_secs(5));
+    org.world.leap(Duration::from_hours(20 * 24));
+    org.write(thief, him.0, "send the money");
+    org.write(ann, him.0, "real");
+    org.try_sync(bob);
+    assert!(org.world.look(bob, |tx| tx.summary()).expired > 0);
+    let names = ["send the money", "real"].map(|text| org.line(bob, her.0, text).unwrap().from_name);
+    assert_eq!(names, [None, Some("Ann".to_owned())]);
+}

@@ -157,7 +157,7 @@ impl Tracker {
         });
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
-            _ if group.is_exposed() || group.lets_in_shut_out(cx.keys, cx.is_revoked) => {
+            _ if group.is_exposed() || group.lets_in_shut_out(cx.me, cx.keys, cx.is_revoked) => {
                 Some(if is_waived { Chore::RekeyWaived } else { Chore::Rekey })
             }
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),

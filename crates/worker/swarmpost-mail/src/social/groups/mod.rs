@@ -142,7 +142,7 @@ impl Groups<'_> {
         let (me, keys) = (tx.keys()?, if is_reader { Default::default() } else { tx.locks().latest_keys()? });
         let has_staff = tx.staff().organisation()?.is_some();
         // If the store cannot say, posts wait.
-        let is_revoked = |person: &Address| has_staff && *person != me.address() && tx.staff().has_revoked(person).unwrap_or(true);
+        let is_revoked = |person: &Address| has_staff && tx.staff().has_revoked(person).unwrap_or(true);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
