@@ -12,4 +12,12 @@
 
 **Cost.** A team that really has such a name must be renamed. A stray comma after a row's teams must be removed.
 
-**Still open.** A shift goes unseen if every row is too long, if the headings end in an empty cell, or if `;` separates cells and teams come last. Rows with too few cells are still taken.
+## The rest
+That left a shift unseen if every row was too long, as when all names are written `Doe, Ann`, or if the headings ended in an empty cell, or if a row was too short.
+A row with a team is now refused whenever it has more cells than the row of headings, or lacks one of the four columns. The exception for programs that end each row with a separator is gone, unless they end the headings so too.
+
+`Water, Logistics` is refused if one of its parts is a team elsewhere in the file. Arabic and full-width semicolons separate teams.
+
+**Tests.** `no_shifted_cell_becomes_a_team` and `a_list_of_teams_is_not_taken_for_one`. The earlier test of commas took a file whose every row was too long, and now takes one whose headings are as long.
+
+**Left.** Where `;` separates cells and teams come last, an unquoted `;` in a name or an office reads exactly as a row with one more team. No spreadsheet program writes that.

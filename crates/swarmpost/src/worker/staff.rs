@@ -1,6 +1,6 @@
 //! `staff`: a worker's colleagues, and all that a registrar does.
 
-use std::io::Read;
+use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -179,7 +179,10 @@ async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Resul
     let folder = given.invites.filter(|_| !given.dry_run);
     let import = match folder {
         None => client.call(ask::CompareStaff { sheet })?,
-        Some(_) => client.call(ask::ImportStaff { sheet, revoking: given.revoke })?,
+        Some(_) => {
+            let revoking = agree_to_revoke(client, output, &sheet, given.revoke)?;
+            client.call(ask::ImportStaff { sheet, revoking })?
+        }
     };
     let total = |kind| import.differences.iter().filter(|one| one.change == kind).count();
     let [added, changed, revoked] =
@@ -213,6 +216,29 @@ async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Resul
         "invites": import.invited.len(), "applied": folder.is_some(), "in_force": is_in_force,
     });
     output.result("staff_imported", &fields, text)
+}
+
+/// Asks whoever is at the terminal about those whom the file lacks, unless they have `given` their number. Returns how many
+/// it is agreed to revoke.
+fn agree_to_revoke(
+    client: &Handle,
+    output: Output,
+    sheet: &str,
+    given: Option<usize>,
+) -> anyhow::Result<Option<usize>> {
+    if given.is_some() || output.is_json() || !std::io::stdin().is_terminal() {
+        return Ok(given);
+    }
+    let mut missing = client.call(ask::CompareStaff { sheet: sheet.to_owned() })?.differences;
+    missing.retain(|one| one.change == DifferenceKind::Revoked);
+    if !missing.is_empty() {
+        missing.iter().for_each(|one| output.note(format!("- {}  {}", one.id, one.name)));
+        eprint!("The file lacks those above. To revoke them, type \"revoke\": ");
+        if std::io::stdin().lines().next().transpose()?.is_none_or(|answer| answer.trim() != "revoke") {
+            return Err(Exit::BadInput.because("nothing has changed"));
+        }
+    }
+    Ok(Some(missing.len()))
 }
 
 fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {

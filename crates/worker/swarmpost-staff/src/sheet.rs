@@ -11,6 +11,9 @@ use crate::{ALL_STAFF, STAFF_MAX, TEAMS_EACH_MAX, TEAMS_MAX};
 
 const COLUMNS: [&str; 4] = ["id", "name", "office", "teams"];
 const SEPARATORS: [u8; 4] = *b",;\t|";
+/// As Latin, Arabic and East Asian keyboards type them.
+const SEMICOLONS: [char; 3] = [';', '؛', '；'];
+const COMMAS: [char; 3] = [',', '،', '，'];
 /// Titles and notes may stand above the headings.
 const TITLE_ROWS_MAX: usize = 50;
 const ID_CHARACTERS_MAX: usize = 64;
@@ -75,7 +78,7 @@ pub fn parse(text: &str) -> Result<Vec<Row>, Problems> {
     let (layout, records) = find_headings(&text)?;
     let (mut rows, mut problems, mut ids, mut teams) =
         (Vec::new(), Vec::new(), BTreeMap::new(), BTreeMap::new());
-    let (mut records, mut overlong) = (records.peekable(), Vec::new());
+    let mut records = records.peekable();
     while let Some((line, record)) = records.next() {
         if records.peek().is_none() {
             let is_open = record.get(0) != Some(END);
@@ -89,17 +92,20 @@ pub fn parse(text: &str) -> Result<Vec<Row>, Problems> {
                 }
                 Ok(row) => {
                     ids.insert(fold(&row.id), line);
-                    overlong.extend(layout.is_overlong(&record).then_some((line, !row.teams.is_empty())));
                     rows.push(row);
                 }
                 Err(problem) => problems.push((Some(line), problem)),
             }
         }
     }
-    // Some programs end every row with a separator. Where only some rows are too long, their cells may have shifted.
-    if overlong.len() < rows.len() {
-        let with_teams = overlong.into_iter().filter(|(_, has_teams)| *has_teams);
-        problems.extend(with_teams.map(|(line, _)| (Some(line), layout.too_many_cells())));
+    // A team's name may have a comma, but then hardly another team's name beside it.
+    for row in &rows {
+        let is_list = |team: &&String| {
+            team.contains(COMMAS) && team.split(COMMAS).any(|part| teams.contains_key(&fold(part)))
+        };
+        let advice =
+            |team| format!("\"{team}\" may be several teams. Separate them by \";\", or rename the team");
+        problems.extend(row.teams.iter().find(is_list).map(|team| (Some(row.line), advice(team))));
     }
     // Mail for a typed name must not go to a team, nor the other way round.
     for row in &rows {
@@ -116,8 +122,8 @@ struct Layout {
     places: [usize; 4],
     /// Up to the last heading.
     width: usize,
-    /// Whether the file has columns past that. Cells there may be anything, and not only more teams.
-    has_unheaded: bool,
+    /// With any columns past that. Cells there may be anything, and not only more teams.
+    cells: usize,
     separator: u8,
 }
 
@@ -149,7 +155,7 @@ fn find_headings(text: &str) -> Result<(Layout, impl Iterator<Item = (u64, Strin
                         Layout {
                             places: places.map(|places| places[0]),
                             width,
-                            has_unheaded: cells.len() > width,
+                            cells: cells.len(),
                             separator,
                         },
                         records,
@@ -181,13 +187,20 @@ impl Layout {
         self.separator == b';' && self.places[3] + 1 == self.width
     }
 
-    fn is_overlong(&self, record: &StringRecord) -> bool {
-        record.len() > self.width && !self.has_unheaded && !self.do_teams_run_on()
+    /// Fails if another cell may have shifted into the column of teams.
+    fn check_length(&self, record: &StringRecord) -> Result<(), String> {
+        if record.len() > self.cells && !(self.do_teams_run_on() && self.cells == self.width) {
+            Err(self.too_many_cells())
+        } else if self.places.iter().any(|&at| at >= record.len()) {
+            Err("it has fewer cells than there are headings. Add the empty ones".into())
+        } else {
+            Ok(())
+        }
     }
 
     fn too_many_cells(&self) -> String {
         format!(
-            "it has more cells than there are headings. Put quotes around any that holds a \"{}\"",
+            "it has more cells than there are headings. Put quotes around any that holds a \"{}\", or remove one that ends the row",
             char::from(self.separator).escape_default()
         )
     }
@@ -200,9 +213,9 @@ impl Layout {
         spellings: &mut BTreeMap<String, String>,
     ) -> Result<Row, String> {
         let [id, name, office, teams] = self.places.map(|at| record.get(at).unwrap_or_default());
-        let mut teams = Vec::from_iter(teams.split(';'));
+        let mut teams = Vec::from_iter(teams.split(SEMICOLONS));
         let rest = Vec::from_iter(record.iter().skip(self.width).filter(|cell| !tidy(cell).is_empty()));
-        if self.has_unheaded && !rest.is_empty() {
+        if self.cells > self.width && !rest.is_empty() {
             return Err(format!("\"{}\" is in a column that has no heading. Give it one", tidy(rest[0])));
         } else if self.do_teams_run_on() {
             teams.extend(rest);
@@ -234,6 +247,9 @@ impl Layout {
             if !is_nothing(&team) && fold(&team) != ALL_STAFF {
                 row.teams.insert(spellings.entry(fold(&team)).or_insert(team).clone());
             }
+        }
+        if !row.teams.is_empty() {
+            self.check_length(record)?;
         }
         if row.teams.len() > TEAMS_EACH_MAX {
             Err(format!("a person can be in {TEAMS_EACH_MAX} teams"))

@@ -108,5 +108,29 @@ fn an_unquoted_comma_is_refused_though_the_surplus_cell_is_empty() {
             "{row}"
         );
     }
-    assert_eq!(people("id,name,office,teams\n1,Ann,Goma,Water,\n2,Bob,Goma,Water,\n").len(), 2);
+    assert_eq!(people("id,name,office,teams,\n1,Ann,Goma,Water,\n2,Bob,Goma,Water,\n").len(), 2);
+}
+
+#[test]
+fn no_shifted_cell_becomes_a_team() {
+    for (text, said) in [
+        ("id,name,office,teams\n1,Dupré, Zoé,Bukavu,\n2,Doe, Ann,Goma,\n", "line 2: it has more cells"),
+        ("id,name,office,teams,\n1,Ann,Goma,,\n2,Dupré, Zoé,Bukavu,,\n", "line 3: it has more cells"),
+        ("id,name,teams,office\n1,Ann,Goma,Goma\n2,Zoé,Goma\n", "line 3: it has fewer cells"),
+    ] {
+        assert!(parse(text).unwrap_err().to_string().contains(said), "{text}");
+    }
+}
+
+#[test]
+fn a_list_of_teams_is_not_taken_for_one() {
+    assert!(
+        problems("1,Ann,,Water\n2,Bob,,\"Water, Logistics\"\n")
+            .contains("line 3: \"Water, Logistics\" may be")
+    );
+    let teams = |cell| parse(&format!("id,name,office,teams\n1,Ann,,\"{cell}\"")).unwrap()[0].teams.len();
+    assert_eq!(
+        ["Water؛Logistics", "Water；Logistics", "Water, sanitation and hygiene"].map(teams),
+        [2, 2, 1]
+    );
 }

@@ -60,11 +60,13 @@ impl Tx<'_> {
     }
 
     /// Makes this home the registrar of the people in a spreadsheet. Those whom it lacks are revoked. If they are many,
-    /// `revoking` must say how many. It compares with what the device knows, so [`Tx::check_staff`] comes first.
+    /// `revoking` must say how many, and no more than it says are ever revoked.
+    /// It compares with what the device knows, so [`Tx::check_staff`] comes first.
     pub fn import_staff(&self, sheet: &str, revoking: Option<usize>) -> Result<Import> {
         let (staff, Plan { import, rows, active, teams }) = (self.staff(), self.plan_import(sheet)?);
         let missing = import.differences.iter().filter(|one| one.change == DifferenceKind::Revoked).count();
-        if (missing > UNASKED_MAX || missing > 1 && 5 * missing > active) && revoking != Some(missing) {
+        let is_many = missing > UNASKED_MAX || missing > 1 && 5 * missing > active;
+        if is_many && revoking != Some(missing) || revoking.is_some_and(|agreed| agreed < missing) {
             return Err(InputError::from(StaffError::ManyMissing { missing, of: active }).into());
         }
         staff.become_registrar()?;
