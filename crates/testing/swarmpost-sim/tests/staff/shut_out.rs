@@ -123,8 +123,11 @@ fn a_contact_whose_word_of_a_sign_out_has_expired_gives_the_thiefs_mail_no_name(
     org.settle(&[ann, bob]);
     let thief = org.shut_out(ann, false);
     org.world.set_online(thief, false);
-    org.world.run(Duration::from_secs(5));
-    org.world.leap(Duration::from_hours(20 * 24));
+    // Mail is stamped at the next round, and ages from then.
+    for hours in [1, 20 * 24] {
+        org.world.leap(Duration::from_hours(hours));
+        org.world.run(Duration::from_secs(5));
+    }
     org.write(thief, him.0, "send the money");
     org.write(ann, him.0, "real");
     org.try_sync(bob);
