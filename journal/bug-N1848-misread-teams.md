@@ -21,3 +21,5 @@ A row with a team is now refused whenever it has more cells than the row of head
 **Tests.** `no_shifted_cell_becomes_a_team` and `a_list_of_teams_is_not_taken_for_one`. The earlier test of commas took a file whose every row was too long, and now takes one whose headings are as long.
 
 **Left.** Where `;` separates cells and teams come last, an unquoted `;` in a name or an office reads exactly as a row with one more team. No spreadsheet program writes that.
+
+Of 51 generated variants of one small file, 42 gave the same people, 8 were refused with their cause, and one had a tab in a name read as a space.
