@@ -13,6 +13,7 @@ A weekly repeat by the member was weighed. It leaves the thief in for another we
 **Cost.** One request for each member, each time that an admin misses mail. That is thousands for a large group, which was not measured, and whose posts do not wait. An admin's posts now also wait for a leaver's lock.
 
 **Contacts** who missed the notice showed the thief's mail under the owner's name. Such a device now reads a contact's lock at their first letter after mail has expired. That costs one request for each contact who writes.
+The first version looked only as each letter came, and its test failed: the letter is taken before the expiry is counted. It now looks again at the mailbox's end.
 Reading all contacts' locks at once was rejected, since the burst would show nodes who belongs together. The test is `shut_out::a_contact_whose_word_…` in the simulator's `staff` tests.
 
 **Test.** `groups/expired_word_keeps_thief_in_group`, on real processes.

@@ -11,6 +11,7 @@ use swarmpost_store::{Mailbox, Setting};
 use super::{Groups, Kept, setting};
 use crate::Result;
 use crate::social::{is_request, is_stranger};
+use crate::take::short_hash;
 
 /// Strangers who say that they have signed devices out, and are in no group that the worker is known to administer.
 const UNPLACED: Setting<Vec<Address>> = Setting::new("unplaced sign-outs");
@@ -18,6 +19,9 @@ const UNPLACED: Setting<Vec<Address>> = Setting::new("unplaced sign-outs");
 const UNPLACED_MAX: usize = 1024;
 /// For each group: how much of the worker's own mail had expired unread when its members' locks were last asked for.
 const EXPIRED: Setting<u64> = Setting::new("expired before the locks in");
+/// Contacts who have written since the worker's mailbox was last read to its end. Their letters may come before word
+/// that earlier mail has expired.
+const WRITERS: Setting<BTreeSet<Address>> = Setting::new("contacts who have just written");
 
 impl Groups<'_> {
     /// Hears that somebody has signed devices out. The group that they name may be any in which they last saw the worker
@@ -62,8 +66,40 @@ impl Groups<'_> {
         due.into_iter().try_for_each(|person| self.hear_sign_out(person, Some(key)))
     }
 
+    /// Hears of a new message, which may be a contact's.
+    pub(in crate::social) fn note_contacts_letter(self, from: Address) -> Result<()> {
+        // The book tells of a colleague's sign-out.
+        if from == self.0.identity().address()
+            || !self.0.is_contact(&from)?
+            || self.0.staff().vouches_for(&from)?
+        {
+            return Ok(());
+        }
+        let mut writers = self.0.setting(WRITERS)?.unwrap_or_default();
+        if !writers.insert(from) {
+            return Ok(());
+        }
+        self.0.set_setting(WRITERS, &writers).and_then(|()| self.check_after_expiry(from))
+    }
+
+    /// Has a contact's lock read, once for each time that the worker's mail has expired unread.
+    fn check_after_expiry(self, contact: Address) -> Result<()> {
+        let tx = self.0;
+        let expired = tx.db.mailboxes().find(&tx.identity().mailbox())?.map_or(0, |own| own.expired);
+        let name = short_hash(contact.as_bytes(), format!("checked after {expired} expired").as_bytes());
+        if expired == 0 || tx.db.seen().contains(&name)? {
+            return Ok(());
+        }
+        tx.db.seen().add(&name, None)?;
+        tx.locks().look(contact)
+    }
+
     /// Hears that a mailbox has been read to its end.
     pub(super) fn seek_missed_sign_outs(self, mailbox: &Mailbox) -> Result<()> {
+        if let Some(writers) = self.0.setting(WRITERS)? {
+            self.0.db.remove_setting(WRITERS)?;
+            writers.into_iter().try_for_each(|contact| self.check_after_expiry(contact))?;
+        }
         let all = if mailbox.expired > 0 { self.all()? } else { Vec::new() };
         all.iter().filter(|kept| kept.is_administered()).try_for_each(|kept| self.seek_missed_in(&kept.key()))
     }

@@ -117,26 +117,9 @@ impl Staff<'_> {
         let from = Address(record.from);
         self.note_writer(&from)?;
         self.check_without_book(from)?;
-        self.check_after_expiry(from)?;
+        self.0.groups().note_contacts_letter(from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
-    }
-
-    /// Has a contact's lock read once for each time that the worker's mail has expired unread. Their word of a sign-out
-    /// may have been among it.
-    fn check_after_expiry(self, from: Address) -> Result<()> {
-        let tx = self.0;
-        let expired = tx.db.mailboxes().find(&tx.identity().mailbox())?.map_or(0, |own| own.expired);
-        let name = short_hash(from.as_bytes(), format!("checked after {expired} expired").as_bytes());
-        if expired == 0
-            || from == tx.identity().address()
-            || tx.db.seen().contains(&name)?
-            || !tx.is_contact(&from)?
-        {
-            return Ok(());
-        }
-        tx.db.seen().add(&name, None)?;
-        tx.locks().look(from)
     }
 
     pub(in crate::social) fn want_dates_of_writer(self, from: Address) -> Result<()> {
