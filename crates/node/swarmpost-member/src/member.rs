@@ -356,6 +356,7 @@ impl Role for Member {
                 if self.told_lost.extract_if(.., |lost| *lost == peer).count() > 0 {
                     placement::name_the_lost(cx, &mut self.shards.replicas, &self.told_lost);
                 }
+                self.shards.node_up(cx.now.moment, peer);
                 self.isolation.peer_up(cx, peer)
             }
             Some(Event::PeerDown(peer)) => {

@@ -85,11 +85,6 @@ impl Shard {
         replicas: &mut Replicas,
         keeper: &mut Keeper,
     ) -> Result<Step, Fault> {
-        // An election is over in a moment, unless there is no quorum, or full disks vote and cannot commit.
-        let is_served = !matches!(replicas.lead(now, id), Lead::NoQuorum | Lead::Absent)
-            && (replicas.is_term_committed(id) || replicas.has_room(now, id));
-        self.clock.run_if(is_served, now);
-        self.leader.iter_mut().for_each(|leader| leader.clock.run_if(is_served, now));
         let (Some(committed), Some(snapshot)) = (replicas.committed(id), replicas.snapshot(id)) else {
             if !matches!(self.standing, Standing::Absent(_)) {
                 self.standing = Standing::Absent(now.moment);
@@ -128,7 +123,6 @@ impl Shard {
         if ledger.calendar().time() != time {
             self.clock = Clock::starting_at(ledger.calendar().time(), now);
         }
-        self.clock.run_if(is_served, now);
         let lag = committed.saturating_sub(ledger.applied());
         step.more = lag > 0 && !held_up;
         self.standing = if held_up || lag > LAG_ENTRIES_MAX { Standing::Lagging } else { Standing::InStep };
@@ -147,6 +141,15 @@ impl Shard {
             self.compacted = forgotten;
         }
         Ok(step)
+    }
+
+    /// Lets time count only while this member could serve the shard's readers.
+    pub fn keep_time(&mut self, id: ShardId, now: Now, replicas: &Replicas) {
+        let is_served = self.standing == Standing::InStep && replicas.is_in_service(now, id);
+        self.clock.run_if(is_served, now);
+        if let Some(leader) = &mut self.leader {
+            leader.clock.run_if(is_served, now);
+        }
     }
 
     /// Notes whether the log stands still, and lets the next step ask again for a compaction that did not happen.

@@ -140,14 +140,16 @@ impl Shards {
         self.held.values_mut().for_each(Shard::start_round);
     }
 
-    /// The rules may have changed, and with them how often chores are due.
+    /// The rules may have changed, and with them how often chores are due. A move that begins needs the time logged.
     pub fn network_changed(&mut self, cx: &Context<'_>) {
         self.next_round = self.next_round.min(cx.now.moment + stamp_gap(&Rules::of(cx.network)));
+        self.due.extend(self.held.iter().filter(|(_, shard)| shard.leader.is_some()).map(|(&id, _)| id));
     }
 
-    /// Releases committed replies, notices a lost lead, and does a leader's chores.
+    /// Keeps the time, releases committed replies, notices a lost lead, and does a leader's chores.
     fn settle_lead(&mut self, cx: &Context<'_>, id: ShardId) {
         let Some(shard) = self.held.get_mut(&id) else { return };
+        shard.keep_time(id, cx.now, &self.replicas);
         let lead = self.replicas.lead(cx.now, id);
         let changed = shard.lead.replace(lead) != Some(lead);
         self.leader_found |= changed && matches!(lead, Lead::Here { .. } | Lead::At(_));
@@ -224,6 +226,16 @@ impl Shards {
         }
     }
 
+    /// Has the time logged before `node` can be handed the lead.
+    pub fn node_up(&mut self, now: Moment, node: NodeId) {
+        for (&id, shard) in &mut self.held {
+            if let Some(leader) = shard.leader.as_mut().filter(|_| self.replicas.voters(id).contains(&node)) {
+                (leader.owes_time, shard.next_chores) = (true, now);
+                self.due.insert(id);
+            }
+        }
+    }
+
     pub fn node_down(&mut self, node: NodeId) {
         self.ration.forget(node);
         for leader in self.held.values_mut().filter_map(|shard| shard.leader.as_mut()) {
@@ -245,8 +257,6 @@ impl Shards {
             return None;
         }
         self.proposing.insert(id);
-        // The lead may have come since the last step, and the leader keeps its copy of the clock for its whole term.
-        shard.clock.run_if(true, cx.now);
         let leader = shard
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));

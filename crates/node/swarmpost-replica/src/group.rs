@@ -41,6 +41,9 @@ use crate::{GroupId, Lead, Plan};
 
 pub use copy::{Allowance, Turn};
 
+/// A copy that has had entries waiting for this long, and has seen none committed, has no quorum that can write.
+const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// One node's copy of one group.
 pub struct ShardCopy {
     pub id: GroupId,
@@ -67,6 +70,8 @@ pub struct ShardCopy {
     leader_heard_at: Moment,
     /// The commit index at the last two ticks, the older first. Whoever holds the older has caught up.
     commit_marks: [u64; 2],
+    /// The last tick at which the commit index had risen, or no entry was waiting.
+    advanced_at: Moment,
     lag: lag::Lag,
     reads: read::Reads,
     peer_checks: peer_check::PeerChecks,
@@ -99,6 +104,7 @@ pub enum End {
 pub struct Summary {
     committed: u64,
     lead: Lead,
+    is_in_service: bool,
     standing: Standing,
     config_index: u64,
     reads: u64,
@@ -128,6 +134,7 @@ impl ShardCopy {
             election: election::Election::default(),
             leader_heard_at: node.now,
             commit_marks: [0; 2],
+            advanced_at: node.now,
             lag: lag::Lag::default(),
             reads: read::Reads::new(first_id),
             peer_checks: peer_check::PeerChecks::new(first_id),
@@ -242,6 +249,9 @@ impl ShardCopy {
         self.fetch_damaged(node);
         let needed_from = self.first_needed_by_members().min(self.commit_marks[1] + 1);
         self.raft.mut_store().forget_before(needed_from);
+        if self.is_advancing() {
+            self.advanced_at = node.now;
+        }
         self.commit_marks = [self.commit_marks[1], self.committed()];
         let (must_ask_read, wants_change) = (self.reads.tick(node.now), self.wants_change(node));
         let has_disk_work = !self.log().is_synced() || self.disk.scanned < self.log().last_index();
@@ -288,10 +298,24 @@ impl ShardCopy {
         }
     }
 
+    /// Having a leader is not enough: full and hung disks answer it, and full ones even elect it.
+    pub fn is_in_service(&self, node: &Node, now: Moment) -> bool {
+        self.is_current()
+            && self.leader().is_some()
+            && self.term_at(self.committed()) == Some(self.raft.term)
+            && (self.is_advancing() || now - self.advanced_at < COMMIT_WAIT_MAX)
+            && self.lead(node, now) != Lead::NoQuorum
+    }
+
+    fn is_advancing(&self) -> bool {
+        self.committed() == self.last_index() || self.committed() > self.commit_marks[1]
+    }
+
     pub fn summary(&self, node: &Node) -> Summary {
         Summary {
             committed: self.committed(),
             lead: self.lead(node, node.now),
+            is_in_service: self.is_in_service(node, node.now),
             standing: self.standing,
             config_index: self.membership.index,
             reads: self.reads.changes,
@@ -301,10 +325,6 @@ impl ShardCopy {
 
     pub fn has_room(&self, node: &Node, now: Moment) -> bool {
         !self.disk.is_refusing && rule::is_majority(&self.membership, |voter| node.has_room(now, voter))
-    }
-
-    pub fn is_term_committed(&self) -> bool {
-        self.term_at(self.committed()) == Some(self.raft.term)
     }
 
     pub fn is_leader(&self) -> bool {

@@ -23,7 +23,11 @@ impl Desk<'_> {
         self.adopt_rules()?;
         let rules = self.rules();
         let now = self.time();
+        let plan = self.network.roster.shards.get(self.shard.0 as usize);
+        let has_newcomer = std::mem::take(&mut self.leader.owes_time)
+            || plan.is_some_and(|plan| plan.target.iter().any(|member| !plan.holders.contains(member)));
         if calendar.wants_stamp(&rules, now)
+            || (has_newcomer && calendar.is_stale(now))
             || (self.ledger.reserved() > 0 && now - calendar.time() >= LEASE_STEP)
         {
             self.propose(&Command::Stamp { through: self.ledger.applied(), at: now })?;

@@ -61,6 +61,8 @@ pub struct Leader {
     pub depositor: Depositor,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     pub clock: Clock,
+    /// Whether a member has come back since the last chores. It knows only the time in the log.
+    pub owes_time: bool,
     next_lease_review: ShardTime,
     /// Since when a record has waited for a share of the spare room, or the last one got it.
     spare_room_since: Option<ShardTime>,
@@ -113,6 +115,7 @@ impl Leader {
             mirrors: Mirrors::default(),
             depositor: Depositor::default(),
             clock,
+            owes_time: false,
             next_lease_review: ShardTime::default(),
             spare_room_since: None,
             surveys_paid_at: Moment::default(),

@@ -99,6 +99,11 @@ impl Calendar {
             && now - self.time >= if self.unstamped.is_some() { gap.min(STAMP_WAIT_MAX) } else { gap }
     }
 
+    /// Whether a member that set its clock by the log would make the mail noticeably younger.
+    pub fn is_stale(&self, now: ShardTime) -> bool {
+        !self.is_empty() && now - self.time >= STAMP_WAIT_MAX
+    }
+
     /// How far each lane may expire at `now`, given how far they have, and the oldest part of any head not yet applied.
     pub fn expirable(
         &self,

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use swarmpost_base::NodeId;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_service::Event;
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Op, Refusal, Reply};
 
 use crate::fleet::{DAY, Fleet, SECOND, nodes};
@@ -239,4 +240,72 @@ fn a_copys_size_counts_its_texts_twice_and_its_files_once() {
     let parts = (0..100).map(|index| sized(1, ItemKind::Part { index }, 4096));
     let file = size(parts.chain([head(1, 100)]).collect());
     assert!((400_000..450_000).contains(&file), "{file}");
+}
+
+/// Seconds until the oldest of `owner`'s mail expires.
+fn life_left(fleet: &mut Fleet, member: NodeId, owner: &Owner) -> u64 {
+    fleet.pages(member, owner, owner.fetch()).unwrap()[0].expires_in_seconds.into()
+}
+
+#[test]
+fn time_does_not_count_while_full_disks_elect_a_leader_that_can_commit_nothing() {
+    let (mut fleet, ada, full) = (Fleet::new(5), Owner::new(1), nodes([4, 5]));
+    for member in full {
+        fleet.kill(member);
+        fleet.node(member).reserve_file_bytes_max = u64::MAX;
+        fleet.start(member);
+        fleet.run_for(5 * SECOND);
+        let disk = &fleet.node(member).data;
+        disk.set_capacity(Some(disk.used_bytes()));
+    }
+    fleet.store(LEADER, &ada, &texts(1..=50));
+    fleet.run_for(130 * SECOND);
+    fleet.kill(NodeId(3));
+    fleet.post(LEADER, Event::Stop);
+    fleet.run_until("it has handed over", |fleet| fleet.nodes[&LEADER].exit.is_some());
+    fleet.start(LEADER);
+    fleet.run_for(10 * SECOND);
+    assert!(nodes([1, 2]).iter().any(|&id| fleet.copy(id).unwrap().leads_in_term.is_some()));
+    fleet.age(DAY * 15);
+    full.into_iter().for_each(|member| fleet.node(member).data.set_capacity(None));
+    fleet.run_for(130 * SECOND);
+    assert_eq!(fleet.read(NodeId(2), &ada, 0), Mail::of(texts(1..=50)));
+    fleet.age(DAY * 14);
+    assert_eq!(fleet.read(NodeId(2), &ada, 0), Mail::after_expired(50, vec![]));
+}
+
+#[test]
+fn time_does_not_count_while_hung_disks_keep_a_leader_from_committing() {
+    let (mut fleet, ada, hung) = (Fleet::new(5), Owner::new(1), nodes([3, 4, 5]));
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.run_for(600 * SECOND);
+    hung.into_iter().for_each(|member| fleet.node(member).holds_job_after = Some(0));
+    fleet.begin(LEADER, &ada, Op::Send(vec![text(2)]));
+    fleet.age(DAY * 15);
+    hung.into_iter().for_each(|member| fleet.release_job(member));
+    fleet.run_for(130 * SECOND);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(texts(1..=2)));
+}
+
+#[test]
+fn rolling_restarts_and_moves_do_not_put_expiry_off() {
+    let (mut fleet, ada, swarm) = (Fleet::new(10), Owner::new(1), nodes([1, 2, 3, 4, 5]));
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.run_for(130 * SECOND);
+    let deadline =
+        |fleet: &mut Fleet, member| life_left(fleet, member, &ada) + (fleet.now - Moment(0)).as_secs();
+    let first = deadline(&mut fleet, LEADER);
+    for _ in 0..3 {
+        fleet.age(300 * SECOND);
+        for member in swarm {
+            fleet.kill(member);
+            fleet.run_for(3 * SECOND);
+            fleet.start(member);
+            fleet.settle(&swarm);
+        }
+    }
+    assert!(deadline(&mut fleet, LEADER) < first + 90, "after restarts");
+    fleet.age(300 * SECOND);
+    fleet.move_to(&nodes([6, 7, 8, 9, 10]));
+    assert!(deadline(&mut fleet, NodeId(6)) < first + 120, "after a move");
 }

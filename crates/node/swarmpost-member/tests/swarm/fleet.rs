@@ -52,6 +52,8 @@ pub struct Node {
     pub index: Arc<MemoryIndex>,
     pub keyring: Keyring,
     pub wall_at_start: WallTime,
+    /// Takes effect at a start.
+    pub reserve_file_bytes_max: u64,
     pub exit: Option<Exit>,
     /// Reads of the logs that were made on the node's thread, not in jobs.
     pub inline_reads: u64,
@@ -91,6 +93,7 @@ impl Fleet {
                 index: Arc::default(),
                 keyring: keyring(),
                 wall_at_start: WallTime(1_800_000_000_000),
+                reserve_file_bytes_max: 0,
                 exit: None,
                 inline_reads: 0,
                 holds_job_after: None,
@@ -154,7 +157,11 @@ impl Fleet {
             data: node.data.shared(),
             runtime: node.runtime.shared(),
         };
-        let settings = Settings { segment_bytes: SEGMENT_BYTES, ..Settings::new(id, Default::default()) };
+        let settings = Settings {
+            segment_bytes: SEGMENT_BYTES,
+            ballast_bytes_max: node.reserve_file_bytes_max,
+            ..Settings::new(id, Default::default())
+        };
         node.member =
             Some(Member::with_settings(settings, now, &mut self.random, &disks, node.index.clone()).unwrap());
         node.exit = None;

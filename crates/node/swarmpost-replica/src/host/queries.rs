@@ -23,16 +23,16 @@ impl Replicas {
         self.working(group).map_or(Lead::Absent, |group| group.lead(&self.node, now.moment))
     }
 
+    /// Whether this node's copy is current, and its leader's entries are being committed.
+    pub fn is_in_service(&self, now: Now, group: GroupId) -> bool {
+        self.working(group).is_some_and(|group| group.is_in_service(&self.node, now.moment))
+    }
+
     /// The last index that is committed and fsynced here, or `None` without a working copy.
     ///
     /// Just after a start it may be lower than before, since no fsync is spent on it alone.
     pub fn committed(&self, group: GroupId) -> Option<u64> {
         self.working(group).filter(|group| !group.is_on_trial()).map(ShardCopy::committed)
-    }
-
-    /// Whether an entry of the present term is committed. Until then no read can be shown to be fresh.
-    pub fn is_term_committed(&self, group: GroupId) -> bool {
-        self.working(group).is_some_and(ShardCopy::is_term_committed)
     }
 
     /// The last index, committed or not.
