@@ -117,6 +117,7 @@ impl Staff<'_> {
         let from = Address(record.from);
         self.note_writer(&from)?;
         self.check_without_book(from)?;
+        self.0.groups().note_contacts_letter(from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
     }
