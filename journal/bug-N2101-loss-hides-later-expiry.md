@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `count_gone` skips numbers up to the cursor of the lost history.
 
-No fix has been tried, and CI has no test for it yet.
+**Not fixed.** Counting again from zero was rejected on paper: where a log survived in part, mail that had been read would be called expired. The member would have to say which expired numbers are new, and keeps nothing of them. No fix was built.
+
+**Test.** `open_n2101_…`, which is expected to fail.

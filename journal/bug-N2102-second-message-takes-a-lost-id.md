@@ -6,4 +6,6 @@
 
 **Cause,** from reading. The swarm's record of the ID was only in the lost log.
 
-No fix has been tried, and CI has no test for it yet.
+**Not fixed.** Until the first device returns, neither the swarm nor the second device knows of the ID. The reader could hide the second message, but that would lose saved mail. No fix was built.
+
+**Test.** `open_n2102_…`, which is expected to fail.

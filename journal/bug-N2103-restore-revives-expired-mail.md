@@ -6,4 +6,6 @@
 
 **Cause,** from reading. The restore takes the served time back, so every later stub counts as unexpired.
 
-No fix has been tried, and CI has no test for it yet.
+**Not fixed.** No restored node knows how long the lost future was served. Wall clocks cannot tell that from an outage, in which mail must not age, so using them would lose waiting mail. The operator's folder has a lower bound, which was not tried.
+
+**Test.** `open_n2103_…`, which is expected to fail.

@@ -58,6 +58,13 @@ impl Deposits {
         self.named(other.name).next().is_some()
     }
 
+    /// Tells these from any others.
+    pub fn digest(&self) -> u64 {
+        u64::from_le_bytes(
+            *blake3::hash(&codec::encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        )
+    }
+
     /// Removes one mailbox's.
     pub fn forget(&mut self, mailbox: &MailboxId) {
         Vec::from_iter(self.of(mailbox).cloned()).iter().for_each(|one| _ = self.0.remove(one));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, SigningKey, codec};
 use swarmpost_facts::{Decision, Fact};
 use swarmpost_map::{Contact, Duty, Endorsement, History, NodeCard, NodeRole, PassRecord};
+use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -113,6 +114,10 @@ pub enum Request {
         /// By those that have been asked so far.
         endorsements: Vec<Endorsement>,
     },
+    /// Answered by [`Response::Deposits`], by any directory node. The caller has seen the deposits with these digests.
+    Deposits(BTreeMap<ShardId, u64>),
+    /// Adds to one directory node's deposits.
+    Deposit(ShardId, Vec<Deposit>),
 }
 
 /// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
@@ -182,6 +187,8 @@ pub enum Response {
     HasRunSinceNewHistory(bool),
     /// The node's own signature.
     Endorsed(Endorsement),
+    /// The sealed locks of some shards that have news. If there are none, that was all.
+    Deposits(BTreeMap<ShardId, Deposits>),
 }
 
 /// Why there was no good answer.

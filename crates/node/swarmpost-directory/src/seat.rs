@@ -88,7 +88,7 @@ impl Seat {
             ballast_bytes_max: BALLAST_BYTES,
             ..Settings::new(cx.me, genesis.network.map.network_id())
         };
-        let vault = Vault::new(disks.data.clone());
+        let vault = Vault::new(disks.data.clone(), settings.network);
         let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
         // A node that has ever seen a signed map has one beside its keys, so a wiped node does not found again.
         if let Some(snapshot) = genesis.snapshot().filter(|_| cx.network.version == GENESIS_VERSION) {
@@ -243,6 +243,8 @@ impl Seat {
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
             (Request::HasLog, _) => Answer::Good(Response::HasLog(self.replicas.history(GROUP).is_some())),
+            (Request::Deposits(seen), _) => return self.vault.show(call, seen),
+            (Request::Deposit(shard, add), _) => return self.vault.add(call, shard, add),
             (Request::Shun(nodes), _) => {
                 self.shunned = (nodes, cx.now.moment + SHUN_TIME);
                 Answer::Good(Response::Done)

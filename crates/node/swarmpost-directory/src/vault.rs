@@ -4,87 +4,139 @@ use std::{collections::BTreeMap, io, mem, sync::Arc};
 
 use swarmpost_base::{NetworkId, NodeId, ShardId, codec};
 use swarmpost_disk::{Disk, is_unreadable};
-use swarmpost_service::{Context, Running};
-use swarmpost_wire::deposits::{Change, Deposits, Slip, Stock};
+use swarmpost_service::{Action, CallId, Context, Running};
+use swarmpost_wire::deposits::{Change, Deposit, Deposits, Slip, Stock};
+use swarmpost_wire::{peer::Channel, report::encode_call};
+
+use crate::admin::{Answer, Response};
 
 const VERSION: u8 = 1;
+const FOLDER: &str = "deposits";
 /// About 4,000 locks. Those that are here may grow to twice this together.
 const SHARD_BYTES_MAX: usize = 2 << 20;
-
-type Answers = Vec<(NodeId, Slip<Stock>)>;
+const ANSWER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Vault {
-    disk: Arc<dyn Disk>,
+    files: Arc<Files>,
     /// A leader asks one question at a time, so only its last is awaited.
-    asked: BTreeMap<(ShardId, NodeId), Slip<Change>>,
-    job: Option<Running<Answers>>,
+    tasks: BTreeMap<Asker, Task>,
+    job: Option<Running<Vec<Action>>>,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Leader(ShardId, NodeId),
+    Operator(CallId),
+}
+
+/// Returns the answer.
+type Task = Box<dyn FnOnce(&Files) -> Option<Action> + Send>;
+
 impl Vault {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, asked: BTreeMap::new(), job: None }
+    pub fn new(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
+        Self { files: Arc::new(Files { disk, network }), tasks: BTreeMap::new(), job: None }
     }
 
+    /// Takes a leader's question.
     pub fn hear(&mut self, cx: &Context<'_>, from: NodeId, bytes: &[u8]) {
-        if let Some(slip) = Slip::decode(bytes)
-            && cx
-                .network
-                .roster
-                .shards
-                .get(slip.shard.0 as usize)
-                .is_some_and(|plan| plan.holders.contains(&from))
-        {
-            self.asked.insert((slip.shard, from), slip);
+        let Some(Slip { shard, ticket, body }) = Slip::decode(bytes) else { return };
+        let task = move |files: &Files| {
+            let stock = files.change(shard, body);
+            let body =
+                stock.inspect_err(|error| tracing::debug!(%shard, %error, "could not keep locks")).ok()?;
+            Some(Action::Send(from, Channel::Live, Slip { shard, ticket, body }.frame()))
+        };
+        if cx.network.roster.shards.get(shard.0 as usize).is_some_and(|plan| plan.holders.contains(&from)) {
+            self.tasks.insert(Asker::Leader(shard, from), Box::new(task));
         }
+    }
+
+    /// See [`crate::admin::Request::Deposits`].
+    pub fn show(&mut self, call: CallId, seen: BTreeMap<ShardId, u64>) {
+        self.answer(call, move |files| files.news(&seen).map(Response::Deposits));
+    }
+
+    /// See [`crate::admin::Request::Deposit`].
+    pub fn add(&mut self, call: CallId, shard: ShardId, add: Vec<Deposit>) {
+        self.answer(call, move |files| {
+            files.change(shard, Change { add, remove: Vec::new() }).map(|_| Response::Done)
+        });
+    }
+
+    fn answer(&mut self, call: CallId, work: impl FnOnce(&Files) -> io::Result<Response> + Send + 'static) {
+        let task = move |files: &Files| {
+            let answer = work(files).map_or_else(|error| Answer::NotYet(error.to_string()), Answer::Good);
+            Some(Action::Answer(call, encode_call(&answer)))
+        };
+        self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
 
     pub fn flush(&mut self, cx: &mut Context<'_>) {
         if let Some(answers) = self.job.as_mut().and_then(Running::take) {
-            answers.into_iter().for_each(|(to, slip)| cx.send(to, slip.frame()));
+            cx.out.extend(answers);
             self.job = None;
         }
-        if self.job.is_some() || self.asked.is_empty() {
-            return;
+        if self.job.is_none() && !self.tasks.is_empty() {
+            let (files, tasks) = (self.files.clone(), mem::take(&mut self.tasks));
+            self.job =
+                Some(cx.start_job(move || tasks.into_values().filter_map(|task| task(&files)).collect()));
         }
-        let (disk, network, asked) =
-            (self.disk.clone(), cx.network.map.network_id(), mem::take(&mut self.asked));
-        let answer =
-            move |((_, from), Slip { shard, ticket, body })| match change(&*disk, network, shard, body) {
-                Ok(body) => Some((from, Slip { shard, ticket, body })),
-                Err(error) => {
-                    tracing::debug!(%shard, %error, "could not keep a shard's locks");
-                    None
-                }
-            };
-        self.job =
-            Some(Running::start(cx.last_job, cx.out, || asked.into_iter().filter_map(answer).collect()));
     }
 }
 
-/// Blocks.
-fn change(
-    disk: &(dyn Disk + 'static),
+/// All of this blocks.
+struct Files {
+    disk: Arc<dyn Disk>,
     network: NetworkId,
-    shard: ShardId,
-    change: Change,
-) -> io::Result<Stock> {
-    let path = format!("deposits/{}", shard.0);
-    // What is damaged is as good as missing. The shard's leader sees that, and deposits it again.
-    let file = disk.read(&path).or_else(|error| if is_unreadable(&error) { Ok(None) } else { Err(error) })?;
-    let stored =
-        file.and_then(|bytes| codec::decode_versioned::<(NetworkId, Deposits)>(VERSION, &bytes).ok());
-    let old = stored.filter(|(of, _)| *of == network).map(|(_, deposits)| deposits).unwrap_or_default();
-    let mut deposits = old.clone();
-    change.remove.iter().for_each(|one| _ = deposits.0.remove(one));
-    let mut bytes = codec::encoded_len(&deposits);
-    for one in change.add {
-        if bytes < SHARD_BYTES_MAX || bytes < 2 * SHARD_BYTES_MAX && old.has_mailbox_of(&one) {
-            bytes += codec::encoded_len(&one);
-            deposits.0.insert(one);
+}
+
+impl Files {
+    /// What is damaged is as good as missing. The shard's leader sees that, and deposits it again.
+    fn read(&self, shard: ShardId) -> io::Result<Deposits> {
+        let file = self
+            .disk
+            .read(&path(shard))
+            .or_else(|error| if is_unreadable(&error) { Ok(None) } else { Err(error) })?;
+        let stored =
+            file.and_then(|bytes| codec::decode_versioned::<(NetworkId, Deposits)>(VERSION, &bytes).ok());
+        Ok(stored.filter(|(of, _)| *of == self.network).map(|(_, deposits)| deposits).unwrap_or_default())
+    }
+
+    fn change(&self, shard: ShardId, change: Change) -> io::Result<Stock> {
+        let old = self.read(shard)?;
+        let mut deposits = old.clone();
+        change.remove.iter().for_each(|one| _ = deposits.0.remove(one));
+        let mut bytes = codec::encoded_len(&deposits);
+        for one in change.add {
+            let size = codec::encoded_len(&one);
+            if (bytes < SHARD_BYTES_MAX || bytes < 2 * SHARD_BYTES_MAX && old.has_mailbox_of(&one))
+                && deposits.0.insert(one)
+            {
+                bytes += size;
+            }
         }
+        if deposits != old {
+            self.disk.replace(&path(shard), &codec::encode_versioned(VERSION, &(self.network, &deposits)))?;
+        }
+        Ok(Stock { is_full: bytes >= SHARD_BYTES_MAX, deposits })
     }
-    if deposits != old {
-        disk.replace(&path, &codec::encode_versioned(VERSION, &(network, &deposits)))?;
+
+    fn news(&self, seen: &BTreeMap<ShardId, u64>) -> io::Result<BTreeMap<ShardId, Deposits>> {
+        let (mut news, mut bytes) = (BTreeMap::new(), 0);
+        for shard in self.disk.list(FOLDER)?.iter().filter_map(|name| name.parse().map(ShardId).ok()) {
+            let deposits = self.read(shard)?;
+            if seen.get(&shard) != Some(&deposits.digest()) {
+                bytes += codec::encoded_len(&deposits);
+                news.insert(shard, deposits);
+            }
+            if bytes >= ANSWER_BYTES {
+                break;
+            }
+        }
+        Ok(news)
     }
-    Ok(Stock { is_full: codec::encoded_len(&deposits) >= SHARD_BYTES_MAX, deposits })
+}
+
+fn path(shard: ShardId) -> String {
+    format!("{FOLDER}/{}", shard.0)
 }

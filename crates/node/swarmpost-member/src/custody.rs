@@ -10,6 +10,9 @@ use swarmpost_wire::{keeping::Age, mail::LossMark};
 /// Earlier releases could neither apply its entries nor read extras.
 pub const FEATURE_LEVEL_MIN: u32 = 2;
 
+/// From this level, a log has the time of its mail, and members pass on replies that have all the epochs.
+pub const FULL_RECORD_LEVEL: u32 = 5;
+
 /// The leader logs all of it at each change.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Custody {

@@ -50,6 +50,9 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
     going_back::add_findings(&mut session, &status, &mut findings).await;
+    if !status.leaderless {
+        tokio::time::timeout(session.timeout / 4, super::deposits::collect(&mut session)).await.ok();
+    }
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();

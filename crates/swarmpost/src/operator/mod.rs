@@ -4,6 +4,7 @@ mod admission;
 mod cards;
 mod check;
 mod dashboard;
+mod deposits;
 mod eviction;
 mod fact_file;
 mod facts;

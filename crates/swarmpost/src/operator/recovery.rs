@@ -89,6 +89,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     let (keys, last_version) = history_keys_and_floor(session)?;
     // Before the history, so that no worker is given a map from which a decision is missing.
     session.merge(Exit::Unreachable).await?;
+    super::deposits::put_back(session).await?;
 
     let began = Instant::now();
     let start = loop {

@@ -12,7 +12,7 @@ use swarmpost_base::{
     MailboxId, MessageId,
     limits::{HEAD_BYTES_MAX, PART_BYTES_MAX, PART_GRACE},
 };
-use swarmpost_map::Network;
+use swarmpost_map::{Network, ServedTime};
 use swarmpost_replica::Topics;
 use swarmpost_wire::deposits::Deposit;
 use swarmpost_wire::keeping::Age;
@@ -61,6 +61,8 @@ pub enum Command<'a> {
     Deposits(Vec<Deposit>),
     /// Every lock that the losses up to this age may have taken is back.
     LocksSettled(Age),
+    /// The time in the stubs of the mail that follows. Each `Rules` of feature level 5 or more sets it to zero.
+    Served(ServedTime),
 }
 
 impl<'a> Command<'a> {
@@ -84,7 +86,9 @@ impl<'a> Command<'a> {
                 | Self::Note { mailbox, .. }
                 | Self::Lapse(mailbox),
             ) => is_read(mailbox),
-            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_)) => false,
+            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_) | Self::Served(_)) => {
+                false
+            }
             Ok(Self::Expire(_) | Self::Deposits(_) | Self::LocksSettled(_)) | Err(_) => true,
         }
     }

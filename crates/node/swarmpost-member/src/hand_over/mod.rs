@@ -137,6 +137,7 @@ impl HandOver {
         let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
+        let lives = cx.network.map.lives();
         task.step = Step::Reading(cx.start_job(move || {
             let log = match log {
                 None => match folder.open(shard, &name) {
@@ -146,7 +147,7 @@ impl HandOver {
                 opened => opened,
             };
             match log.filter(|log| !log.is_spent()) {
-                Some(mut log) => log.step(&epochs).map(|mail| Some((log, mail))),
+                Some(mut log) => log.step(&epochs, &lives).map(|mail| Some((log, mail))),
                 None => Ok(folder.mark(&name).map(|()| None)?),
             }
         }));

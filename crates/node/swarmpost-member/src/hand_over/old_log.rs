@@ -7,10 +7,11 @@ use swarmpost_base::MailboxId;
 use swarmpost_log::{Entry, Error, Log, Result};
 use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
+use swarmpost_wire::mail::Lane;
 
 use super::OldMail;
 use crate::command::{Command, Lanes};
-use crate::custody::Custody;
+use crate::custody::{Custody, FULL_RECORD_LEVEL};
 use crate::ledger;
 
 const SCAN_BYTES: usize = 4 << 20;
@@ -23,6 +24,8 @@ pub struct OldLog {
     /// The indexes of the lost mail that has yet to be offered.
     lost: VecDeque<u64>,
     custody: Option<Custody>,
+    /// The time of the mail that is being scanned, if the log has said.
+    served: Option<ServedTime>,
     expired: Lanes<u64>,
     dropped: BTreeMap<MailboxId, Lanes<u64>>,
     /// The tag of each record, by its number.
@@ -38,6 +41,7 @@ impl OldLog {
             log,
             lost,
             custody,
+            served: None,
             expired,
             dropped,
             records,
@@ -50,7 +54,7 @@ impl OldLog {
     }
 
     /// The next of what a shard with these `epochs` has lost. There is none until all drops and expiries are known.
-    pub fn step(&mut self, epochs: &Epochs) -> Result<Vec<OldMail>> {
+    pub fn step(&mut self, epochs: &Epochs, lives: &Lives) -> Result<Vec<OldMail>> {
         if self.unscanned.is_empty() {
             return self.next_mail();
         }
@@ -59,26 +63,32 @@ impl OldLog {
             && let Some(index) = self.unscanned.next()
         {
             if let Some(entry) = self.command_at(index)? {
-                self.note(&entry, epochs);
+                self.note(&entry, epochs, lives);
                 bytes += entry.data.len();
             }
         }
         Ok(Vec::new())
     }
 
-    fn note(&mut self, &Entry { index, term, ref data, .. }: &Entry, epochs: &Epochs) {
+    fn note(&mut self, &Entry { index, term, ref data, .. }: &Entry, epochs: &Epochs, lives: &Lives) {
         let raise =
             |gone: &mut Lanes<u64>, to: Lanes<u64>| *gone = Lanes::from_fn(|lane| gone[lane].max(to[lane]));
         match Command::decode(data) {
-            Ok(Command::Mail(_)) => {
+            Ok(Command::Mail(mail)) => {
                 let own = self.custody.as_ref();
                 let epoch = own.map(|own| own.epochs.current()).unwrap_or_default();
                 let term = own.map_or(0, |own| own.term_in_epoch(term).unwrap_or(u8::MAX));
-                let saved = SavedAt { epoch, term, index, time: ServedTime(u32::MAX) };
-                self.lost.extend(epochs.has_lost(saved, &Lives::default()).then_some(index));
+                // Parts live as long as their head does.
+                let time = self.served.filter(|_| mail.kind.lane() == Lane::Main);
+                let saved = SavedAt { epoch, term, index, time: time.unwrap_or(ServedTime(u32::MAX)) };
+                self.lost.extend(epochs.has_lost(saved, lives).then_some(index));
             }
             Ok(Command::Drop { mailbox, through }) => {
                 raise(self.dropped.entry(mailbox).or_default(), through)
+            }
+            Ok(Command::Served(time)) => self.served = Some(time),
+            Ok(Command::Rules(rules)) => {
+                self.served = (rules.feature_level >= FULL_RECORD_LEVEL).then_some(ServedTime(0))
             }
             Ok(Command::Expire(through)) => raise(&mut self.expired, through),
             Ok(Command::Put { mailbox, put, .. } | Command::Copy { mailbox, put, .. }) if put.last => {

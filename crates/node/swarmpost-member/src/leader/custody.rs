@@ -13,11 +13,9 @@ use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply}
 
 use super::{Desk, Leader};
 use crate::command::Command;
-use crate::custody::{Custody, FEATURE_LEVEL_MIN};
+use crate::custody::{Custody, FEATURE_LEVEL_MIN, FULL_RECORD_LEVEL};
 use crate::ledger::Fault;
 
-/// Below this feature level, a member may drop a reply that has all the epochs.
-const LONG_LISTS_LEVEL: u32 = 5;
 const SPENT_MAX: usize = 64;
 /// How many declared losses a restore may have undone, for a stub from after them to prove it.
 const UNDONE_LOSSES_MAX: usize = 8;
@@ -102,7 +100,7 @@ impl Desk<'_> {
                 loss: (age != custody.age || ends_restore).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
-            if self.rules().feature_level < LONG_LISTS_LEVEL {
+            if self.rules().feature_level < FULL_RECORD_LEVEL {
                 custody.epochs = custody.epochs.abridged();
             }
             custody.mark.take_if(|_| age.history != custody.age.history);
@@ -127,7 +125,22 @@ impl Desk<'_> {
     }
 
     fn served_time(&self, custody: &Custody) -> ServedTime {
-        custody.epochs.listed().iter().map(|epoch| epoch.began).fold(self.network.roster.time(), Ord::max)
+        custody
+            .epochs
+            .listed()
+            .last()
+            .iter()
+            .map(|epoch| epoch.began)
+            .fold(self.network.roster.time(), Ord::max)
+    }
+
+    /// So that a member which is away for long can tell which of its mail has expired since.
+    pub(super) fn log_served_time(&mut self) -> Result<(), Refusal> {
+        let time = self.custody().map(|custody| self.served_time(custody)).unwrap_or_default();
+        if time != self.leader.draft.served && self.rules().feature_level >= FULL_RECORD_LEVEL {
+            self.propose(&Command::Served(time))?;
+        }
+        Ok(())
     }
 
     /// Does what must come before a request is judged.

@@ -208,6 +208,7 @@ impl Desk<'_> {
     ) -> Result<Place, Stop> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
+        self.log_served_time()?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let tag = match item.kind.lane() {
             Lane::Main => Tag::dated(self.now.wall, u64::from_le_bytes(self.leader.random.random())),

@@ -375,7 +375,7 @@ impl Ledger {
                 }
                 recipient = Some(mail.mailbox);
             }
-            Command::Confirm => {}
+            Command::Confirm | Command::Served(_) => {}
             Command::Stamp { through, at } => {
                 self.header.calendar.note_stamp(through, at, self.header.rules.as_ref())
             }

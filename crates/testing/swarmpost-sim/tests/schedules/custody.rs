@@ -204,6 +204,25 @@ fn a_loss_is_judged_by_the_retentions_before_it_and_by_no_later_one() {
 }
 
 #[test]
+fn a_member_that_was_long_away_hands_over_only_what_had_not_expired_by_the_loss() {
+    let policy = Policy { retention: seconds(300), ..Policy::default() };
+    let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let expired = world.save_many(&mailbox, 1);
+    world.run(seconds(250));
+    let waiting = world.save_many(&mailbox, 1);
+    world.run(seconds(2));
+    world.kill(late);
+    world.run(seconds(200));
+    each(&mut world, &rest, World::destroy);
+    accept_loss(&mut world, &[&rest[..], &[late]].concat(), &[]);
+    world.wait_for("its epoch", seconds(60), |world| epochs(world).last_loss().is_some());
+    world.heal();
+    world.run(seconds(10));
+    let read = world.read(world.members(&mailbox)[0], &mailbox).ids;
+    assert!(read.contains(&waiting[0]) && !read.contains(&expired[0]));
+}
+
+#[test]
 fn members_that_return_after_an_accepted_loss_hand_over_what_was_not_dropped_once_and_in_order() {
     let (mut world, mailbox, members) = swarm::<5>();
     let (away, survivors) = members.split_at(3);

@@ -105,3 +105,13 @@ fn a_sign_out_outlives_its_swarm_though_the_mirror_had_no_room_for_it() {
     org.lose(&burnt, &[]);
     assert!(!org.can_fetch(thief) && org.can_fetch(owner));
 }
+
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn open_n1804_a_restore_of_every_node_undoes_no_sign_out_though_nobody_acts() {
+    let (mut org, [owner]) = Org::of(74, 2);
+    let (backups, thief) = (org.world.back_up_swarms(), org.seize(owner));
+    assert!(org.sign_out(owner, false));
+    org.world.restore_swarms(&backups);
+    assert!(!org.can_fetch(thief), "the thief reads");
+}

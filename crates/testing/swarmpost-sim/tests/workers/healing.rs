@@ -546,3 +546,53 @@ fn a_saved_post_that_was_lost_is_neither_moved_nor_cancelled_with_the_unsent_one
         assert!(line(&world, member, saved).sending_again);
     }
 }
+
+fn pair_with_short_retention(seed: u64) -> (World, Worker, Worker) {
+    pair_in(
+        seed,
+        Layout { policy: Policy { retention: 60 * SECOND, ..Policy::default() }, ..Layout::default() },
+    )
+}
+
+#[test]
+#[should_panic(expected = "it is not counted")]
+fn open_n2101_mail_that_expires_unread_after_a_loss_is_counted() {
+    let (mut world, gone, reader) = pair_with_short_retention(32);
+    text(&mut world, gone, reader);
+    [gone, reader].into_iter().for_each(|worker| finish(&mut world, worker));
+    burn(&mut world, reader);
+    let sender = writer(&mut world);
+    text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    world.run(200 * SECOND);
+    finish(&mut world, reader);
+    assert_eq!(world.look(reader, |tx| tx.summary()).expired, 1, "it is not counted");
+}
+
+#[test]
+#[should_panic(expected = "the reader sees both")]
+fn open_n2102_a_loss_frees_no_id_for_other_words() {
+    let (mut world, sender, reader) = pair(33, 5);
+    world.allow_groups();
+    let (other, to) = (world.restore_from_phrase(sender), world.address(reader).0);
+    world.set_online(other, false);
+    for (device, words) in [(sender, "go"), (other, "stay")] {
+        world.command(device, |tx| tx.post(&to, Message::text(words), Some("order"))).unwrap();
+        [device, reader].into_iter().for_each(|worker| finish(&mut world, worker));
+        burn(&mut world, reader);
+    }
+    assert_eq!(delivered(&world, reader).len(), 1, "the reader sees both");
+}
+
+#[test]
+#[should_panic(expected = "expired mail is back")]
+fn open_n2103_a_restore_revives_no_mail_that_had_expired() {
+    let (mut world, sender, reader) = pair_with_short_retention(34);
+    let backup = world.backup_everything();
+    let id = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    world.run(400 * SECOND);
+    restore(&mut world, &backup);
+    finish(&mut world, sender);
+    assert_eq!(times_saved(&world, sender, id), 1, "expired mail is back");
+}
