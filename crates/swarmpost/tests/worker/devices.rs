@@ -298,3 +298,55 @@ fn a_device_hears_of_a_contacts_sign_out_though_another_has_dropped_the_word() {
     phone.ok(&["sync"]);
     assert_eq!(phone.json(&["history", "Bob"]).last().unwrap()["doubt"], "signed_out");
 }
+
+#[test]
+fn a_block_on_a_device_that_is_behind_hides_nothing_that_another_had_shown() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    bob.send(&laptop.address, "before");
+    laptop.ok(&["sync"]);
+    phone.ok(&["contact", "block", "Bob"]);
+    bob.send(&laptop.address, "after");
+    [&phone, &laptop, &phone].iter().for_each(|device| drop(device.ok(&["sync"])));
+    assert_eq!([history(&laptop, "Bob"), history(&phone, "Bob")], [["one", "two", "before"]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "N1820")]
+fn open_n1820_a_device_that_has_fallen_behind_sends_nothing_to_a_names_former_address() {
+    let world = World::running();
+    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    laptop.ok(&["contact", "remove", "Bob"]);
+    laptop.ok(&["contact", "add", "Bob", &bob.address]);
+    laptop.ok(&["sync"]);
+    phone.run(&["send", "Bob", "route", "--wait"]);
+    assert_eq!(former.fetch(), ["one"], "N1820");
+}
+
+#[test]
+#[should_panic(expected = "N1835")]
+fn open_n1835_dropped_history_takes_earlier_rows_than_newer_mail() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    laptop.ok(&["drop"]);
+    let phone = linked(&world, &laptop, "phone");
+    bob.send(&laptop.address, "three");
+    phone.ok(&["sync"]);
+    assert!(phone.json(&["history", "Bob"]).iter().map(|line| line["row"].as_i64()).is_sorted(), "N1835");
+}
+
+#[test]
+#[should_panic(expected = "K47")]
+fn open_k47_no_notice_counts_as_a_dropped_message() {
+    let world = World::running();
+    let ([ann, bob], new) = (["ann", "bob"].map(|name| world.worker(name)), world.newcomer("new"));
+    bob.ok(&["group", "create", "team", &ann.address, "--wait"]);
+    ["sync", "drop"].into_iter().for_each(|command| drop(ann.ok(&[command])));
+    new.run_with_input(&["restore", "--invite", &world.invite_file()], ann.ok(&["phrase"]));
+    new.ok(&["sync"]);
+    assert_eq!(new.status()["dropped"], 0, "K47");
+}

@@ -179,11 +179,30 @@ impl Tx<'_> {
     /// Hears where a person's blocks began in a mailbox, and reads it again if mail from before one was passed over.
     pub(crate) fn recall_spared_mail(&self, person: &PublicKey, name: &MailboxId) -> Result<()> {
         let (mut passed, decisions) = (self.passed(name)?, self.decisions(person, name)?);
-        let Some(runs) = passed.get_mut(person) else { return Ok(()) };
+        let Some(runs) = passed.get_mut(person).filter(|runs| !runs.open.is_empty()) else {
+            return self.spare_shown_mail(*person, *name, decisions);
+        };
         let wanted = runs.open.extract_if(.., |run| decisions.spares_any(run.heads.first..=run.heads.last));
         let Some(heads) = wanted.map(|run| run.heads).reduce(joined) else { return Ok(()) };
         self.set_setting(passed_in(name), &passed)?;
         self.recall(&mut self.db.mailboxes().get(name)?, heads)
+    }
+
+    /// A device that was behind may have blocked from before mail which this one had shown by then. That block starts later.
+    fn spare_shown_mail(
+        &self,
+        person: PublicKey,
+        mailbox: MailboxId,
+        mut decisions: Decisions,
+    ) -> Result<()> {
+        let Some(&block) = decisions.0.last().filter(|it| it.is_blocked) else { return Ok(()) };
+        let own = self.db.mailboxes().find(&mailbox)?.filter(|_| mailbox == self.identity().mailbox());
+        let after = own.map_or(0, |own| own.cursor.number);
+        if after <= block.after || self.last_sync()?.is_none_or(|at| at.0 >= block.version) {
+            return Ok(());
+        }
+        decisions.0.insert(Decision { after, ..block });
+        self.share([Fact::Blocks { person, mailbox, decisions }])
     }
 
     fn recall(&self, mailbox: &mut Mailbox, heads: Left) -> Result<()> {

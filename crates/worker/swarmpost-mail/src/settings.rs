@@ -174,6 +174,10 @@ impl Tx<'_> {
         if is_first { self.groups().start_moved() } else { Ok(()) }
     }
 
+    pub(crate) fn last_sync(&self) -> Result<Option<WallTime>> {
+        self.setting(LAST_SYNC)
+    }
+
     /// Whether this device has ever read the worker's own mailbox to its end.
     pub(crate) fn has_synced(&self) -> Result<bool> {
         Ok(self.setting(LAST_SYNC)?.is_some())

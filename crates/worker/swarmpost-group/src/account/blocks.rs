@@ -51,11 +51,14 @@ impl Decisions {
     /// Where item `number` stands.
     pub fn place_of(&self, number: u64) -> Came {
         let precedes = |it: &&Decision| number <= it.after || it.spared.0 < number && number <= it.spared.1;
-        let later = self.0.iter().rev().take_while(precedes).count();
-        let from_last = |place| self.0.iter().nth_back(place);
+        let mut all = Vec::from_iter(self.0.iter().rev().copied());
+        // Another device may have moved a decision's place on.
+        all.dedup_by_key(|it| (it.version, it.is_blocked));
+        let later = all.iter().take_while(precedes).count();
+        let from_last = |place: usize| all.get(place);
         match (from_last(later).is_some_and(|it| it.is_blocked), later) {
             (_, 0) => Came::Since,
-            (false, _) if self.0.iter().rev().take(later).any(|it| it.is_blocked) => Came::BeforeBlock,
+            (false, _) if all.iter().take(later).any(|it| it.is_blocked) => Came::BeforeBlock,
             (false, _) => Came::Since,
             (true, _) => (0..later)
                 .rev()

@@ -35,7 +35,7 @@ impl Tx<'_> {
     }
 
     /// Merges in what has happened on this device, and has the others told.
-    pub(super) fn share(&self, facts: impl IntoIterator<Item = Fact>) -> Result<()> {
+    pub(crate) fn share(&self, facts: impl IntoIterator<Item = Fact>) -> Result<()> {
         if self.merge_facts(facts)?.facts().next().is_some() { self.groups().list_has_news() } else { Ok(()) }
     }
 
