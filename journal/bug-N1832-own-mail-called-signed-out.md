@@ -1,8 +1,8 @@
 # N1832: mail that was sent during a sign-out was printed as a thief's
 
 - **Found by:** the tester of the record (a model).
-- **How it showed:** 2 of 126 messages from the device that stayed were printed with `signed_out`.
-- **Cause:** As read: a head that was sealed just before the sign-out lacks the new key's word, and the lock could be saved before it. The claim for it came after the line had been printed.
-- **Fix:** The lock is offered once those heads' first attempts have ended, or are being repeated.
-- **Test:** `a_sign_out_lets_mail_that_is_under_way_go_first_but_waits_for_no_retry`.
-- **Cost, and what is left:** Such a sign-out is later by a round trip, or by one retry's wait. Mail that is held up for longer is still in doubt until its claim comes.
+- **How it showed:** 2 of 126 messages from the device that stayed were printed with `signed_out`, and once 24 of 50.
+- **Cause:** A letter under the key of a second sign-out overtook the word of that, and its reader knew only the first key. The first guess was a head that had been sealed before the sign-out. Holding the lock back for those left the script wrong in 3 runs of 3, and was undone.
+- **Fix:** A key that the reader does not know, on a letter from somebody who has moved before, has their lock read. `fetch` waits for that.
+- **Test:** `a_letter_under_a_key_that_its_reader_has_not_heard_of_…`.
+- **Cost, and what is left:** One read of a lock. A head that is sealed before a sign-out and saved after it is still in doubt until its claim comes.

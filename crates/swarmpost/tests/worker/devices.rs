@@ -350,3 +350,34 @@ fn open_k47_no_notice_counts_as_a_dropped_message() {
     new.ok(&["sync"]);
     assert_eq!(new.status()["dropped"], 0, "K47");
 }
+
+#[test]
+fn a_thiefs_timer_is_undone_on_a_device_that_has_it_from_a_backup() {
+    let world = World::running();
+    let ([ann, bob], new) = (["ann", "bob"].map(|name| world.worker(name)), world.newcomer("new"));
+    let (thief, backup) = (linked(&world, &ann, "thief"), world.path("mail.backup"));
+    thief.ok(&["sync"]);
+    ann.ok(&["sign-out"]);
+    thief.ok(&["timer", &bob.address, "1h"]);
+    thief.send(&bob.address, "forged");
+    bob.fetch();
+    bob.ok(&["backup", &backup]);
+    assert_eq!(new.run_with_input(&["restore", "--backup", &backup], bob.ok(&["phrase"])).code, 0);
+    new.ok(&["sync"]);
+    new.send(&ann.address, "report");
+    assert!(ann.json(&["fetch"])[0]["disappears_after"].is_null());
+}
+
+#[test]
+fn a_letter_under_a_key_that_its_reader_has_not_heard_of_is_not_called_signed_out() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    bob.ok(&["contact", "add", "Ann", &laptop.address]);
+    laptop.ok(&["sign-out"]);
+    bob.fetch();
+    // So that no word of the next reaches him first.
+    laptop.ok(&["contact", "remove", "Bob"]);
+    laptop.ok(&["sign-out"]);
+    laptop.send(&bob.address, "honest");
+    assert!(bob.json(&["fetch"])[0]["doubt"].is_null());
+}

@@ -133,3 +133,17 @@ fn a_message_keeps_the_timer_that_its_author_saw_whatever_its_reader_has_set_sin
     ann.send(&bob.address, "stays");
     assert_eq!(bob.json(&["fetch"])[0]["disappears_after"], Value::Null);
 }
+
+#[test]
+fn a_newcomers_post_gets_the_timer_that_earlier_posts_had() {
+    let world = World::running();
+    let [admin, old, new] = ["admin", "old", "new"].map(|name| world.worker(name));
+    [&old, &new].iter().for_each(|one| drop(one.ok(&["contact", "add", "Admin", &admin.address])));
+    admin.ok(&["group", "create", "team", &old.address, "--wait"]);
+    admin.ok(&["timer", "team", "1h"]);
+    admin.send("team", "timer is on");
+    admin.ok(&["group", "add", "team", &new.address, "--wait"]);
+    [&admin, &old, &new].iter().for_each(|one| drop(one.fetch()));
+    new.send("team", "route");
+    assert_eq!([admin, old].map(|one| one.json(&["fetch"])[0]["disappears_after"].clone()), [3600; 2]);
+}

@@ -140,6 +140,7 @@ pub(crate) fn admit(
         tx.groups().hear(mailbox, opened.from, notice)?;
     }
     if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
+        tx.timers().note_announced(&group, opened.timer, saved_at)?;
         return Ok(None);
     }
     let shown = matches!(opened.content, Content::Chat { .. }) && !tx.safety_calls().is_needless(opened)?;

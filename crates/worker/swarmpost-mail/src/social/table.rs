@@ -45,6 +45,7 @@ pub(super) enum Kind {
     Unmet,
     TimerChecked,
     UnqueuedTimer,
+    TimerAnnounced,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -271,7 +271,13 @@ impl Devices<'_> {
             self.carry_moves(person, changes)?;
         }
         tx.safety_calls().share_all()?.into_iter().for_each(|it| changes.push(&Change::SafetyCall(it)));
-        tx.timers().subjects()?.into_iter().try_for_each(|key| self.carry_conversation(key, changes))
+        tx.timers().subjects()?.into_iter().try_for_each(|key| {
+            tx.timers()
+                .unchecked_setters(&key)?
+                .into_iter()
+                .for_each(|it| changes.push(&Change::TimerSetters(key, it)));
+            self.carry_conversation(key, changes)
+        })
     }
 
     fn carry_row(self, row: Row, tally: &mut Tally, changes: &mut Changes) -> Result<()> {

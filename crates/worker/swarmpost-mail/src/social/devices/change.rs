@@ -13,6 +13,7 @@ use super::{Devices, Tally};
 use crate::social::contacts::About;
 use crate::social::safety_calls::Shared;
 use crate::social::staff::Dated;
+use crate::social::timers::Setters;
 use crate::{MessageRef, Result};
 
 /// New variants go at the end. A device passes over those that it cannot read.
@@ -48,6 +49,8 @@ pub(super) enum Change {
     SafetyCall(Shared),
     /// A message that was shown ahead of a backlog. No program may be handed it before that.
     Ahead(Box<Carried>),
+    /// So that a thief's timer can still be undone.
+    TimerSetters(PublicKey, Setters),
 }
 
 impl Change {
@@ -133,6 +136,7 @@ impl Devices<'_> {
                 ids.into_iter().try_for_each(|id| self.take_mark(&conversation, id))
             }
             Change::Timer(conversation, timer) => tx.timers().merge(&conversation, timer),
+            Change::TimerSetters(person, setters) => tx.timers().take_setters(&person, setters),
             Change::LateTimer(conversation, id, timer) => self.take_late_timer(&conversation, id, timer),
             Change::SafetyCall(shared) => tx.safety_calls().take(shared),
             Change::Missed => self.owe_recent(),

@@ -312,7 +312,6 @@ impl Locks<'_> {
         self.0.changes.borrow_mut().mailboxes |= person == self.0.identity().address();
         if self.is_looking_at(&person)? {
             self.0.changes.borrow_mut().outbox.push(person.mailbox());
-            self.0.timers().review_overdue()?;
         }
         match errand {
             Some(errand) => ERRANDS.put(self.0, person.as_bytes(), &(person, errand)),

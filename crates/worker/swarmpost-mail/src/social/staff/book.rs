@@ -168,7 +168,6 @@ impl Staff<'_> {
                 self.adopt_book(&next)?;
             }
         }
-        self.0.timers().review_overdue()?;
         self.change_book(|state| state.doubts_answered = doubts)
     }
 

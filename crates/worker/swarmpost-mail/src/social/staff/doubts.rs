@@ -39,15 +39,32 @@ pub enum Doubt {
 impl Staff<'_> {
     /// Notes which key has endorsed a message, for when its sender is heard to have moved.
     pub(crate) fn note_endorser(self, row: Row, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
-        let name = endorser.map(|key| endorsement(&Address(record.from), record.id, &key));
-        Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, Some(row)))?)
+        self.note_endorsed_letter(Address(record.from), record.id, Some(row), endorser)
+    }
+
+    pub(in crate::social) fn note_endorsed_letter(
+        self,
+        from: Address,
+        id: MessageId,
+        row: Option<Row>,
+        endorser: Option<PublicKey>,
+    ) -> Result<()> {
+        let name = endorser.map(|key| endorsement(&from, id, &key));
+        Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, row))?)
     }
 
     /// That key, if its sender is known to have moved to it.
     pub(in crate::social) fn endorser_of(self, record: &Record) -> Result<Option<PublicKey>> {
-        let from = Address(record.from);
+        self.endorser_of_letter(Address(record.from), record.id)
+    }
+
+    pub(in crate::social) fn endorser_of_letter(
+        self,
+        from: Address,
+        id: MessageId,
+    ) -> Result<Option<PublicKey>> {
         for key in self.0.locks().moves(&from)?.keys().rev() {
-            if self.0.db.seen().contains(&endorsement(&from, record.id, &key))? {
+            if self.0.db.seen().contains(&endorsement(&from, id, &key))? {
                 return Ok(Some(key));
             }
         }
@@ -119,6 +136,14 @@ impl Staff<'_> {
         self.check_without_book(from)?;
         self.0.groups().note_contacts_letter(from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
+        // It may have overtaken word of its sender's next sign-out.
+        if lacks_key
+            && endorser.is_some()
+            && self.endorser_of(record)?.is_none()
+            && !self.0.locks().is_open(&from)?
+        {
+            self.0.locks().look(from)?;
+        }
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
     }
 

@@ -11,6 +11,7 @@ use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
 use swarmpost_store::{Loss, Record, Setting};
 
+pub(super) use self::setters::Setters;
 use super::table::{Kind, Table};
 use crate::{Error, Result, Row, State, Tx};
 
@@ -22,8 +23,12 @@ const TIMED: Table<Timed> = Table::new(Kind::Timed);
 const UNSTARTED: Table<Row> = Table::new(Kind::Unstarted);
 /// No message is due before it.
 const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
-/// Whether some message's time is up, and it waits for a reader, or for word of who set its timer.
+/// Whether some message's time is up, and it waits for a reader.
 const OVERDUE: Setting<bool> = Setting::new("has overdue mail");
+/// How long a message waits for word of who set its timer. A device that has no network must still erase it.
+const WORD_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+/// A conversation's timer, and when its mailbox first had a letter with that, by the swarm's clock.
+const ANNOUNCED: Table<(Timer, WallTime)> = Table::new(Kind::TimerAnnounced);
 /// The "off" under which a message was written, since a timer may be on again by the time that it leaves.
 const UNTIMED: Table<(MessageId, Timer)> = Table::new(Kind::Untimed);
 /// The timer under which a message was written that has yet to be packed.
@@ -84,8 +89,10 @@ impl Tx<'_> {
         for timed @ Timed { row, id, ends_at, .. } in due {
             if self.db.messages().id(row)? != Some(id) {
                 timers.forget(row)?;
-            } else if timers.awaits_word_of_setter(&timed)? {
-                is_overdue = true;
+            } else if let Some(until) = ends_at.map(|at| at + WORD_WAIT).filter(|until| *until > self.wall())
+                && timers.awaits_word_of_setter(&timed)?
+            {
+                ends.push(until);
             } else if let Some(until) = timers.awaits_reader(&untaken, row, ends_at.unwrap_or_default())? {
                 ends.push(until);
                 is_overdue = true;
@@ -175,7 +182,8 @@ impl Timers<'_> {
         }
     }
 
-    /// A message gets the timer that it has `brought`, which is what its author saw.
+    /// A message gets the timer that it has `brought`, which is what its author saw. A newcomer's has none, and gets
+    /// the one in force if an earlier letter in its mailbox had that.
     pub(crate) fn note_received(
         self,
         row: Row,
@@ -184,9 +192,32 @@ impl Timers<'_> {
         brought: Option<Timer>,
     ) -> Result<()> {
         brought.map_or(Ok(()), |timer| self.hear(conversation, record, timer))?;
-        let Some(timer) = brought.filter(|timer| timer.seconds > 0) else { return Ok(()) };
+        self.note_announced(conversation, brought, record.saved_at)?;
+        let in_force = self.in_force(conversation)?;
+        let earlier = ANNOUNCED
+            .get(self.0, &conversation.0)?
+            .filter(|(it, at)| Some(*it) == in_force && Some(*at) <= record.saved_at);
+        let Some(timer) = brought.or(earlier.map(|(timer, _)| timer)).filter(|timer| timer.seconds > 0)
+        else {
+            return Ok(());
+        };
         self.add(Timed { row, id: record.id, timer, ends_at: None })?;
         self.start_if_read(row)
+    }
+
+    pub(super) fn note_announced(
+        self,
+        conversation: &PublicKey,
+        brought: Option<Timer>,
+        saved_at: Option<WallTime>,
+    ) -> Result<()> {
+        let Some((timer, at)) = brought.zip(saved_at) else { return Ok(()) };
+        let is_first =
+            ANNOUNCED.get(self.0, &conversation.0)?.is_none_or(|(it, then)| it != timer || at < then);
+        if is_first && brought == self.in_force(conversation)? {
+            ANNOUNCED.put(self.0, &conversation.0, &(timer, at))?;
+        }
+        Ok(())
     }
 
     /// Takes a letter's timer for its conversation, if it is the latest.
@@ -279,6 +310,7 @@ impl Timers<'_> {
 
     pub(super) fn forget_conversation(self, conversation: &PublicKey) -> Result<()> {
         SUBJECTS.remove(self.0, &conversation.0)?;
+        ANNOUNCED.remove(self.0, &conversation.0)?;
         setters::CHECKED.remove(self.0, &conversation.0)?;
         setters::SETTERS.remove(self.0, &conversation.0)?;
         TIMERS.remove(self.0, &conversation.0)
