@@ -22,7 +22,7 @@ go in files of their own. It now asks at once and again, and a yes is right only
 **What cannot be known.** A medium that changes bytes by itself changes nothing else. Take two nodes that differ in one such byte: until it is read, all that they can observe is the same. Reading a member's 27 GB takes minutes, and it could
 rot behind the reader, who may also be served by the page cache. The scrub bounds that time, and the metric `replica_scrub_age_seconds` reports the bound.
 So it is a limit, and the manual says what the two answers rest on. Acting on them loses nothing. A stop deletes no copy, a damaged entry is never served, and [none is given up unasked](bug-K21-damaged-everywhere.md).
-`silent_damage_in_every_copy_that_runs_…` tries the worst case: the entry waits until the stopped members return.
+`silent_damage_in_every_copy_that_runs_…` tries the worst case: the entry waits until the stopped members return. `open_k15_…` flips a bit in an old segment, and is expected to fail.
 
 **While the node is stopped.** A segment's table is written after its last entry. So at a start, a segment that has changed later than its table, or that follows a missing one, is read through before the copy counts.
 A `chown` or a restore can have sound segments read too, at 4 MiB a second for each shard. The test is `a_copy_whose_old_segment_is_deleted_or_was_spoilt_…`. The script's control again asks only once.

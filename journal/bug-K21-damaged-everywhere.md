@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** A copy waits at a damaged entry, and only a new history reported that.
 
-**Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns, the mail expires or the operator acts.
+**Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. At first the refill still waited until a sound copy returned, the mail expired or the operator acted.
 Sending a blank in its place was tried. The refill ended and the new member voted, but its ledger refused the next entry, which no longer followed, so it served nothing. Two copies also held different entries at one index.
 Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
 Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it.
@@ -28,4 +28,12 @@ Going on only while every storage node runs was rejected on paper. Only the oper
 **The last sound copy was deleted.** That review found another way to lose the entry. A swarm of six drops a lost member, since five voters remain. When it returned, it heard that the others held the log, and deleted its own.
 A voter with damage now tells a former member that it does not hold the log, and asks it for the entry. Damage that nobody has met yet cannot hold it back.
 
-**Tests.** `a_member_that_was_left_out_gives_the_last_sound_copy_…` failed before that. `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_is_never_given_up_unasked_…` holds the promise, and `damage_that_the_operator_gives_up_…` shows custody after it. `open_k21_…` asks for a refill with no new history, and is expected to fail.
+**Copying the hole** was built after all, since waiting left all the shard's other mail short of copies. Once its peers have been asked for 10 s, the leader sends the entry's position alone.
+The new member stores it as damaged, so nothing is given up, and a sound copy that returns mends every member. The entry may have changed the voters, so today's come with it, as with a snapshot.
+The old objection is met by a rule: while the leader knows of damage, a move drops no member that is not declared lost.
+It costs one new note, `Hole`, which 0.5.0 drops, so its refills wait as before. No stored format changes.
+
+**Still open.** The new member holds and votes, but serves no reader. Nor does one that has lost its index. That would take sending a peer's index, which was not tried.
+
+**Tests.** `a_member_that_was_left_out_gives_the_last_sound_copy_…` failed before that. `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_is_never_given_up_unasked_…` holds the promise, and `damage_that_the_operator_gives_up_…` shows custody after it. `a_new_member_is_filled_…` was expected to fail, and now passes. `a_copied_hole_outlasts_a_power_cut_…` covers the rest.
+`a_member_that_was_left_out_…` took the blocked refill for granted. It now requires the refill, and then the entry on all six members. `open_k21_…` asks that the new member not be held up, and is expected to fail.

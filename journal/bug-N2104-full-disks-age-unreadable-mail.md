@@ -17,3 +17,4 @@ The leader's own copy of the clock never stopped within a term, so hung disks ag
 
 **What failed.** The first of these passed without the fix at first. The test's members had no reserve file, so the full ones could not vote, and no leader was elected.
 A first fix stopped the clock only while disks were full and nothing of the term was committed. That left out hung disks. Its test, `time_for_which_full_disks_…`, stays in the simulator.
+With the tester's script and its control, none of 24 readers now loses a text.

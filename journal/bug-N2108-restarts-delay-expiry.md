@@ -15,3 +15,4 @@ Status: fixed, unless all members stop together
 **What is left.** If all members stop together, no clock is left to ask. Bounding that more tightly takes more fsyncs in every idle shard, and the error only lengthens a message's life.
 
 **Test.** `rolling_restarts_and_moves_do_not_put_expiry_off`, in `swarmpost-member`, fails without the fix.
+The tester's script now shows a move of 0.1 minutes.

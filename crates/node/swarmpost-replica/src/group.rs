@@ -6,6 +6,7 @@ mod follow;
 mod handover;
 mod headcount;
 mod history;
+mod holes;
 mod lag;
 mod lead;
 mod leave;
@@ -168,6 +169,7 @@ impl ShardCopy {
         }
         match note.body {
             Body::Append(append) => self.on_append(node, from, append),
+            Body::Hole(hole) => self.on_hole(node, from, &hole),
             Body::Heartbeat(heartbeat) => self.on_heartbeat(node, from, heartbeat),
             Body::Commit(commit) => self.learn_commit(commit),
             Body::Resigned { term } => self.on_resigned(node, from, term),

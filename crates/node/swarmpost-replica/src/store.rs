@@ -46,6 +46,12 @@ impl Store {
         Ok(ticket)
     }
 
+    /// The library is shown nothing up to a hole.
+    pub fn append_hole(&mut self, index: u64, term: u64, state: HardState) -> swarmpost_log::Result<Ticket> {
+        self.forget_before(u64::MAX);
+        self.log.append_hole(index, term, state)
+    }
+
     pub fn reset(&mut self, snapshot: Snapshot, state: HardState) -> swarmpost_log::Result<Ticket> {
         let ticket = self.log.reset_making_way(&snapshot, &state)?;
         self.forget_before(u64::MAX);

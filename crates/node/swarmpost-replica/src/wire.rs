@@ -156,6 +156,18 @@ pub enum Body {
         gaps: Gaps,
         marks: Marks,
     },
+    Hole(Hole),
+}
+
+/// Stands in a copy for a committed entry that no member can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hole {
+    pub term: u64,
+    pub previous: Position,
+    pub entry_term: u64,
+    /// Today's, since the entry may have changed either.
+    pub membership: Membership,
+    pub incarnations: Incarnations,
 }
 
 /// Enough of a log to tell it from another network's.
@@ -298,7 +310,7 @@ fn decode_append<'a>(frame: &Bytes, bytes: &'a [u8]) -> Result<(Note, &'a [u8]),
 impl Body {
     /// Whether it goes in a frame of its own, which a release that does not know it drops.
     pub fn is_recent_kind(&self) -> bool {
-        self.is_for_readers() || matches!(self, Self::Gaps { .. })
+        self.is_for_readers() || matches!(self, Self::Gaps { .. } | Self::Hole(_))
     }
 
     /// Whether its sender leads, or wants to.
@@ -338,6 +350,12 @@ impl Body {
                     && part.incarnations.is_valid()
                     && part.total_bytes <= SNAPSHOT_BYTES_MAX as u64
                     && part.offset.saturating_add(part.bytes.len() as u64) <= part.total_bytes
+            }
+            Self::Hole(hole) => {
+                in_range(&[hole.term, hole.previous.index, hole.previous.term])
+                    && [hole.previous.term, hole.entry_term, hole.term].is_sorted()
+                    && hole.membership.is_valid()
+                    && hole.incarnations.is_valid()
             }
             Self::Where(whereabouts) => whereabouts.membership.is_valid(),
             Self::Fetched { index, entry } => entry.is_valid(*index),

@@ -97,7 +97,7 @@ impl Log {
         }
         if self.syncs.unrecorded
             && self.tail.is_some()
-            && self.write_batch(&[], self.hard_state.clone()).is_ok()
+            && self.write_batch(&[], super::write::Written::Whole, self.hard_state.clone()).is_ok()
         {
             self.syncs.unrecorded = false;
         }

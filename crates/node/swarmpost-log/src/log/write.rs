@@ -15,12 +15,31 @@ const SEGMENT_TERMS_MAX: usize = 16;
 /// A new segment has the hard state's `extra` in its opening alone.
 const REPEATED_EXTRA_BYTES_MAX: usize = 1 << 20;
 
+#[derive(Clone, Copy)]
+pub(super) enum Written {
+    Whole,
+    /// The record is intact, so it is no torn write. It names no term, so every release reads it as damaged.
+    AsHoles,
+}
+
 impl Log {
     /// Stores consecutive `entries`, which may be none, together with `hard_state`, in one write.
     ///
     /// If the log already has the first one's index, it is cut there first. After an error the cut may have been made,
     /// but nothing else has changed.
     pub fn append(&mut self, entries: &[Entry], hard_state: HardState) -> Result<Ticket> {
+        self.append_as(entries, Written::Whole, hard_state)
+    }
+
+    /// As [`Log::append`], for an entry of which only the position is known. It is damaged until it is repaired.
+    pub fn append_hole(&mut self, index: u64, term: u64, hard_state: HardState) -> Result<Ticket> {
+        let hole = Entry { index, term, kind: 0, data: Default::default() };
+        let ticket = self.append_as(&[hole], Written::AsHoles, hard_state)?;
+        self.damaged.get_mut().insert(index);
+        Ok(ticket)
+    }
+
+    fn append_as(&mut self, entries: &[Entry], written: Written, hard_state: HardState) -> Result<Ticket> {
         self.syncs.check()?;
         let first_index = entries.first().map_or(self.last_index + 1, |entry| entry.index);
         if first_index > self.last_index + 1
@@ -40,7 +59,7 @@ impl Log {
         if first_index <= self.last_index || self.tail_is_full() {
             self.start_segment(first_index)?;
         }
-        self.write_batch(entries, hard_state)?;
+        self.write_batch(entries, written, hard_state)?;
         self.sync_tail_later()?;
         Ok(self.ticket())
     }
@@ -102,7 +121,12 @@ impl Log {
     }
 
     /// Writes entries and the state that closes them at the end of the tail.
-    pub(super) fn write_batch(&mut self, entries: &[Entry], mut hard_state: HardState) -> Result<()> {
+    pub(super) fn write_batch(
+        &mut self,
+        entries: &[Entry],
+        written: Written,
+        mut hard_state: HardState,
+    ) -> Result<()> {
         let (Some(tail), Some(segment)) = (&self.tail, self.segments.last()) else {
             return Err(Error::Failed);
         };
@@ -115,7 +139,11 @@ impl Log {
         for entry in entries {
             let offset = start.after(bytes.len()).at.offset;
             spans.push(Span { offset, bytes: (HEADER_BYTES + entry.data.len()) as u32 });
-            batch_sum = batch_sum.wrapping_add(record::write_entry(start, entry, &mut bytes));
+            let record = match written {
+                Written::Whole => entry,
+                Written::AsHoles => &Entry { term: 0, ..entry.clone() },
+            };
+            batch_sum = batch_sum.wrapping_add(record::write_entry(start, record, &mut bytes));
             if terms.last().is_none_or(|run| run.term != entry.term) {
                 terms.push(Run { first_index: entry.index, term: entry.term });
             }

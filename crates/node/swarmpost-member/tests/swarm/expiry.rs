@@ -247,9 +247,9 @@ fn life_left(fleet: &mut Fleet, member: NodeId, owner: &Owner) -> u64 {
     fleet.pages(member, owner, owner.fetch()).unwrap()[0].expires_in_seconds.into()
 }
 
-#[test]
-fn time_does_not_count_while_full_disks_elect_a_leader_that_can_commit_nothing() {
-    let (mut fleet, ada, full) = (Fleet::new(5), Owner::new(1), nodes([4, 5]));
+/// They can still vote, out of their reserve files.
+fn with_full_disks(full: [NodeId; 2]) -> Fleet {
+    let mut fleet = Fleet::new(5);
     for member in full {
         fleet.kill(member);
         fleet.node(member).reserve_file_bytes_max = u64::MAX;
@@ -258,6 +258,27 @@ fn time_does_not_count_while_full_disks_elect_a_leader_that_can_commit_nothing()
         let disk = &fleet.node(member).data;
         disk.set_capacity(Some(disk.used_bytes()));
     }
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "saved mail cannot be read")]
+fn open_n1808_mail_is_read_though_two_disks_are_full_and_the_leader_is_gone() {
+    let (mut fleet, ada) = (with_full_disks(nodes([4, 5])), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=50));
+    fleet.run_for(5 * SECOND);
+    fleet.cut.extend(nodes([2, 3]).map(|member| (member, LEADER)));
+    fleet.begin(LEADER, &ada, Op::Send(vec![text(51)]));
+    fleet.run_for(SECOND / 10);
+    fleet.kill(LEADER);
+    fleet.run_for(30 * SECOND);
+    assert!(nodes([2, 3]).iter().any(|&id| fleet.read(id, &ada, 0).is_ok()), "saved mail cannot be read");
+}
+
+#[test]
+fn time_does_not_count_while_full_disks_elect_a_leader_that_can_commit_nothing() {
+    let full = nodes([4, 5]);
+    let (mut fleet, ada) = (with_full_disks(full), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=50));
     fleet.run_for(130 * SECOND);
     fleet.kill(NodeId(3));

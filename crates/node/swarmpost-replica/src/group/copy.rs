@@ -327,6 +327,13 @@ impl ShardCopy {
         let append =
             |entries| Body::Append(Append { term, previous: self.position(copy.next - 1), commit, entries });
         let (body, last, is_short) = match copy.stage {
+            Stage::Streaming
+                if copy.next < first_recent
+                    && copy.in_flight.is_empty()
+                    && let Some(hole) = self.hole_at(node, copy.next) =>
+            {
+                (Body::Hole(hole), copy.next, true)
+            }
             Stage::Streaming if copy.next < first_recent => {
                 let entries = read?;
                 let last = entries.last()?.index;
@@ -343,7 +350,12 @@ impl ShardCopy {
             }
         };
         // A voter that has missed one frame's worth should not wait for a second connection to open.
-        let channel = if is_short && !copy.has_begun { Channel::Live } else { Channel::Copy };
+        // A hole has nothing in flight to overtake, and must share no frame that an older release needs.
+        let channel = if (is_short && !copy.has_begun) || body.is_recent_kind() {
+            Channel::Live
+        } else {
+            Channel::Copy
+        };
         let bytes = body.size_hint();
         self.send_on(node, id, channel, body);
         let copy = self.copy_mut(id)?;

@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::recorded::Recorded;
 use crate::rule::Standing;
 use crate::watermark::Watermark;
-use crate::wire::{Body, Position, SnapshotPart};
+use crate::wire::{Body, Hole, Position, SnapshotPart};
 use crate::{KIND_INCARNATION, KIND_MEMBERSHIP, ReadError, store};
 
 /// A log that has been quiet for this long closes its files.
@@ -258,7 +258,7 @@ impl ShardCopy {
     }
 
     /// A start searches for configurations and incarnations only past the stored commit index, so that must not pass an unrecorded one.
-    fn recordable_commit(&self) -> u64 {
+    pub(super) fn recordable_commit(&self) -> u64 {
         let unrecorded = self.disk.changes.front().map_or(u64::MAX, |change| change.index);
         let replaced = self.disk.processes.front().map_or(u64::MAX, |incarnations| incarnations.through);
         self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded.min(replaced) - 1)
@@ -350,6 +350,23 @@ impl ShardCopy {
         self.raft.raft_log.stable_snap(index);
         *self.disk.record() = recorded;
         self.lines = Lines::new(node);
+        self.disk.unscan(1);
+        self.disk.scanned = index;
+        self.await_sync(ticket);
+        Ok(())
+    }
+
+    /// Ends the log with a committed hole. What the entry may have changed is recorded in the same write.
+    pub(super) fn write_hole(&mut self, hole: &Hole) -> swarmpost_log::Result<()> {
+        let (index, term) = (hole.previous.index + 1, hole.entry_term);
+        self.disk.record().catch_up(&hole.membership, &hole.incarnations);
+        let state = HardState { commit: index, ..self.hard_state() };
+        let ticket = self.raft.mut_store().append_hole(index, term, state)?;
+        let log = &mut self.raft.raft_log;
+        log.persisted = log.persisted.min(index - 1);
+        log.append(&[raft::eraftpb::Entry { index, term, ..Default::default() }]);
+        log.stable_entries(index, term);
+        log.commit_to(index);
         self.disk.unscan(1);
         self.disk.scanned = index;
         self.await_sync(ticket);

@@ -104,8 +104,11 @@ impl ShardCopy {
     fn choose_voters(&self, node: &Node, target: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let Membership { voters, learners, .. } = &self.membership;
         let voters_min = node.settings.voters_min;
+        // Whoever was copied a hole can apply nothing past it, so those who can must stay until they are lost.
+        let has_damage = !self.log().damaged().is_empty();
+        let must_stay = |id| has_damage && !target.contains(id) && !node.lost.contains(id);
         let (absent, present): (BTreeSet<_>, BTreeSet<_>) =
-            voters.iter().partition(|id| self.is_absent(node, **id));
+            voters.iter().partition(|id| self.is_absent(node, **id) && !must_stay(*id));
         // A former member that has not heard that it is back may still delete its copy.
         let is_ready = |id| self.is_caught_up(node, id) && self.matched(id) >= self.membership.index;
         let (ready, unready): (BTreeSet<_>, BTreeSet<_>) =
@@ -113,7 +116,7 @@ impl ShardCopy {
         let wanted = &(&present & target) | &ready;
         // A move is made in one step, once all who are coming have arrived.
         let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);
-        let awaits_learner = !present.is_subset(target) && unready.iter().any(is_coming);
+        let awaits_learner = !present.is_subset(target) && (unready.iter().any(is_coming) || has_damage);
         if wanted.len() >= voters_min && !awaits_learner {
             return wanted;
         }

@@ -153,10 +153,12 @@ impl ShardCopy {
         }
     }
 
-    /// The entry at which this copy's filling has stopped, because no member has it sound.
+    /// The entry that this copy was never sent, because no member has it sound.
     pub(super) fn blocking_damage(&self, now: Moment) -> Option<u64> {
         let (index, first, last) = self.repair.leader_lacks?;
-        (index == self.last_index() + 1 && last - first >= REPAIR_TIME_MAX && now - last < RELAPSE_MEMORY)
+        ((index == self.last_index() + 1 || self.log().is_damaged(index))
+            && last - first >= REPAIR_TIME_MAX
+            && now - last < RELAPSE_MEMORY)
             .then_some(index)
     }
 
@@ -207,8 +209,8 @@ impl ShardCopy {
         if !self.knows(from) {
             return;
         }
-        if self.leader() == Some(from) && index == self.last_index() + 1 {
-            let known = self.repair.leader_lacks.filter(|(known, ..)| *known == index);
+        let known = self.repair.leader_lacks.filter(|(known, ..)| *known == index);
+        if self.leader() == Some(from) && (index == self.last_index() + 1 || known.is_some()) {
             self.repair.leader_lacks = Some((index, known.map_or(node.now, |(_, first, _)| first), node.now));
         }
         match self.entries(index, index, 0).map(|mut entries| entries.pop()) {

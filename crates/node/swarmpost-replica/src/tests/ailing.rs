@@ -152,8 +152,7 @@ fn three_sound_members_replace_a_leader_that_leans_on_a_hung_one() {
 }
 
 #[test]
-#[should_panic(expected = "for the refill")]
-fn open_k21_a_new_member_is_filled_though_one_entry_is_damaged_everywhere() {
+fn a_new_member_is_filled_though_one_entry_is_damaged_everywhere() {
     let mut cluster = Cluster::new(5, 6);
     let index = cluster.save();
     cluster.save();
@@ -161,6 +160,36 @@ fn open_k21_a_new_member_is_filled_though_one_entry_is_damaged_everywhere() {
     damage(&mut cluster, 1..=5, index);
     cluster.plan(GROUP, 1..=6, Some(1));
     cluster.until("the refill", secs(60), |cluster| cluster.node(1).voters(GROUP).len() == 6);
+}
+
+#[test]
+fn a_copied_hole_outlasts_a_power_cut_holds_a_move_back_and_is_mended_by_a_member_that_returns() {
+    let mut cluster = Cluster::new(5, 7);
+    let holes = [cluster.save(), cluster.save()];
+    let last = cluster.save();
+    cluster.run(secs(2));
+    cluster.kill([5]);
+    holes.into_iter().for_each(|index| damage(&mut cluster, 1..=4, index));
+    cluster.plan(GROUP, [1, 2, 3, 6, 7], Some(1));
+    cluster.run(secs(80));
+    let votes = |cluster: &Cluster, id| cluster.node(1).voters(GROUP).iter().any(|voter| voter.0 == id);
+    assert_eq!(cluster.node(1).voters(GROUP), ids(1..=5));
+    cluster.declare_lost([5]);
+    cluster.run(secs(5));
+    assert!(votes(&cluster, 4) && votes(&cluster, 6) && !votes(&cluster, 5));
+
+    cluster.power_off([6]);
+    cluster.start([6]);
+    cluster.run(secs(5));
+    let reads = |cluster: &Cluster, index| cluster.node(6).log(GROUP).unwrap().entry(index).is_ok();
+    assert!(reads(&cluster, last) && !holes.iter().any(|index| reads(&cluster, *index)));
+    cluster.kill([2, 3]);
+    cluster.save();
+
+    cluster.start([2, 3, 5]);
+    cluster.until("the repair and the move", secs(60), |cluster| {
+        holes.iter().all(|index| reads(cluster, *index)) && !votes(cluster, 4)
+    });
 }
 
 #[test]
@@ -333,10 +362,25 @@ fn a_member_that_was_left_out_gives_the_last_sound_copy_of_an_entry_before_it_de
     cluster.power_off([6]);
     damage(&mut cluster, 1..=5, middle);
     cluster.declare_lost([6]);
-    cluster.plan(GROUP, [1, 2, 3, 4, 5, 7], Some(1));
+    let members = [1, 2, 3, 4, 5, 7];
+    cluster.plan(GROUP, members, Some(1));
     cluster.run(secs(30));
     cluster.report_to_map(GROUP);
-    assert_eq!(cluster.node(1).voters(GROUP), ids(1..=5));
+    assert_eq!(cluster.node(1).voters(GROUP), ids(members));
     cluster.start([6]);
-    cluster.until("the refill", secs(30), |cluster| cluster.is_settled(GROUP, &ids([1, 2, 3, 4, 5, 7])));
+    cluster.until("the repair", secs(30), |cluster| {
+        let is_mended = |id| cluster.node(id).log(GROUP).unwrap().entry(middle).is_ok();
+        members.into_iter().all(is_mended) && cluster.is_settled(GROUP, &ids(members))
+    });
+}
+
+#[test]
+#[should_panic(expected = "a damaged copy is counted on")]
+fn open_k15_a_copy_whose_medium_has_changed_a_bit_counts_only_once_it_is_mended() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = (0..50).map(|_| cluster.save_many(GROUP, 1, 3000)).last().unwrap();
+    let last = cluster.save_many(GROUP, 100, 3000);
+    cluster.run(secs(12));
+    damage(&mut cluster, [2], index);
+    assert_counts_only_once_mended(&mut cluster, 2, last);
 }

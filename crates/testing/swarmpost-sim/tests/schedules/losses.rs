@@ -189,6 +189,25 @@ fn sound_only_on_a_lost_member() -> (World, Mailbox, Item, Vec<MessageId>, [Node
 }
 
 #[test]
+fn a_lost_member_is_replaced_though_an_entry_is_damaged_everywhere() {
+    let (mut world, mailbox, _, _, [_, _, a, b, ..]) = sound_only_on_a_lost_member();
+    each(&mut world, &[a, b], World::kill);
+    world.run(seconds(10));
+    world.save_many(&mailbox, 1);
+    assert_eq!(world.network().roster.shards[0].history, 0);
+}
+
+#[test]
+#[should_panic(expected = "the new member serves nobody")]
+fn open_k21_a_new_member_serves_though_an_entry_is_damaged_everywhere() {
+    let (world, _, _, _, [_, newcomer, ..]) = sound_only_on_a_lost_member();
+    assert!(
+        !world.copy(newcomer, SHARD).unwrap().health.is_blocked_by_damage(),
+        "the new member serves nobody"
+    );
+}
+
+#[test]
 fn damage_is_never_given_up_unasked_and_a_member_that_returns_mends_it_in_place() {
     let (mut world, mailbox, letter, mut later, [_, _, member, ..]) = sound_only_on_a_lost_member();
     world.run(Policy::default().replace_after);
