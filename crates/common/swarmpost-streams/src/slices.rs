@@ -18,6 +18,8 @@ use crate::{CONTROL_STREAM, End, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX, Tur
 const SLICE_BYTES_MAX: usize = TCP_BATCH_BYTES + 32;
 /// What two samples of one round trip may differ by, beyond half of it.
 const JITTER: Duration = Duration::from_millis(50);
+/// A handshake that took longer may have sat through a hang, so the round trip is measured again at once.
+const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
 /// A link that has carried only its hello may be silent for this long. A worker can hold four, through a whole outage.
 const UNUSED_PING_AFTER: Duration = Duration::from_secs(80);
 
@@ -62,7 +64,7 @@ pub struct Slices {
 impl Slices {
     /// `rtt` is a first estimate.
     pub fn new(now: Moment, end: End, rtt: Duration) -> Self {
-        Self {
+        let mut slices = Self {
             end,
             deframer: Deframer::default(),
             open: BTreeMap::new(),
@@ -76,7 +78,11 @@ impl Slices {
             pinged: None,
             rtt,
             last_sample: rtt,
+        };
+        if rtt > DOUBTFUL_RTT {
+            slices.ping(now);
         }
+        slices
     }
 
     /// Takes the next bytes that have come.

@@ -25,6 +25,8 @@ pub(crate) struct GuardSlot {
     pub link: Option<Link>,
     /// One that is up, and has not taken its place.
     standby: Option<Link>,
+    /// How long its first word may take.
+    standby_wait: Duration,
     parked: Parked,
     /// Present while the link is in trouble, or is wanted and lacking.
     inquiry: Option<Inquiry>,
@@ -68,6 +70,7 @@ impl GuardSlot {
             duty,
             link: None,
             standby: None,
+            standby_wait: Duration::ZERO,
             parked: Parked::default(),
             inquiry: None,
             known_guards: Vec::new(),
@@ -147,6 +150,8 @@ impl GuardSlot {
         let is_best = is_guard(&link);
         let beaten: Vec<_> = self.dialler.dials.extract_if(.., |dial| is_best || !is_guard(dial)).collect();
         beaten.into_iter().chain(self.standby.replace(link)).for_each(|link| cx.close(link));
+        // One long handshake may only have sat through a hang.
+        self.standby_wait = timing::long_handshake(rtt.min(cx.memory.rtt));
     }
 
     /// What has been learned of other guards, or of these at other addresses, no longer counts.
@@ -277,8 +282,13 @@ impl GuardSlot {
         let paused_at = silent.filter(|_| setting.is_following).map(|link| link.heard_at + PAUSE.max(rtt));
         let grace_until =
             (paused_at.into_iter().fold(inquiry.since, Moment::min) + grace).max(inquiry.since + rtt);
-        if self.grace.is_standing_still && now < grace_until {
-            (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
+        // However little is on its way, no probe passes a lost packet. A sender has time to wait for its repair.
+        let repaired_at = silent
+            .filter(|link| link.tcp && self.duty == Duty::Send)
+            .map(|_| inquiry.since + timing::tcp_repair(rtt));
+        let until = self.grace.is_standing_still.then_some(grace_until).max(repaired_at);
+        if until > Some(now) {
+            (self.timer, self.inquiry) = (until, Some(inquiry));
             return;
         }
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
@@ -325,7 +335,7 @@ impl GuardSlot {
                 if can_serve { standby.heard_at } else { standby.asked_at.max(standby.flowed_at) };
             // It holds other dials back, and a relay that has restarted since the handshake says nothing.
             let is_awaited = self.dialler.is_followers() && !can_serve && !standby.spoke;
-            let dead_at = is_awaited.then(|| standby.heard_at + timing::long_handshake(standby.rtt));
+            let dead_at = is_awaited.then(|| standby.heard_at + self.standby_wait);
             let given_up_at = dead_at.into_iter().fold(last_sign + 4 * standby.rtt + PATIENCE, Moment::min);
             timers.extend([Some(given_up_at), Some(busy_until)]);
             if given_up_at <= now {
@@ -369,7 +379,8 @@ impl GuardSlot {
                 own.map(|link| (link.id, link.tcp)).chain(setting.witness.filter(|_| !is_known)).collect();
             let is_followers = self.dialler.is_followers() && trouble != Some(Trouble::Useless);
             if has_question {
-                tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
+                let tcp = silent.map(|link| link.tcp);
+                tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, tcp, knocks = relays.len(), "probing");
                 inquiry.ask(
                     cx,
                     Round {

@@ -52,6 +52,11 @@ pub(crate) fn reply(rtt: Duration) -> Duration {
     2 * rtt + FLEET_TRIP + PAUSE
 }
 
+/// When TCP has made up for a packet that is late, even if it was lost twice.
+pub(crate) fn tcp_repair(rtt: Duration) -> Duration {
+    (4 * rtt).min(PATIENCE)
+}
+
 /// When a silence of everyone is an outage.
 pub(crate) fn outage(rtt: Duration) -> Duration {
     REST + rtt

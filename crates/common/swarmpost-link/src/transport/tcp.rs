@@ -107,6 +107,19 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn a_handshake_that_sat_through_a_hang_counts_only_until_the_first_answer() {
+        const USUAL: Duration = Duration::from_millis(100);
+        let (near, far) = duplex(1024);
+        let [mut worker, mut guard] = [(near, End::Worker, 99 * USUAL), (far, End::Guard, Duration::ZERO)]
+            .map(|(stream, end, rtt)| Wire::new(TcpMux::new(BufReader::new(stream), end, rtt)));
+        timeout(USUAL, worker.next_events()).await.ok();
+        for wire in [&mut guard, &mut worker] {
+            timeout(Duration::ZERO, wire.next_events()).await.ok();
+        }
+        assert_eq!(worker.mux.rtt(), USUAL);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn one_outage_does_not_count_as_the_round_trip_and_a_lasting_change_does() {
         const USUAL: Duration = Duration::from_millis(100);
         let (near, far) = duplex(1024);

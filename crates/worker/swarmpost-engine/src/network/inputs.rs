@@ -10,7 +10,7 @@ use crate::budget::SMALL_BYTES;
 use crate::context::relay_of;
 use crate::requests::Answered;
 use crate::slots::{GuardSlots, place};
-use crate::timing::{HOLD, SLACK};
+use crate::timing::{HOLD, REST, SLACK};
 use swarmpost_mail::Event;
 
 impl Network {
@@ -47,6 +47,10 @@ impl Network {
                 link.least_rtt = link.least_rtt.min(link.rtt);
                 let heard_at = link.heard_at;
                 link.note_status(now, silent_for, received_bytes, rates);
+                // The last handshake has then sat through a hang, and must not set the next search's pace.
+                if link.spoke && link.heard_at + REST > now && self.memory.rtt > link.rtt + REST {
+                    self.memory.rtt = link.rtt;
+                }
                 // A guard sends a send link nothing unasked, so what is heard of it now is acknowledgments.
                 let is_uploading = duty == Some(Duty::Send)
                     && self.requests[place(Duty::Send)].unsent_requests().any(|it| it.bytes > SMALL_BYTES);

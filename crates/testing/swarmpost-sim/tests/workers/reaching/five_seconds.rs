@@ -416,6 +416,30 @@ fn a_new_followers_first_relay_falls_silent_just_after_the_handshake() {
 }
 
 #[test]
+fn a_new_followers_first_relay_falls_silent_after_a_handshake_that_sat_through_a_hang() {
+    assert_all_within_five_seconds((0..12).map(|phase: u32| {
+        let mut world = world_of(1131, Layout { relays: 6, ..Layout::default() });
+        let (bob, relays) = (writer(&mut world), world.nodes(NodeRole::Relay));
+        world.run(5 * SECOND);
+        let alice = world.add_worker();
+        world.set_online(alice, false);
+        world.set_profile(alice, Profile { rtt: Duration::from_millis(20), ..LAN });
+        world.link_of(alice).block_udp(Direction::Up, phase < 6);
+        set_down(&mut world, &relays, true, true);
+        world.set_online(alice, true);
+        world.run(10 * SECOND);
+        let (first, mut others) = (relays[phase as usize % 6], relays.clone());
+        others.retain(|&relay| relay != first);
+        world.set_paused(first, false);
+        world.run(Duration::from_millis(15));
+        world.set_paused(first, true);
+        world.run(SECOND / 4);
+        set_down(&mut world, &others, true, false);
+        delay(&mut world, alice, bob)
+    }));
+}
+
+#[test]
 fn the_seeds_that_once_kept_a_follower_waiting() {
     [62_176, 73_209].into_iter().for_each(|seed| assert_eq!(swarmpost_sim::run_seed(seed).failure, None));
 }
