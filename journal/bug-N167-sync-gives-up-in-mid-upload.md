@@ -16,7 +16,11 @@ it is often TCP, and TCP's own timeouts then leave gaps of up to 40 s. The file 
 It is no kin of [N353](bug-N353-slow-proxy-never-uploads.md), whose fix changed nothing here. Counting the first link as progress was tried, and only moved the failure to the next gap.
 Giving a new link as long for its guard's first word as its handshake had taken, so that no probe or second dial gets in its way, was tried too. All of eight seeds still went 30 s without progress, and it was undone.
 
-**Cost.** `LinkReport` has one more field.
+**A later attempt.** By 0.6.0 the simulator's upload took 96 s, with no gap over 17 s but the first, of 33. So each duty's first welcome now counts as progress, if it took over 2 s, and the simulator's test passes.
+On real processes two of six runs now get the file out, where none of six did. Two still gave up at 30 s, and two after 71 and 87 s. Those were not traced.
+Repeating a handshake's two packets in reverse order, so that the second gets through, was worse: 46 s to the first progress, and gaps of up to 50. Smaller bursts on top of that did not help. Neither was kept.
+
+**Cost.** `LinkReport` has one more field. On a slow link, a command whose swarm is down gives up later, by the time that its first links took.
 
 **Test.** `outbox::a_slow_upload_shows_progress_…` and `reaching::stalls::an_upload_over_a_very_thin_link_…` in the simulator.
-`open_n167_…` there, and `regressions/links/sync_gives_up_in_mid_upload`, are expected to fail.
+`an_upload_shows_steady_progress_though_…` there was expected to fail, and now passes. `regressions/links/sync_gives_up_in_mid_upload` is still expected to fail.

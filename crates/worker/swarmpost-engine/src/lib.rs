@@ -190,7 +190,8 @@ pub struct LinkReport {
     pub tcp: bool,
     /// The version of the worker's map.
     pub map_version: u64,
-    /// Rises while a send guard is acknowledging a large request, which on a slow link is long before anything is saved.
+    /// Rises when a slow link first lets each duty in, and while a send guard is acknowledging a large request. That may be
+    /// long before anything is saved.
     pub upload_steps: u64,
 }
 

@@ -252,8 +252,7 @@ fn an_upload_over_a_very_thin_link_shows_steady_progress() {
 }
 
 #[test]
-#[should_panic(expected = "waited 30s for progress")]
-fn open_n167_an_upload_shows_steady_progress_though_the_modem_queues_less_than_a_packet() {
+fn an_upload_shows_steady_progress_though_the_modem_queues_less_than_a_packet() {
     assert_steady_progress_on_a_very_thin_link(SECOND / 2);
 }
 
