@@ -110,3 +110,8 @@ it took nine to seven, which new draws alone could do, so it was left out. In fo
 A guess, not tested: after a blackout a witness link's repeated probes are answered together, and count as three rounds.
 
 That guess was wrong, and [the cause is mended](tails-of-bad-links.md). Files across cut flows have their old limit on bytes again. A slow download still passes 1.22 in one run of 32.
+
+## The first limits, as expected failures
+
+Three limits that were eased are back beside their replacements, as `open_n521_…`: a slow download's 1.22, 6.5 s for 500 texts on a satellite, and 0.8 s beside a leader that keeps stalling.
+Each starts with its first case and goes on until one misses, so that new draws do not make it pass by luck. None is a promise, and no fix was tried.

@@ -355,18 +355,28 @@ test("earlier messages come a page at a time, and back again", async () => {
   await message("Reading 260.").waitFor();
 });
 
-test("a catch-up shows its progress", async () => {
-  const returning = world.worker("returning");
+/** @param {string} name @param {{ newPage(): Promise<typeof page> }} windows */
+async function catchUp(name, windows) {
+  const returning = world.worker(name);
   const large = join(world.folder, "large.bin");
   writeFileSync(large, randomBytes(25_000_000));
   for (let count = 0; count < 4; count++) amina.run("send", returning.address, "--file", large, "--wait");
-  const other = await (lasting ?? browser).newPage();
-  await other.goto(await world.serve(returning.home));
-  await other.getByText(/Catching up: .* of files to go/).waitFor();
-  await other.locator("#catch-up").waitFor({ state: "hidden", timeout: 120_000 });
-  await other.locator("#used", { hasText: /10\d\.\d MB received/ }).waitFor();
-  await other.close();
-});
+  const other = await windows.newPage();
+  try {
+    await other.goto(await world.serve(returning.home));
+    await other.getByText(/Catching up: .* of files to go/).waitFor();
+    await other.locator("#catch-up").waitFor({ state: "hidden", timeout: 120_000 });
+    await other.locator("#used", { hasText: /10\d\.\d MB received/ }).waitFor();
+  } finally {
+    await other.close();
+  }
+}
+
+test("a catch-up shows its progress", () => catchUp("returning", lasting ?? browser));
+
+test("so does a catch-up in a private window", { skip: !IN_APP, todo: "N521: too slow on a busy machine" }, () =>
+  catchUp("private", browser),
+);
 
 test("a refusal shows its reason, and the message can be cancelled", async () => {
   run("network", "--dir", world.network, "set", "--mailbox-bytes", "30000000");

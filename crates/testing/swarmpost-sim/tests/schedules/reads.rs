@@ -170,9 +170,21 @@ fn reads_go_on_when_the_leader_dies_beside_two_full_disks() {
     assert_reads_go_on_past_two_full_disks::<6>();
 }
 
-/// One member is gone, and the preferred leader runs only for a moment between stalls.
+/// A second is four round trips, which a read takes if its headcount asks the one that stalls.
 #[test]
 fn a_leader_that_keeps_stalling_does_not_keep_the_others_from_serving() {
+    assert_served_beside_a_stalling_leader(seconds(8), seconds(1));
+}
+
+#[test]
+#[should_panic(expected = "served in time")]
+fn open_n521_the_others_serve_within_800_ms_beside_a_stalling_leader() {
+    (8..28)
+        .for_each(|from| assert_served_beside_a_stalling_leader(seconds(from), Duration::from_millis(800)));
+}
+
+/// One member is gone, and the preferred leader runs only for a moment between stalls.
+fn assert_served_beside_a_stalling_leader(from: Duration, limit: Duration) {
     let served = [(900, 20), (1100, 20), (1100, 300), (1400, 20), (1400, 300), (2200, 20), (2200, 600)].map(
         |(stall, run)| {
             let node_delay = Duration::from_millis(20)..Duration::from_millis(120);
@@ -186,18 +198,17 @@ fn a_leader_that_keeps_stalling_does_not_keep_the_others_from_serving() {
                     });
                 }
             }
-            world.run(seconds(8));
+            world.run(from);
             let ask = |turn: usize| {
                 let item = world.item(100);
                 let send = world.begin_send(rest[turn % 3], &mailbox, &[item]);
                 let read = world.begin_fetch(rest[turn % 3], &mailbox, Cursor::default(), None, false);
-                // Four round trips, which a read takes if its headcount asks the one that stalls.
-                world.run(seconds(1));
+                world.run(limit);
                 [world.has_ended(send) && world.finish_send(send) == Sent::Saved, world.fetched(read).end]
             };
             let all = Vec::from_iter((0..40).map(ask));
             [0, 1].map(|kind| all.iter().filter(|it| it[kind]).count())
         },
     );
-    assert!(served.as_flattened().iter().all(|&count| count >= 38), "{served:?}");
+    assert!(served.as_flattened().iter().all(|&count| count >= 38), "served in time: {served:?}");
 }

@@ -105,6 +105,12 @@ fn five_hundred_texts_take_no_longer_than_they_did_on_a_satellite() {
     );
 }
 
+#[test]
+#[should_panic(expected = "misses the target")]
+fn open_n521_five_hundred_texts_always_come_in_six_and_a_half_seconds_on_a_satellite() {
+    assert_always_within((30..330).map(|seed| text_and_photos_through_three_deaths(seed).0), SECOND * 13 / 2);
+}
+
 /// How long the text took, and how many times the floor all of it did.
 fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
     let mut world = world(seed, 9, 5);
@@ -154,6 +160,12 @@ fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
 #[test]
 fn a_slow_download_is_never_taken_for_a_lost_one() {
     assert_spread(on_seeds(31..63, share_of_a_slow_download), 1.208, &[(1.22, 10), (1.27, 0)]);
+}
+
+#[test]
+#[should_panic(expected = "misses the target")]
+fn open_n521_a_slow_download_always_takes_under_122_percent_of_its_bytes() {
+    assert_always_within((31..231).map(share_of_a_slow_download), 1.22);
 }
 
 fn share_of_a_slow_download(seed: u64) -> f64 {
