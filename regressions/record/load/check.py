@@ -204,6 +204,13 @@ class Check:
         stops = [loss["stopped"] for loss in self.events["loss"] if message.written < loss["stopped"]]
         return message in self.at_risk and (len(message.sends) > 1 or message.saved > min(stops))
 
+    def may_have_moved(self, device, message):
+        """Whether the device first saw it after a loss that may have taken it. Most resends leave no line in the record."""
+        seen_at = min(line["at"] for _, line in self.seen[device][message])
+        return message in self.at_risk and any(
+            message.written < loss["stopped"] < seen_at for loss in self.events["loss"]
+        )
+
     def is_excused(self, message, t0):
         """Whether a read that begins at t0 may lack it."""
         if message not in self.at_risk or self.saved_again.get(message, NEVER) < t0:
@@ -415,8 +422,10 @@ class Check:
             boxes = defaultdict(list)
             for message, sights in seen.items():
                 # A file that is sent again after a drop is stored again, in another place.
+                # Unless its command saw it saved, it may leave the outbox at any later time.
                 is_renewed = message.large and any(
-                    message.written < drop["t1"] and drop["t0"] < send["t1"]
+                    message.written < drop["t1"]
+                    and (drop["t0"] < send["t1"] or send["code"] != 0 or "--wait" not in send["words"])
                     for drop in self.drops[message.to]
                     for send in message.sends[1:]
                 )
@@ -436,7 +445,7 @@ class Check:
                 and (self.retention == NEVER or len(m.sends) == 1)
             ]
             # A device sends lost mail again by itself. That takes a new place, but keeps its sender's order.
-            unmoved = [message for message in order if message not in self.at_risk]
+            unmoved = [message for message in order if not self.may_have_moved(device, message)]
             latest = None
             for message in unmoved:
                 self.expect(

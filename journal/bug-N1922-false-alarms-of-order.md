@@ -1,0 +1,14 @@
+# N1922: the load's checker raised false alarms of order
+
+Status: fixed
+
+**Found by** a tester of the record (a model), as 417 alarms in the `losses` profile, and by a developer (a model), as four in one of two runs of `regressions/record/check`.
+
+**Cause.** Mail that is stored again takes a new place, as promised. The checker did not know that a device sends lost mail again by itself.
+Nor did it know that a repeated `send` may stay in the outbox: one exited 4 a second before a `drop`, and its long text turned up behind later mail.
+
+**Fix.** The two rules on a mailbox's order pass over mail that a device first saw after a loss that may have taken it, and over a repeated file or long text that was dropped, if the repeat's command did not see it saved. The rule on one sender's order still covers the first kind.
+
+**Cost.** Mail that survived such a loss is passed over too, since most resends leave no line in the record.
+
+**Test.** The record with the four alarms now passes, and every plant is still found. The seven rules that had no plant now have one. The `losses` profile was not run again.
