@@ -25,4 +25,13 @@ So a text of 400 bytes would cost 8 KiB and up to 3 s, and a quiet guard would o
 - *Outages.* A follower must have its mail within 5 s of its swarm's return, so it must keep asking. To hide that, every follower would have to ask as often, always.
 - *Senders and members.* A delay hides a write only among others of the same seconds, and a quiet swarm has none. Made-up writes would cost idle workers' bytes, and other people's disks.
 
+**A second reading,** by a developer (a model) who did not write the above, looked for ways that it overlooks. These are reasoned, and none was built:
+
+- *Keep the pass from guards,* and give them only a way to check it. Every worker has the pass, so this stops only a guard whose owner knows no worker.
+- *Hold strangers' mail back* until the reader's next request. A member would need a token to tell a stranger from a contact, a stranger's mail would lose its five seconds, and a large mark would still show when it was fetched.
+- *Push only a note of fixed size.* That is the padding above with a smaller step: its time still marks a quiet link.
+- *Add a hop, or spread reads over several guards.* Whoever is first still sees when bytes come, and more guards learn the address.
+
+So the argument stands: only traffic on idle links hides a mark.
+
 **Tests**, expected to fail: three `curious::tests::open_k34_…` in the lab, for marking, outages and senders. The guesses at a group's members, and from knocks, have no trial.
