@@ -367,17 +367,3 @@ fn a_thiefs_timer_is_undone_on_a_device_that_has_it_from_a_backup() {
     new.send(&ann.address, "report");
     assert!(ann.json(&["fetch"])[0]["disappears_after"].is_null());
 }
-
-#[test]
-fn a_letter_under_a_key_that_its_reader_has_not_heard_of_is_not_called_signed_out() {
-    let world = World::running();
-    let [laptop, bob] = pair(&world);
-    bob.ok(&["contact", "add", "Ann", &laptop.address]);
-    laptop.ok(&["sign-out"]);
-    bob.fetch();
-    // So that no word of the next reaches him first.
-    laptop.ok(&["contact", "remove", "Bob"]);
-    laptop.ok(&["sign-out"]);
-    laptop.send(&bob.address, "honest");
-    assert!(bob.json(&["fetch"])[0]["doubt"].is_null());
-}

@@ -12,6 +12,7 @@ use swarmpost_envelope::{Address, Timer};
 use swarmpost_store::{Loss, Record, Setting};
 
 pub(super) use self::setters::Setters;
+use super::Doubt;
 use super::table::{Kind, Table};
 use crate::{Error, Result, Row, State, Tx};
 
@@ -228,7 +229,11 @@ impl Timers<'_> {
         if Some(timer) <= before || timer.set_at > tx.wall().0 / 1000 + AHEAD_SECONDS_MAX {
             return self.note_bearer(conversation, record, timer);
         }
-        if tx.staff().doubts(record)? {
+        // One that is still being checked counts, until it is undone.
+        let saved_at = record.saved_at.unwrap_or(record.stored_at);
+        if let Some(Doubt::Revoked | Doubt::SignedOut) =
+            tx.staff().doubt(&Address(record.from), record.id, saved_at)?
+        {
             // Members who have yet to hear of the theft will write under it.
             return self.note_setter(conversation, record, before, timer);
         }

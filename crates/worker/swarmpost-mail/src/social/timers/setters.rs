@@ -6,16 +6,15 @@ use swarmpost_envelope::{Address, Timer};
 use swarmpost_store::Record;
 
 use super::{TIMED, Timed, Timers};
+use crate::Result;
 use crate::social::Doubt;
 use crate::social::table::{Kind, Table};
-use crate::{MessageRef, Result};
 
 /// A conversation's latest changes, oldest first.
 pub(super) const SETTERS: Table<(PublicKey, Vec<Change>)> = Table::new(Kind::TimerSetters);
 /// The last timer of each person's for whose sake their lock has been asked for.
 pub(super) const CHECKED: Table<Timer> = Table::new(Kind::TimerChecked);
 const CHANGES_MAX: usize = 16;
-const ANSWERS_MAX: u32 = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Change {
@@ -134,30 +133,12 @@ impl Timers<'_> {
             // The last forged timer, and the honest one that it stands for.
             let mut undone = (None, None);
             for Change { by, letter, saved_at, before, after } in changes {
-                match self.0.staff().doubt(&by, letter, saved_at)? {
-                    Some(Doubt::Revoked | Doubt::SignedOut) => {
-                        undone = (Some(after), if before == undone.0 { undone.1 } else { before });
-                        self.undo(&conversation, after, undone.1)?;
-                    }
-                    None if conversation == by.0 && Some(after) > self.in_force(&conversation)? => {
-                        self.take_cleared(MessageRef { author: by, id: letter }, after)?
-                    }
-                    _ => {}
+                if let Some(Doubt::Revoked | Doubt::SignedOut) =
+                    self.0.staff().doubt(&by, letter, saved_at)?
+                {
+                    undone = (Some(after), if before == undone.0 { undone.1 } else { before });
+                    self.undo(&conversation, after, undone.1)?;
                 }
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes a person's timer that came while they were in doubt, for the answers to its `letter` too.
-    fn take_cleared(self, letter: MessageRef, timer: Timer) -> Result<()> {
-        let (tx, conversation) = (self.0, &letter.author.0);
-        self.put(conversation, timer)?;
-        self.list_unless_request(conversation, timer)?;
-        let Some(heard) = tx.received_row(conversation, letter)? else { return Ok(()) };
-        for entry in tx.history(conversation, None, ANSWERS_MAX)? {
-            if entry.outgoing && entry.row > heard {
-                self.add_late(conversation, entry.id, timer)?;
             }
         }
         Ok(())

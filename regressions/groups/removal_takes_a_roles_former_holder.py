@@ -1,0 +1,18 @@
+"""The name "Driver" was Ann's and then Bob's, who is now called "Bob". Removing Bob must not remove Ann, who is added later.
+
+--control: Bob never had that name.
+"""
+
+from local_network import CONTROL, Worker, group, need, up, verdict
+
+up()
+admin, ann, bob = Worker(), Worker(), Worker()
+admin("contact", "add", "Driver", ann.address).must()
+admin("contact", "remove", "Driver").must()
+if not CONTROL:
+    admin("contact", "add", "Driver", bob.address).must()
+admin("contact", "add", "Bob", bob.address).must()
+group("team", admin, [ann, bob])
+done = admin("group", "remove", "team", "Bob", "--wait").must()
+need(admin.send("team", "news"), "not saved")
+verdict("news" in ann.fetch(), f"Ann has {ann.shown}; the command said {done.out.strip()} {done.err.strip()}")
