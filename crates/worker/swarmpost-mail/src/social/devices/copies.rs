@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 use swarmpost_envelope::Timer;
 use swarmpost_store::{Listed, Record, Setting, To};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, Op, Page, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, NotSaved, Op, Page, Refusal, Reply};
 
 use super::change::{self, Change, Changes};
 use super::pieces::{BATCH_BYTES_MAX, CopyKeys, Unfinished};
@@ -248,6 +248,12 @@ impl Devices<'_> {
         match (&task.request.op, reply) {
             _ if task.request.mailbox != self.mailbox()? => {}
             (Op::Send(items), Reply::Sent { rest: None, .. }) => self.note_written(items, task.doubts())?,
+            // The rest would not fit next time either.
+            (Op::Send(_), Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. })
+                if crate::is_want_of_room(refusal) =>
+            {
+                return Ok(Some(Answered::Refused));
+            }
             (Op::Send(_), Reply::Sent { saved: 1.., .. }) => return Ok(Some(Answered::Again)),
             (Op::Fetch(_), Reply::Page(page)) => self.take_page(page, task.doubts())?,
             (Op::Fetch(_), Reply::Declined(Refusal::Diverged)) => {
