@@ -77,6 +77,9 @@ impl Tx<'_> {
             );
         };
         let id = self.id_to_queue(&draft.conversation, id, packed)?;
+        if self.went_as_text_alone(&draft.conversation, id)? {
+            return Err(InputError::IdRetired.into());
+        }
         let meaning = self.meaning(&draft.conversation, id)?;
         match (self.find(&draft.conversation, id, true)?, meaning) {
             (Some(row), _) => self.queue_again(draft, packed, row, meaning).map(|()| row),

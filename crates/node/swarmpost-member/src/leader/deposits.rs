@@ -216,11 +216,8 @@ impl Desk<'_> {
         self.propose_record(mailbox, held, copy).map(|()| self.note_change(mailbox))
     }
 
-    /// An entry that full disks refused would hold up expiries.
+    /// Reads wait for these few entries, so they may use a full disk's reserve.
     fn propose_recovery(&mut self, command: &Command<'_>) -> Result<(), Refusal> {
-        if !self.replicas.has_room(self.now, self.shard) {
-            return Err(Refusal::DiskFull);
-        }
         self.adopt_rules()?;
         self.leader.depositor.last_recovery = self.propose(command)?;
         Ok(())

@@ -123,10 +123,13 @@ impl Desk<'_> {
         waits
     }
 
-    /// Whether all that the mirrors have has come back. No wait for them is too long, but a former one gets only a while.
+    /// Whether all that the mirrors have has come back. After the shard's own loss, no wait for its present ones is too long.
     pub(super) fn has_heard_mirrors(&self) -> bool {
         let Mirrors { peers, wanted, age, .. } = &self.leader.mirrors;
-        let is_needed = |shard| self.is_patient() || wanted.iter().any(|mirror| mirror.shard == shard);
+        // A restore of every node takes the mirrors back too.
+        let is_own_loss = self.ledger.recovery().settled_in.history != age.history;
+        let is_needed =
+            |shard| self.is_patient() || is_own_loss && wanted.iter().any(|mirror| mirror.shard == shard);
         *age == self.age()
             && peers.iter().all(|(&shard, peer)| match peer.history {
                 Some(_) => peer.copies.keys().all(|mailbox| self.mirror_ahead(mailbox).is_none()),

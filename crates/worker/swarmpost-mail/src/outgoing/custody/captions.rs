@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use swarmpost_base::{MessageId, PublicKey};
 use swarmpost_envelope::{Message, Packed};
 use swarmpost_store::{Body, Listed, Loss, Record, Setting};
 
-use crate::{Result, Row, Tx, stored};
+use crate::{Result, Row, Tx, stored, take::short_hash};
 
 /// The messages that are in the outbox as plain texts.
 const TEXTS_ALONE: Setting<BTreeMap<Row, DeletedFile>> = Setting::new("texts that go alone");
@@ -28,12 +29,18 @@ impl Tx<'_> {
         message.record.body = stored::body(content);
         self.db.messages().put(message.row, &message.record)?;
         self.add_parts(message.row, &parts)?;
+        self.db.seen().add(&mark(&message.conversation, message.record.id), None)?;
         let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
         all.insert(message.row, (file_name, bytes, packed));
         self.set_setting(TEXTS_ALONE, &all).map(|()| true)
     }
 
-    /// Undoes that for a message that has left the outbox, so that its sender is told of the file.
+    /// Whether readers know this ID as a plain text, and so would take its file for a repeat.
+    pub(crate) fn went_as_text_alone(&self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
+        Ok(self.db.seen().contains(&mark(conversation, id))?)
+    }
+
+    /// Undoes [`Tx::begin_text_alone`] for a message that has left the outbox, so that its sender is told of the file.
     pub(crate) fn end_text_alone(&self, row: Row) -> Result<()> {
         let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
         let Some((file_name, bytes, packed)) = all.remove(&row) else { return Ok(()) };
@@ -45,4 +52,8 @@ impl Tx<'_> {
         }
         Ok(self.db.messages().lose(row, Loss::GivenUp)?)
     }
+}
+
+fn mark(conversation: &PublicKey, id: MessageId) -> [u8; 16] {
+    short_hash(&conversation.0, &[&b"text alone"[..], &id.0].concat())
 }
