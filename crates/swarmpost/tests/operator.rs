@@ -261,6 +261,23 @@ fn network_init_says_what_the_smallest_network_still_needs() {
 }
 
 #[test]
+fn a_retirement_waits_for_a_replacement_that_is_slow_to_start() {
+    let mut site = Site::with_workers();
+    let cards = site.add("directory", 1) + &site.add("storage", 1);
+    site.ok(&format!("network admit {cards}"));
+    site.fails("node retire n10", 3, "Not working yet: n16");
+
+    let words = "node retire n1 n10 --no-wait --timeout 90s".split(' ');
+    let mut retire = Command::new(PROGRAM).args(words).current_dir(&site.folder).spawn().unwrap();
+    for replacement in [16, 15] {
+        std::thread::sleep(Duration::from_secs(3));
+        assert_eq!(retire.try_wait().unwrap(), None, "it did not wait for n{replacement}");
+        site.start_from(replacement);
+    }
+    assert!(retire.wait().unwrap().success());
+}
+
+#[test]
 fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     let mut site = Site::empty();
     site.add("directory", 3);

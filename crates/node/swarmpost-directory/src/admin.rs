@@ -27,6 +27,8 @@ pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
 
 /// The refusal of a history that was made for an earlier map.
 pub const CHANGED_MEANWHILE: &str = "the network has changed meanwhile; ask again";
+/// In the refusal of a retirement, before the replacements that may only be starting.
+pub const NOT_WORKING_YET: &str = "Not working yet";
 
 /// A request. One that changes something is answered once the change is committed and signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

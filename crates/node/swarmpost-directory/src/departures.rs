@@ -6,6 +6,7 @@ use swarmpost_base::NodeId;
 use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Duty, NodeRole, NodeState, Roster, Signers};
 
+use crate::admin::NOT_WORKING_YET;
 use crate::founding::DUTY_HOSTS_MIN;
 use crate::status::some;
 use crate::{fleet::Fleet, moves, planner, reach, state::Draft};
@@ -36,7 +37,10 @@ impl Draft {
         let running =
             roster.nodes.keys().filter(|node| runs(node) && !self.ledger.leaving.contains(node)).count();
         if nodes.iter().any(runs) && running < DIRECTORY_NODES_MIN {
-            return Err(too_few(running, "directory nodes running", DIRECTORY_NODES_MIN));
+            let refusal = too_few(running, "directory nodes running", DIRECTORY_NODES_MIN);
+            let absent = roster.with_role(NodeRole::Directory).map(|(node, _)| node);
+            let absent = absent.filter(|node| !runs(node) && !self.ledger.leaving.contains(node));
+            return Err(naming_starters(refusal, absent.collect()));
         }
         check_hosts(self, fleet, &nodes, has_role(NodeRole::Relay), RELAY_HOSTS_MIN, "relays")?;
         for duty in Duty::ALL {
@@ -136,12 +140,23 @@ fn check_hosts(
         roster.nodes.iter().filter(|(node, record)| record.state == NodeState::Active && is_of_kind(**node));
     let cut_off = reach::cut_off(map, roster, fleet);
     let works = |node| fleet.is_up(node) && !cut_off.contains(&node);
-    let hosts: BTreeSet<_> =
-        staying.filter(|(node, _)| !must_run || works(**node)).map(|(_, record)| record.host).collect();
+    let hosts: BTreeSet<_> = staying
+        .clone()
+        .filter(|(node, _)| !must_run || works(**node))
+        .map(|(_, record)| record.host)
+        .collect();
     if leavers.is_empty() || hosts.len() >= least {
         return Ok(());
     }
-    Err(too_few(hosts.len(), &format!("hosts with {kind}{}", if must_run { " running" } else { "" }), least))
+    let what = format!("hosts with {kind}{}", if must_run { " running" } else { "" });
+    let starters = staying
+        .filter(|(node, record)| !hosts.contains(&record.host) && fleet.up_for(**node) < reach::LINKED_BY);
+    Err(naming_starters(too_few(hosts.len(), &what, least), starters.map(|(&node, _)| node).collect()))
+}
+
+/// A node that is off looks like one that is starting, so whoever asked decides how long to wait for it.
+fn naming_starters(refusal: String, starters: Vec<NodeId>) -> String {
+    if starters.is_empty() { refusal } else { format!("{refusal}. {NOT_WORKING_YET}: {}", some(starters)) }
 }
 
 fn too_few(left: usize, what: &str, least: usize) -> String {

@@ -9,7 +9,7 @@ use swarmpost_map::{Duty, Map, NodeRole, Roster};
 use crate::fleet::Fleet;
 
 /// A relay tries a node that has long been away only every fifteen seconds, and then has to report.
-const LINKED_BY: Duration = Duration::from_secs(20);
+pub(crate) const LINKED_BY: Duration = Duration::from_secs(20);
 
 /// The running nodes that do not answer at their addresses.
 ///

@@ -7,7 +7,7 @@ use clap::Args;
 use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
 use swarmpost_base::NodeId;
-use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
+use swarmpost_directory::admin::{NOT_WORKING_YET, NodeStatus, Request, Response, Status};
 use swarmpost_facts::Name;
 use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState, Roster};
 
@@ -212,7 +212,13 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
     if nodes.is_empty() {
         output.note("Every node there has left already.");
     }
-    session.ask(Request::Retire(nodes.clone())).await?;
+    let began = Instant::now();
+    while let Err(error) = session.ask(Request::Retire(nodes.clone())).await {
+        if !error.to_string().contains(NOT_WORKING_YET) || began.elapsed() >= session.timeout {
+            return Err(error);
+        }
+        tokio::time::sleep(LOOK_GAP).await;
+    }
     session.try_to_merge().await;
     session.try_to_remember().await?;
     if !wait && !nodes.is_empty() {
