@@ -63,3 +63,5 @@ The third is the one to build. Every other member has two shares and the leaver 
 Two costs come with any of them. A leaver's copy together with any former member's has the new key, until an admin connects; the wait has no such gap.
 And 0.4.0 passes over a note that it does not know, so it would count the later posts as unreadable and lose them. The note must be a new type of extra, which that release finds unsigned, and so stops at.
 Its members and admins then read nothing until an admin of this release connects.
+
+`standing::open_k40_…` shows the wait, and is expected to fail.

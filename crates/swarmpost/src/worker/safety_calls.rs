@@ -181,25 +181,15 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
 async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answering) -> anyhow::Result<()> {
     let Answering { number, note, position, delivery } = given;
     let calls = client.call(ask::ListSafetyCalls {})?;
-    let open = Vec::from_iter(calls.iter().filter(|call| call.open).map(|call| call.number));
-    let asked = calls.iter().filter(|call| call.answer.as_ref().is_some_and(|it| it.said.needs_help));
-    let asked = Vec::from_iter(asked.map(|call| call.number));
-    let last = calls.iter().find(|call| call.answer.is_some());
-    let numbers = match (number, last) {
-        (Some(number), _) => vec![number],
-        _ if !open.is_empty() => open,
-        _ if !needs_help && !asked.is_empty() => asked,
-        (_, Some(last)) => vec![last.number],
-        _ => {
-            let hint =
-                "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all";
-            return Err(Exit::BadInput.because(format!("no roll call waits for your answer; {hint}")));
-        }
-    };
     let answer = Answer { needs_help, note: note.unwrap_or_default(), position };
-    numbers
-        .iter()
-        .try_for_each(|&number| client.call(ask::AnswerSafetyCall { number, answer: answer.clone() }))?;
+    let numbers = match number {
+        Some(number) => client.call(ask::AnswerSafetyCall { number, answer }).map(|()| vec![number])?,
+        None => client.call(ask::AnswerCurrentSafetyCalls { answer })?,
+    };
+    if numbers.is_empty() {
+        let hint = "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all";
+        return Err(Exit::BadInput.because(format!("no roll call waits for your answer; {hint}")));
+    }
     // The answer may have gone to other calls too.
     let mut changed = client.call(ask::ListSafetyCalls {})?;
     let answered_at = |call: &SafetyCall| (call.number, call.answer.as_ref().map(|it| it.answered_at));
@@ -266,7 +256,7 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
-        output.note("Answers may be missing: some mail expired, or another of your devices dropped it, before this one fetched it.");
+        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or you are no longer an admin.");
     }
     if board.unknown_left_out > 0 {
         output.note(format!(

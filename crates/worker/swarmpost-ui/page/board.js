@@ -19,6 +19,7 @@ import { save } from "./save.js";
  * @property {boolean} disputed
  * @property {boolean} has_written
  * @property {boolean} revoked
+ * @property {boolean} signed_out
  * @property {import("./roll-calls.js").Answer[]} earlier
  *
  * @typedef {object} Board
@@ -95,7 +96,7 @@ function show({ call: { text }, counts, partial, incomplete, people, left_out, u
   const deleted = "It was deleted here, so this has only those who have replied since.";
   find("p", "board-order").textContent = partial ? deleted : text;
   const warnings = [
-    incomplete && "Answers may be missing: this device has missed some mail.",
+    incomplete && "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
     unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
   ].filter(Boolean);
   if (warnings.length) find("p", "board-state").textContent = warnings.join(" ");
@@ -122,6 +123,7 @@ function draw(person) {
     disputed && "A revoked or uninformed device of theirs says safe.",
     has_written && "Has written to you since.",
     person.revoked && "Revoked, so this may be a thief’s word.",
+    person.signed_out && "From a signed-out device, so this may be a thief’s word.",
     ...person.earlier.map((said) => `Earlier: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
   ];
   return make(

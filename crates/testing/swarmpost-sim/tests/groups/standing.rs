@@ -516,6 +516,18 @@ fn posts_to_a_large_group_wait_for_an_admin_to_change_a_leavers_key() {
     assert!(!world.look(copy, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[1])));
 }
 
+#[test]
+#[should_panic(expected = "one leave holds every post")]
+fn open_k40_posts_to_a_large_group_go_on_after_a_leave_while_the_admin_is_away() {
+    let mut world = world(95);
+    let (group, [admin, bob, leaver]) = team(&mut world, 199);
+    go_offline(&mut world, &[admin]);
+    make(&mut world, leaver, LEAVE, group, &[]);
+    let row = post(&mut world, bob, group, "after the leave");
+    world.sync(&[bob]);
+    assert!(!losses::is_held(&world, bob, row), "one leave holds every post");
+}
+
 fn leave_while_the_admin_is_away(is_admin_too: bool) {
     let mut world = world(93);
     let (group, [admin, bob, leaver]) = team(&mut world, 0);

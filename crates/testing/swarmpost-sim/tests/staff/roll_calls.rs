@@ -478,3 +478,116 @@ fn a_call_for_help_does_not_spread_to_a_caller_who_has_been_revoked() {
     org.visit(amina);
     assert_eq!(org.world.look(amina, |tx| tx.owed(None)), []);
 }
+
+#[test]
+fn a_new_note_goes_to_those_last_answered_and_an_old_one_keeps_its_time() {
+    let (mut org, [amina, bosco]) = called_by_bosco(96);
+    let own =
+        org.world.command(org.registrar, |tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER)).unwrap();
+    [org.registrar, amina].into_iter().for_each(|worker| org.visit(worker));
+    let mut check = |number: Option<u32>, note: &str, expected: [&str; 2]| {
+        org.world.run(Duration::from_secs(5));
+        let began = org.world.command(amina, |tx| Ok(tx.wall())).unwrap();
+        let give = |tx: &Tx| match number {
+            Some(number) => tx.safety_calls().answer(number, &help_at(note)),
+            None => tx.safety_calls().answer_current(&help_at(note)).map(drop),
+        };
+        org.world.command(amina, give).unwrap();
+        [amina, bosco, org.registrar].into_iter().for_each(|worker| org.visit(worker));
+        let shown = [(bosco, 1), (org.registrar, own)].map(|(caller, number)| {
+            let entry =
+                org.world.look(caller, |tx| tx.safety_calls().board(number, "Amina", 9)).people.remove(0);
+            (entry.note, entry.answered_at >= Some(began))
+        });
+        assert_eq!(shown, expected.map(|it| (it.to_owned(), it == note)));
+    };
+    check(None, "bridge", ["bridge"; 2]);
+    check(None, "school", ["school"; 2]);
+    check(Some(1), "church", ["church", "school"]);
+    check(None, "market", ["market", "school"]);
+}
+
+#[test]
+fn a_reminder_and_a_second_call_come_last_although_the_clock_was_set_back() {
+    let (mut org, [amina]) = Org::of(97, 1);
+    let registrar = org.registrar;
+    org.world.set_device_clock(registrar, clock(&org.world) + Duration::from_mins(5));
+    org.call_roll();
+    org.world.set_device_clock(registrar, clock(&org.world));
+    org.order(|tx| tx.safety_calls().start(&tx.look_up(TEAM)?, "again"));
+    assert_eq!(org.calls(registrar)[0].number, 2);
+    org.order(|tx| tx.safety_calls().remind(1, Some("not north")));
+    for worker in [registrar, amina] {
+        org.visit(worker);
+        assert!(org.calls(worker).iter().any(|call| call.text.as_deref() == Some("not north")));
+    }
+}
+
+#[test]
+fn a_signed_out_devices_call_for_help_is_listed_with_a_remark_and_gives_way_to_a_true_one() {
+    let (mut org, [phone]) = Org::of(98, 1);
+    let (laptop, registrar) = (link(&mut org, phone).unwrap(), org.registrar);
+    org.call_roll();
+    let (label, her) = (org.label(), org.world.engine(phone).store().identity().clone());
+    org.visit(phone);
+    assert!(org.sign_out(laptop, false));
+    org.world.run(Duration::from_secs(5));
+    org.try_sync(registrar);
+    org.put_replies(&label, [(&her, Some(help_at("two hurt")))]);
+    let shown = |org: &mut Org| {
+        let Board { call, mut people, .. } = org.board_on(registrar);
+        (call.in_need, people[0].remarks().contains("signed-out"), people.remove(0).note)
+    };
+    assert_eq!(shown(&mut org), (1, true, "two hurt".into()));
+    org.answer(laptop, true);
+    assert_eq!(shown(&mut org), (1, false, String::new()));
+}
+
+#[test]
+fn a_board_is_incomplete_after_a_loss() {
+    let (mut org, [amina]) = Org::of(99, 1);
+    org.call_roll();
+    let swarms = org.world.back_up_swarms();
+    org.answer(amina, true);
+    org.world.restore_swarms(&swarms);
+    org.world.run(Duration::from_mins(1));
+    org.world.start_new_history();
+    org.vouch();
+    assert!(org.board_on(org.registrar).incomplete);
+}
+
+#[test]
+fn an_answer_that_was_queued_before_its_callers_revocation_is_not_owed() {
+    let (mut org, [amina, _]) = called_by_bosco(100);
+    org.give(amina, true);
+    org.order(|tx| tx.revoke_staff("1"));
+    org.visit(amina);
+    assert_eq!(org.calls(amina)[0].answer.as_ref().unwrap().state, AnswerState::Refused);
+    assert_eq!(org.world.look(amina, |tx| tx.owed(None)), []);
+}
+
+/// Bosco calls the team's roll, and is demoted before Amina fetches it.
+fn called_by_a_former_admin() -> (Org, [Worker; 2]) {
+    let (mut org, [amina, bosco]) = Org::of(101, 1);
+    let him = org.world.address(bosco);
+    org.order(|tx| tx.add_admins(&tx.look_up(TEAM)?, &[him]));
+    org.visit(bosco);
+    org.world.command(bosco, |tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER)).unwrap();
+    assert!(!org.board_on(bosco).incomplete);
+    org.order(|tx| tx.remove_admins(&tx.look_up(TEAM)?, &[him]));
+    org.visit(amina);
+    (org, [amina, bosco])
+}
+
+#[test]
+fn a_former_admins_board_is_incomplete_while_anybody_is_silent() {
+    let (mut org, [_, bosco]) = called_by_a_former_admin();
+    assert!(org.board_on(bosco).incomplete);
+}
+
+#[test]
+#[should_panic(expected = "the call cannot be answered")]
+fn open_n1851_a_call_can_be_answered_after_its_callers_demotion() {
+    let (org, [amina, _]) = called_by_a_former_admin();
+    assert!(!org.calls(amina).is_empty(), "the call cannot be answered");
+}

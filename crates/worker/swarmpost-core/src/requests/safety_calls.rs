@@ -55,6 +55,11 @@ commands!(
     fn DeleteSafetyCall(tx: &Tx, number: u32) -> Result<()> {
         tx.safety_calls().delete(number)
     }
+
+    /// Answers all roll calls that wait for it, or else those that were last answered. Answers with their numbers.
+    fn AnswerCurrentSafetyCalls(tx: &Tx, answer: Answer) -> Result<Vec<u32>> {
+        tx.safety_calls().answer_current(&answer)
+    }
 );
 
 controls!(

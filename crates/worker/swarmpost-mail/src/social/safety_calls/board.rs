@@ -57,7 +57,7 @@ pub struct Board {
     pub counts: Headcount,
     /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
     pub partial: bool,
-    /// Whether answers may be missing, since mail has expired or been dropped before this device fetched it.
+    /// Whether answers may be missing, since this device has missed mail, or the caller is no admin and cannot be answered.
     pub incomplete: bool,
     /// How many calls for help from unknown addresses are neither listed nor counted, since there are too many.
     pub unknown_left_out: u32,
@@ -96,6 +96,8 @@ pub struct BoardEntry {
     pub revoked: bool,
     /// If so, their other calls for help, as they came.
     pub earlier: Vec<Answer>,
+    /// Whether the call for help is from a device that had been signed out, so that it may be a thief's.
+    pub signed_out: bool,
 }
 
 impl BoardEntry {
@@ -106,6 +108,7 @@ impl BoardEntry {
             (self.disputed, "a revoked or uninformed device of theirs says safe"),
             (self.has_written, "has written to you since"),
             (self.revoked, "revoked, so this may be a thief's word"),
+            (self.signed_out, "from a signed-out device, so this may be a thief's word"),
         ];
         let earlier = self.earlier.iter().map(|said| {
             let place = said.position.map(|it| format!(" at {},{}", it.latitude, it.longitude));
@@ -129,8 +132,15 @@ impl SafetyCalls<'_> {
         all.extend(unheard.into_iter().map(Heard::nothing_from));
         let standing =
             BTreeMap::from_iter(self.wrongly_taken_back(call.id)?.into_iter().map(|it| (it.person, it)));
-        all.retain(|heard| !standing.contains_key(&heard.person));
-        all.extend(standing.values().cloned());
+        let signed_out =
+            BTreeMap::from_iter(self.signed_out_needs(&call)?.into_iter().map(|it| (it.person, it)));
+        let said_safe = BTreeSet::from_iter(
+            all.iter()
+                .filter(|it| signed_out.contains_key(&it.person) && it.state() == Safety::Safe)
+                .map(|it| it.person),
+        );
+        all.retain(|heard| !standing.contains_key(&heard.person) && !signed_out.contains_key(&heard.person));
+        all.extend(standing.values().chain(signed_out.values()).cloned());
         // A device may not know who was a member when they asked for help, so that is not required.
         all.retain(|it| {
             members.contains(&it.person)
@@ -185,20 +195,25 @@ impl SafetyCalls<'_> {
                 note: answer.note,
                 position: answer.position,
                 member: members.contains(&heard.person),
-                disputed: heard.answers.is_disputed() || standing.contains_key(&heard.person),
+                disputed: heard.answers.is_disputed()
+                    || standing.contains_key(&heard.person)
+                    || said_safe.contains(&heard.person),
                 has_written: !is_quiet,
                 revoked,
+                signed_out: signed_out.contains_key(&heard.person),
                 earlier: earlier.iter().filter(|it| Some(*it) != given).map(|it| it.answer()).collect(),
             });
         }
         let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
         let counts = Headcount { needs_help, silent, has_it, safe };
+        // Whoever fetches the order now takes it for a plain post.
+        let is_admin = tx.group(&call.group)?.is_some() && tx.admins(&call.group)?.contains(&call.caller);
         Ok(Board {
             call: self.describe(&call)?,
             counts,
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
-            incomplete: self.may_have_missed(call.id)?,
+            incomplete: self.may_have_missed(call.id)? || silent > 0 && !is_admin,
             people,
             left_out,
         })

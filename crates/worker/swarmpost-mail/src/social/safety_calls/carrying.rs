@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 
 use super::heard::Heard;
+use super::sending::LAST_ANSWERED;
 use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls};
 use crate::Result;
 
@@ -57,11 +58,18 @@ impl SafetyCalls<'_> {
             Shared::Call(theirs) => match self.get(theirs.key())? {
                 Some(own) if own.is_deleted => Ok(()),
                 Some(mut own) => {
+                    let before = own.answers.clone();
                     theirs.answers.0.into_iter().for_each(|given| own.answers.add(given));
+                    if own.answers != before {
+                        self.0.set_setting(LAST_ANSWERED, &Vec::new())?;
+                    }
                     self.put(&own)
                 }
                 None => {
                     let number = self.new_call(theirs.key(), theirs.group, theirs.called_at)?.number;
+                    if theirs.answers.in_force().is_some() {
+                        self.0.set_setting(LAST_ANSWERED, &Vec::new())?;
+                    }
                     self.put(&Call { number, ..*theirs })
                 }
             },

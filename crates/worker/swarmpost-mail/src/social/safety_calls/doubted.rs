@@ -53,6 +53,10 @@ impl SafetyCalls<'_> {
                 self.hear(from, saved.reply, saved.is_new)?;
             } else if !is_final {
                 left.push(saved);
+            } else if tx.staff().is_endorsed(&from, saved.endorser)? {
+                self.hear_undated(from, saved.reply, saved.is_new)?;
+            } else {
+                self.hear_signed_out(from, saved.reply, saved.is_new)?;
             }
         }
         if left.is_empty() {

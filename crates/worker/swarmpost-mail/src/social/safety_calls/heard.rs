@@ -67,15 +67,52 @@ impl SafetyCalls<'_> {
     pub(super) fn hear(self, from: Address, Reply { call: id, given }: Reply, is_new: bool) -> Result<()> {
         let (tx, mut heard) = (self.0, Heard { has_it: true, ..Heard::nothing_from(from) });
         given.into_iter().for_each(|given| heard.answers.add(given));
-        let needs_help = heard.answers.needs_help();
-        match self.get((tx.identity().address(), id))?.filter(|call| call.is_deleted) {
-            // Its sender has been told that it is saved, and must not wait for somebody who never sees it.
-            Some(call) if needs_help && is_new => self.put(&Call { is_deleted: false, ..call })?,
-            Some(_) => return Ok(()),
-            None => {}
+        if !self.admit(id, is_new && heard.answers.needs_help())? {
+            return Ok(());
         }
         // This device may drop the reply before the others have fetched it.
         if self.merge_heard(id, heard)? { tx.devices().note_need(id, from) } else { Ok(()) }
+    }
+
+    /// Whether a call takes a reply. A deleted one is brought back by a new call for help, whose sender has been told
+    /// that it is saved, and must not wait for somebody who never sees it.
+    fn admit(self, id: CallId, is_new_need: bool) -> Result<bool> {
+        match self.get((self.0.identity().address(), id))?.filter(|call| call.is_deleted) {
+            Some(call) if is_new_need => self.put(&Call { is_deleted: false, ..call }).map(|()| true),
+            deleted => Ok(deleted.is_none()),
+        }
+    }
+
+    /// Takes a reply from a device that had been signed out, which a thief may have done. Only a call for help counts.
+    pub(super) fn hear_signed_out(self, from: Address, reply: Reply, is_new: bool) -> Result<()> {
+        let (tx, Some(given)) = (self.0, reply.given.filter(|given| given.needs_help)) else { return Ok(()) };
+        if !self.admit(reply.call, is_new)? {
+            return Ok(());
+        }
+        let table = self.signed_out(reply.call);
+        let mut heard = table.get(tx, from.as_bytes())?.unwrap_or_else(|| Heard::nothing_from(from));
+        heard.answers.add(given);
+        table.put(tx, from.as_bytes(), &Heard { has_it: true, ..heard })
+    }
+
+    /// Such calls for help. They are kept apart, so that none replaces its owner's true one.
+    fn signed_out(self, id: CallId) -> Table<Heard> {
+        IN_NEED.within(self.0, &[&id.0[..], b"signed out"].concat())
+    }
+
+    /// Those that the board shows: of people who are members or were called, and have no other call for help.
+    pub(super) fn signed_out_needs(self, call: &Call) -> Result<Vec<Heard>> {
+        let (tx, mut all) = (self.0, self.signed_out(call.id).all(self.0)?);
+        if !all.is_empty() {
+            let mut people = self.members(call)?;
+            people.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));
+            for other in [IN_NEED.within(tx, &call.id.0).all(tx)?, self.wrongly_taken_back(call.id)?].concat()
+            {
+                people.remove(&other.person);
+            }
+            all.retain(|heard| heard.answers.needs_help() && people.contains(&heard.person));
+        }
+        Ok(all)
     }
 
     pub(super) fn note_members(self, call: &Call) -> Result<()> {
@@ -151,7 +188,8 @@ impl SafetyCalls<'_> {
     /// As the board counts them.
     pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
         let all = IN_NEED.within(self.0, &call.id.0).count(self.0)? as usize
-            + self.wrongly_taken_back(call.id)?.len();
+            + self.wrongly_taken_back(call.id)?.len()
+            + self.signed_out_needs(call)?.len();
         Ok((all - self.surplus_unknowns(call)?.len()) as u32)
     }
 
@@ -184,6 +222,7 @@ impl SafetyCalls<'_> {
         self.0.changes.borrow_mut().deleted = true;
         TAKEN_BACK.within(self.0, &id.0).clear(self.0)?;
         self.earlier(id).clear(self.0)?;
+        self.signed_out(id).clear(self.0)?;
         [HEARD, IN_NEED].iter().try_for_each(|table| table.within(self.0, &id.0).clear(self.0))
     }
 
@@ -191,14 +230,18 @@ impl SafetyCalls<'_> {
         MISSED_BEFORE.put(self.0, &id.0, &self.missed()?)
     }
 
+    pub(super) fn was_started_here(self, id: CallId) -> Result<bool> {
+        Ok(MISSED_BEFORE.get(self.0, &id.0)?.is_some())
+    }
+
     /// A device that did not make the call cannot tell whether what it missed came before.
     pub(super) fn may_have_missed(self, id: CallId) -> Result<bool> {
         Ok(self.missed()? > MISSED_BEFORE.get(self.0, &id.0)?.unwrap_or(0) || self.has_unjudged(id)?)
     }
 
-    /// How much of the worker's own mail has expired, or been dropped, before this device fetched it.
+    /// How much of the worker's own mail has expired, or been dropped or lost, before this device fetched it.
     fn missed(self) -> Result<u64> {
         let own = self.0.db.mailboxes().find(&self.0.identity().mailbox())?;
-        Ok(own.map_or(0, |own| own.expired.saturating_add(own.dropped)))
+        Ok(own.map_or(0, |own| own.expired.saturating_add(own.dropped).saturating_add(own.losses)))
     }
 }

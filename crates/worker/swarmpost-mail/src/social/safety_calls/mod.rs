@@ -12,6 +12,8 @@ mod sending;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
@@ -80,7 +82,7 @@ pub(super) struct Call {
     id: CallId,
     group: PublicKey,
     called_at: WallTime,
-    /// The order and its reminders, by the time of writing.
+    /// The order and its reminders, by [`place_of`].
     posts: Vec<(WallTime, MessageId)>,
     is_deleted: bool,
     /// Whether replies have been deleted, so that nobody can be called silent.
@@ -112,6 +114,13 @@ fn key_of(record: &Record) -> Option<CallKey> {
     Some((Address(record.from), named_by(label.as_deref())?.0))
 }
 
+/// Where a post stands among its call's. A reminder's label says, since the caller's clock may have been set back.
+fn place_of(record: &Record) -> WallTime {
+    let Body::Chat { label: Some(label), .. } = &record.body else { return record.written_at };
+    let place = label.split_once('@').and_then(|(_, place)| u64::from_str_radix(place, 16).ok());
+    place.map_or(record.written_at, WallTime)
+}
+
 /// What the engine, the core and the rest of this crate need of roll calls.
 #[derive(Clone, Copy)]
 pub struct SafetyCalls<'a>(&'a Tx<'a>);
@@ -138,7 +147,8 @@ impl SafetyCalls<'_> {
         let text =
             text.map(str::to_owned).or(self.describe(&call)?.text).ok_or(SafetyCallError::OrderGone)?;
         let [id, end] = [&call.id.0[..], &self.0.random_id().0[..4]].map(|bytes| HEXLOWER.encode(bytes));
-        self.post(&call.group, format!("{LABEL}{id}-{end}"), &text)
+        let place = call.posts.last().map_or(0, |(last, _)| last.0.saturating_add(1)).max(self.0.wall().0);
+        self.post(&call.group, format!("{LABEL}{id}-{end}@{place:x}"), &text)
     }
 
     /// Removes a call from this device, with its posts and the answers to it. An answer that waits to leave still does.
@@ -178,7 +188,7 @@ impl SafetyCalls<'_> {
         let mut call = known.map_or_else(|| self.new_call(key, *group, record.written_at), Ok)?;
         (call.group, call.called_at, call.is_deleted) =
             (*group, call.called_at.min(record.written_at), false);
-        let post = (record.written_at, record.id);
+        let post = (place_of(record), record.id);
         if !call.posts.contains(&post) {
             call.posts.insert(call.posts.partition_point(|(at, _)| *at <= post.0), post);
         }
@@ -257,11 +267,21 @@ impl SafetyCalls<'_> {
         call.posts.iter().filter_map(row).collect()
     }
 
+    /// The latest first. One that was made here follows all of the worker's own that were known, whatever the clock said.
     fn all(self) -> Result<Vec<Call>> {
-        let mut all = CALLS.all(self.0)?;
-        all.retain(|call| !call.is_deleted);
-        all.sort_by_key(|call| std::cmp::Reverse((call.called_at, call.number)));
-        Ok(all)
+        let (mut all, mut placed, mut last_own) = (CALLS.all(self.0)?, BTreeMap::new(), WallTime(0));
+        all.sort_by_key(|call| call.number);
+        for call in all.into_iter().filter(|call| !call.is_deleted) {
+            let mut place = call.called_at;
+            if call.caller == self.0.identity().address() {
+                last_own = last_own.max(place);
+                if self.was_started_here(call.id)? {
+                    place = last_own;
+                }
+            }
+            placed.insert((place, call.number, subject(call.key())), call);
+        }
+        Ok(placed.into_values().rev().collect())
     }
 
     fn numbered(self, number: u32) -> Result<Call> {

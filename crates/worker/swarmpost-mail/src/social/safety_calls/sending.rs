@@ -6,6 +6,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, WallTime};
 use swarmpost_envelope::Address;
+use swarmpost_store::Setting;
 use swarmpost_wire::mail::{Op, Refusal};
 
 use super::replies::Given;
@@ -16,6 +17,8 @@ use crate::social::{Task, TaskName, Urgency};
 
 /// By [`Call::key`]. A later answer takes the place of one that waits.
 const UNSENT: Table<Unsent> = Table::new(Kind::UnsentReply);
+/// The calls that the last answer was meant for, without those that it spread to. Empty if another device gave it.
+pub(super) const LAST_ANSWERED: Setting<Vec<u32>> = Setting::new("roll calls last answered");
 /// A call for help also goes to the calls that were answered this lately.
 const RECENT: Duration = Duration::from_hours(7 * 24);
 const DELAY_MAX: Duration = Duration::from_mins(10);
@@ -42,10 +45,38 @@ impl Unsent {
 
 impl SafetyCalls<'_> {
     /// Gives the worker's answer, or changes it.
-    ///
+    pub fn answer(self, number: u32, answer: &Answer) -> Result<()> {
+        self.answer_each(vec![number], answer).map(drop)
+    }
+
+    /// The same for all calls that wait for an answer, or else those that were last answered. Returns their numbers.
+    pub fn answer_current(self, answer: &Answer) -> Result<Vec<u32>> {
+        let (mut open, mut answered) = (Vec::new(), Vec::new());
+        for call in self.all()? {
+            if self.describe(&call)?.open {
+                open.push(call.number);
+            } else if !self.0.staff().has_revoked(&call.caller)? {
+                answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
+            }
+        }
+        let asked = answered.iter().filter(|(_, given)| given.needs_help && !answer.needs_help);
+        let mut last = self.0.setting(LAST_ANSWERED)?.unwrap_or_default();
+        last.retain(|number| answered.iter().any(|it| it.0 == *number));
+        // An answer that only spread to a call has no details.
+        let likeliest = answered.iter().rev().max_by_key(|(_, given)| (given.at, given.has_details()));
+        let choices = [open, asked.map(|it| it.0).collect(), last, Vec::from_iter(likeliest.map(|it| it.0))];
+        self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)
+    }
+
+    fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {
+        numbers.iter().try_for_each(|number| self.spread(*number, answer))?;
+        self.0.set_setting(LAST_ANSWERED, &numbers)?;
+        Ok(numbers)
+    }
+
     /// No board may call them safe while they need help. So that goes to every open or recent call, and is taken back
     /// from those together. A note or position goes only to the caller whom it was meant for.
-    pub fn answer(self, number: u32, answer: &Answer) -> Result<()> {
+    fn spread(self, number: u32, answer: &Answer) -> Result<()> {
         let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
@@ -56,6 +87,7 @@ impl SafetyCalls<'_> {
         for other in self.all()? {
             let is_meant = match other.answers.in_force() {
                 _ if other.number == number => true,
+                Some(given) if given.needs_help && !answer.needs_help => call.answers.needs_help(),
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
                 Some(given) => {
@@ -66,9 +98,11 @@ impl SafetyCalls<'_> {
             if is_meant && other.caller == call.caller {
                 self.give(answer, other)?;
             } else if is_meant && !tx.staff().has_revoked(&other.caller)? {
-                // What that caller has been told of the same need stays on their board.
+                // What that caller has been told of the same need stays on their board, under its own time.
                 let told = other.answers.in_force().filter(|given| given.needs_help && answer.needs_help);
-                self.give(&told.map_or_else(|| bare.clone(), Given::answer), other)?;
+                if !told.is_some_and(Given::has_details) {
+                    self.give(&bare, other)?;
+                }
             }
         }
         Ok(())
@@ -106,12 +140,14 @@ impl SafetyCalls<'_> {
 
     /// For each answer that is not saved, why its swarm last refused it. Nobody is told of receipts.
     pub(in crate::social) fn owed(self) -> Result<Vec<Option<Refusal>>> {
-        Ok(UNSENT
-            .all(self.0)?
-            .into_iter()
-            .filter(|it| it.reply.given.is_some())
-            .map(|it| it.refusal)
-            .collect())
+        let mut owed = Vec::new();
+        for unsent in UNSENT.all(self.0)?.into_iter().filter(|it| it.reply.given.is_some()) {
+            // One that a revoked caller's mailbox refuses is kept only in case they are reinstated.
+            if unsent.refusal.is_none() || !self.0.staff().has_revoked(&unsent.to)? {
+                owed.push(unsent.refusal);
+            }
+        }
+        Ok(owed)
     }
 
     pub(in crate::social) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
