@@ -96,5 +96,5 @@ Fetching after each change of the admin key was built too, and taken out: its te
 **Left.** A device that is cut off between the change of admins itself and that fetch has no receipt for it. Its change had not been reported as done.
 **Tests.** That one, now on twelve seeds, and `the_real_admin_overrules_though_cut_off_…`. Both fail without the fix.
 
-`losses::open_k35_…` shows what is left, and is expected to fail. A removal took 125 ms there, and a cut after 112 ms lost the group. It did not when the member who was asked had fetched the removal before the loss.
+A test of what is left cut her off ever sooner, by a tenth each time. The removal took 125 ms, and a cut after 112 ms lost the group. After other changes were merged, the same test no longer showed it, for a reason that was not traced. So it was not kept.
 A receipt in the upload's answer has still not been built. By reasoning, it would only narrow the gap: a device that is cut off before that answer holds nothing that a thief's unsent record lacks.

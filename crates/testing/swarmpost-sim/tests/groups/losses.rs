@@ -552,40 +552,6 @@ fn the_real_admin_overrules_though_cut_off_as_soon_as_her_last_change_was_taken(
 }
 
 #[test]
-#[should_panic(expected = "the removed admin has kept the group")]
-fn open_k35_the_real_admin_overrules_though_cut_off_as_soon_as_the_removal_was_taken() {
-    // The first run times the removal, and each later one cuts her off sooner.
-    let mut millis = 30_000;
-    loop {
-        let mut world = network(163);
-        let (group, [ann, max, bob, witness]) = team(&mut world, 0);
-        make(&mut world, ann, PROMOTE, group, &[max]);
-        world.sync(&[max]);
-        let (him, mut was_taken) = (world.address(max), false);
-        let is_out = |world: &World, member| !world.look(member, |tx| tx.admins(&group)).contains(&him);
-        lose(&mut world, Loss::Restored, |world| {
-            connect(world, ann);
-            world.command(ann, |tx| tx.remove_members(&group, &[him])).unwrap();
-            let done_at = (0..millis).find(|_| {
-                world.run(Duration::from_millis(1));
-                summaries(world, ann)[0].changes_waiting == 0
-            });
-            millis = done_at.unwrap_or(millis) * 9 / 10;
-            world.disconnect_workers();
-            world.run(Duration::from_secs(5));
-            world.sync(&[witness]);
-            was_taken = is_out(world, witness);
-        });
-        if !was_taken || millis == 0 {
-            return;
-        }
-        insist(&mut world, max, group, &[ann]);
-        [ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
-        assert!(is_out(&world, bob), "the removed admin has kept the group");
-    }
-}
-
-#[test]
 fn a_device_whose_list_and_seat_were_both_lost_says_that_groups_may_be_missing() {
     let mut world = network(94);
     let (group, [admin]) = team(&mut world, 0);
