@@ -18,3 +18,5 @@ A shard with an earlier loss waits so once more when the network reaches feature
 There are two new entries, and version 5 of a snapshot. Mail for a revoked address is stored during the wait.
 
 **Test.** `while_its_mirror_is_out_of_reach_a_lost_mailbox_takes_mail_and_opens_to_nobody`, in the simulator's staff tests.
+
+The tester's script was right in four runs of five after the fix. In the other, at a load average of 79, no thief read anything, but none of the 8 owners had just the expected mail after two fetches of 5 s. That was not traced.
