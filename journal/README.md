@@ -602,19 +602,141 @@ Each entry argues why the rest is a limit.
 
 ## Bugs of 0.5.0
 
-Six are fixed, and three partly. Four are new, of which none came from a fix. Most open ones have no entry yet.
+| Found | Fixed | Partly fixed | Open |
+|---|---|---|---|
+| By the search of 0.5.0 | 46 | 13 | 6 |
+| Since | 40 | 6 | 12 |
 
+The older bugs above are not counted. Fixes caused eleven of the new ones: N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md).
+
+**Open**
+
+- [N1808: two full disks and a lost leader stop reads](bug-N1808-full-disks-stop-reads.md)
+- [N1894: files fill a nearly full phone, and texts stop](bug-N1894-files-fill-a-phone.md)
+- [N1895: the phrase cannot replace the web app's damaged store or key](bug-N1895-phrase-cannot-replace-damage.md)
+- [N1898: a batch calls saved mail unsaved once it has disappeared](bug-N1898-batch-calls-erased-mail-unsaved.md)
+- [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
+- [N1902: after `delete --file`, a second reader never gets the caption](bug-N1902-second-reader-misses-caption.md)
+- [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
+- [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
+- [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
+- [N2109: a long text that goes with a large file is empty on the sender's other device](bug-N2109-long-text-empty-on-other-device.md)
+- [N2137: an old link replaces the web app's working invite](bug-N2137-old-link-replaces-invite.md)
+- [N2208: a removal takes a name's former holder too](bug-N2208-removal-takes-a-former-holder.md)
+- [N2221: `new-history` puts no sign-out back if another folder ran it first](bug-N2221-second-folder-puts-no-locks-back.md)
+- [N2222: one `group join` waives every later sign-out](bug-N2222-one-join-waives-all.md)
+- [N2223: giving the directory to its reserves looks like a loss of mail](bug-N2223-reseating-looks-like-a-loss.md)
+- [N2224: posts stay held however often the admin connects](bug-N2224-posts-wait-though-admin-connects.md)
+- [N2226: while an admin cannot read, a plain `send` gets no post out](bug-N2226-admins-plain-send-never-leaves.md)
+- [N2227: a directory that went to its reserves has no leader on earlier backups](bug-N2227-reseated-directory-on-backups.md)
+
+**Partly fixed**
+
+- [N1804: a restore of every node undoes sign-outs and revocations](bug-N1804-restore-undoes-sign-out.md)
+- [N1806: a returning member handed over mail that had expired](bug-N1806-returning-member-revives-expired-mail.md)
+- [N1820: a restored backup sent to a name's former address](bug-N1820-backup-sends-to-former-address.md)
+- [N1825: a seized device's timer erased other people's mail](bug-N1825-thiefs-timer-erases-answers.md)
+- [N1828: a backup left out mail that the device showed](bug-N1828-backup-lacks-mail.md)
+- [N1831: exits 2 and 3 followed partial work](bug-N1831-exit-codes-after-partial-work.md)
+- [N1832: mail that was sent during a sign-out was printed as a thief's](bug-N1832-own-mail-called-signed-out.md)
+- [N1835: small faults of backups and linked devices](bug-N1835-small-faults-of-backups-and-links.md)
+- [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
+- [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
+- [N1849: an import revoked up to ten people unasked](bug-N1849-import-revokes-unasked.md)
+- [N1851: a board called people silent who could not answer](bug-N1851-silent-after-a-demotion.md)
+- [N1874: with reserves, losing two of five nodes ended the directory](bug-N1874-two-of-five-end-the-directory.md)
+- [N1921: one lost packet could cost a sender on TCP its guard](bug-N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
+- [N2125: a reminder was called saved with every node off](bug-N2125-unsent-reminder-called-saved.md)
+- [N2134: a block on a device that was behind hid earlier mail there](bug-N2134-lagging-block-hides-earlier-mail.md)
+- [N2145: the monitor lost a directory whose nodes were all replaced](bug-N2145-monitor-loses-the-directory.md)
+- [N2147: mail moves to storage nodes that no middle reaches](bug-N2147-mail-moves-out-of-reach.md)
+- [N2206: after `new-history`, a swarm with full disks served no reads](bug-N2206-full-disks-never-settle-locks.md)
+
+**Fixed**
+
+- [N1801: a second loss hid the first](bug-N1801-second-loss-hides-the-first.md)
+- [N1802: after a loss, a signed-out device read and dropped mail while the mirror was paused](bug-N1802-loss-opens-a-locked-mailbox.md)
+- [N1803: the loss of the only swarm undid a sign-out](bug-N1803-only-swarms-loss-undoes-sign-out.md)
+- [N1805: thirty-four clean restarts looked like a loss](bug-N1805-many-restarts-look-like-a-loss.md)
+- [N1807: a change of retention changed what a loss had taken](bug-N1807-retention-rewrites-a-loss.md)
+- [N1821: a running owner kept the identity that it started with](bug-N1821-owner-keeps-forgotten-phrase.md)
+- [N1822: a message written with the timer off was deleted](bug-N1822-untimed-message-disappears.md)
+- [N1823: one timer set on a fast clock made later ones count for nothing](bug-N1823-fast-clock-freezes-timer.md)
+- [N1824: a timer erased mail that a program had yet to take](bug-N1824-timer-erases-a-readers-mail.md)
+- [N1826: `backup` replaced another identity's backup](bug-N1826-backup-replaces-anothers.md)
+- [N1827: restoring a damaged key left a locked home unlocked](bug-N1827-restore-unlocks-a-home.md)
+- [N1829: a device that was just linked said that nobody had a name](bug-N1829-new-device-knows-no-names.md)
+- [N1830: a `device link` that had failed handed the keys over later](bug-N1830-failed-link-hands-keys-over.md)
+- [N1833: mail that was read by `history`, or as a caption, never disappeared](bug-N1833-history-starts-no-timer.md)
+- [N1834: a backup carried a deletion to a device in use](bug-N1834-backup-deletes-elsewhere.md)
 - [N1840: answering one caller erased another's note and position](bug-N1840-second-caller-loses-the-position.md)
 - [N1841: signing a phone out hid its saved call for help](bug-N1841-sign-out-hides-a-call-for-help.md)
 - [N1842: revoking somebody dropped the answers that they had saved](bug-N1842-revoking-drops-saved-answers.md)
-- [Posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
-- [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
-- [N1850: a call for help stayed owed to a revoked caller (partly fixed)](bug-N1850-help-owed-to-a-revoked-caller.md)
-- [An admin threw away word of a sign-out](bug-N1852-admin-discards-sign-out.md)
-- [Word of a sign-out expired while the admin was away](bug-N1853-word-of-sign-out-expires.md)
-- [An admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
-- [A lone admin's lost leave closed the group for a newcomer](bug-N1855-lone-leave-closes-for-others.md)
-- [N2100: freed file loses its text (open)](bug-N2100-freed-file-loses-its-text.md)
-- [N2101: loss hides later expiry (open)](bug-N2101-loss-hides-later-expiry.md)
-- [N2102: second message takes a lost id (open)](bug-N2102-second-message-takes-a-lost-id.md)
-- [N2103: restore revives expired mail (open)](bug-N2103-restore-revives-expired-mail.md)
+- [N1843: a second device could not withdraw an unused invite](bug-N1843-unused-invite-outlives-import.md)
+- [N1844: a revocation lost to a fast clock, and was called in force](bug-N1844-revocation-loses-to-a-fast-clock.md)
+- [N1845: an import was "in force" for a team that it could not change](bug-N1845-import-done-but-team-unchanged.md)
+- [N1846: whoever left `all-staff` heard of no revocation](bug-N1846-leaver-of-all-staff.md)
+- [N1850: a call for help stayed owed to a revoked caller](bug-N1850-help-owed-to-a-revoked-caller.md)
+- [N1852: an admin threw away word of a sign-out](bug-N1852-admin-discards-sign-out.md)
+- [N1853: word of a sign-out expired while the admin was away](bug-N1853-word-of-sign-out-expires.md)
+- [N1854: an admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
+- [N1855: a lone admin's lost leave closed the group for a newcomer](bug-N1855-lone-leave-closes-for-others.md)
+- [N1870: evicting a site left keys unbarred](bug-N1870-evict-by-site.md)
+- [N1871: in mid-upgrade the map took a format that 0.4.0 cannot read](bug-N1871-unreadable-map.md)
+- [N1872: a restored directory undid `set-site`](bug-N1872-restore-undoes-set-site.md)
+- [N1873: a new name for a host undid `set-site`](bug-N1873-rename-undoes-set-site.md)
+- [N1875: a second folder undid settings made in mid-upgrade](bug-N1875-folder-undoes-mid-upgrade-settings.md)
+- [N1876: an upgraded leader refused the old program](bug-N1876-old-program-refused-in-mid-upgrade.md)
+- [N1877: `new-history` was refused because of its own merge](bug-N1877-new-history-trips-on-its-merge.md)
+- [N1878: a former host's name could not move to another site](bug-N1878-former-hosts-name-cannot-move.md)
+- [N1879: naming sites blinded a monitor of 0.4.0](bug-N1879-old-monitor-goes-blind.md)
+- [N1890: changing tabs lost a received photo](bug-N1890-changing-tabs-loses-a-photo.md)
+- [N1891: a position left unasked inside markup, email and archives](bug-N1891-position-in-wrappings.md)
+- [N1892: a caption that named a file sent that file](bug-N1892-caption-sent-as-file.md)
+- [N1893: Python's removal of over 200 people skipped a name](bug-N1893-python-skips-a-name.md)
+- [N1896: a slow host held every text behind a file](bug-N1896-slow-host-holds-texts.md)
+- [N1897: a message's `path` held another sender's file](bug-N1897-path-holds-anothers-file.md)
+- [N1899: Python's save of a long text raised KeyError](bug-N1899-python-save-of-long-text.md)
+- [N1901: a second tab hid a stored draft, and then overwrote it](bug-N1901-second-tab-overwrites-a-draft.md)
+- [N1903: "Copy the invite" copied a colleague's personal invite](bug-N1903-wrong-invite-copied.md)
+- [N1920: after its relays hang, a follower now and then waits 9 s](bug-N1920-mute-guard-after-a-hang.md)
+- [N1922: the load's checker raised false alarms of order](bug-N1922-false-alarms-of-order.md)
+- [N2060: `retire` was refused while its replacement was starting](bug-N2060-retire-outruns-its-replacement.md)
+- [N2100: freed file loses its text](bug-N2100-freed-file-loses-its-text.md)
+- [N2104: saved mail expired while full disks kept everyone from reading it](bug-N2104-full-disks-age-unreadable-mail.md)
+- [N2105: a mirror that was briefly full never took a lock](bug-N2105-full-mirror-undoes-sign-out.md)
+- [N2106: after seconds of full disks, a removal stayed undone for an hour](bug-N2106-full-mirror-stalls-removal.md)
+- [N2107: `sync` exited with 5 when a batch of copies half fitted](bug-N2107-half-fitting-copies-stall-sync.md)
+- [N2108: each restart of a leader put expiry off by up to 20 minutes](bug-N2108-restarts-delay-expiry.md)
+- [N2120: a backup restored nothing from a long caption on](bug-N2120-backup-ends-at-long-caption.md)
+- [N2121: a long text whose file was deleted stopped a linked device](bug-N2121-long-caption-stops-copies.md)
+- [N2122: `group remove --from` skipped people, and said "in force"](bug-N2122-list-drops-names.md)
+- [N2123: a board showed an old position under a new time](bug-N2123-old-position-under-a-new-time.md)
+- [N2124: the page erased a timed text that it had never fetched](bug-N2124-unfetched-text-disappears.md)
+- [N2126: after a loss, a board said "silent" and not `incomplete`](bug-N2126-board-whole-after-a-loss.md)
+- [N2127: a timer that was set on a slow clock erased earlier mail](bug-N2127-slow-clock-times-earlier-mail.md)
+- [N2128: a backup's name closed another group](bug-N2128-backups-name-closes-a-group.md)
+- [N2129: correcting a name kept an earlier address in a group](bug-N2129-corrected-name-hides-old-key.md)
+- [N2130: mail that waited to be prepared took a later timer](bug-N2130-prepared-mail-takes-later-timer.md)
+- [N2131: a signed-out phone's call for help was saved, and then discarded](bug-N2131-signed-out-call-for-help-discarded.md)
+- [N2132: the advised `--id` delivered several files twice](bug-N2132-advised-id-repeats-files.md)
+- [N2133: a timed message that failed was erased untold](bug-N2133-failed-timed-mail-goes-untold.md)
+- [N2135: a restored device called a saved post cancelled](bug-N2135-saved-post-stays-cancelled.md)
+- [N2136: a drop kept word of a sign-out from the reader's other device](bug-N2136-drop-hides-a-sign-out.md)
+- [N2140: evicting a host by a name that a restore had undone evicted nobody](bug-N2140-evict-by-undone-name.md)
+- [N2141: a reused name, or a new address, still undid `set-site`](bug-N2141-reused-name-undoes-set-site.md)
+- [N2142: the status was Healthy with all mail in one of three sites](bug-N2142-healthy-with-mail-in-one-site.md)
+- [N2143: a relay that had never started covered its duty](bug-N2143-unstarted-relay-covers-a-duty.md)
+- [N2144: `retire` counted dead directory nodes](bug-N2144-retire-counts-dead-directory-nodes.md)
+- [N2146: evicting a site before a restored directory could merge left its nodes in](bug-N2146-evict-site-before-the-merge.md)
+- [N2148: `ok-to-stop` let the only reachable members stop](bug-N2148-ok-to-stop-the-last-reached.md)
+- [N2149: `retire` let the only working middles go](bug-N2149-retire-leaves-unlinked-middles.md)
+- [N2200: a name was still taken for the headings of a table](bug-N2200-name-taken-for-headings.md)
+- [N2201: an inline SVG turned the search for positions off](bug-N2201-position-beside-an-svg.md)
+- [N2202: a thief's timer survived a backup](bug-N2202-thiefs-timer-survives-a-backup.md)
+- [N2203: an enrolled device that was offline kept disappearing mail](bug-N2203-offline-device-erases-nothing.md)
+- [N2204: a reinstatement put a revoked device's timer on earlier answers](bug-N2204-reinstating-erases-answers.md)
+- [N2205: a file was called saved, and hidden by its own text](bug-N2205-lone-text-hides-resent-file.md)
+- [N2207: after `new-history`, one swarm's outage stopped another's reads](bug-N2207-outage-stops-another-swarms-reads.md)
+- [N2220: mail expired while its mailbox waited for its locks](bug-N2220-mail-ages-awaiting-locks.md)
+- [N2225: a `drop` that had failed later deleted newer mail](bug-N2225-failed-drop-deletes-later-mail.md)

@@ -460,7 +460,7 @@ class Check:
                 common = [message for message in unmoved if message in place]
                 wrong = [(a, b) for a, b in zip(common, common[1:], strict=False) if place[a] > place[b]]
                 self.expect(not wrong, "C6 C29 one order", f"{device} and {other} differ in {mailbox}: {wrong[:2]}")
-            places[mailbox][device] = {message: index for index, message in enumerate(order)}
+            places[mailbox][device] = {message: index for index, message in enumerate(unmoved)}
             newest = defaultdict(list)
             for message in order:
                 (send, *again) = message.sends

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_map::Network;
 use swarmpost_replica::{Entry, KIND_DATA, KIND_EMPTY, Lead, ReadError, Replicas};
 
 use crate::clock::Clock;
@@ -10,6 +11,7 @@ use crate::command::Command;
 use crate::keeper::Keeper;
 use crate::leader::Leader;
 use crate::ledger::{Fault, Ledger};
+use crate::locks;
 
 /// The most log that one shard applies in one flush.
 const STEP_BYTES: usize = 2 << 20;
@@ -144,8 +146,11 @@ impl Shard {
     }
 
     /// Lets time count only while this member could serve the shard's readers.
-    pub fn keep_time(&mut self, id: ShardId, now: Now, replicas: &Replicas) {
-        let is_served = self.standing == Standing::InStep && replicas.is_in_service(now, id);
+    pub fn keep_time(&mut self, id: ShardId, now: Now, network: &Network, replicas: &Replicas) {
+        let age = locks::age(network, replicas, id);
+        let awaits_locks =
+            self.ledger.as_ref().is_some_and(|ledger| locks::is_unsettled(network, age, ledger));
+        let is_served = self.standing == Standing::InStep && !awaits_locks && replicas.is_in_service(now, id);
         self.clock.run_if(is_served, now);
         if let Some(leader) = &mut self.leader {
             leader.clock.run_if(is_served, now);

@@ -149,7 +149,7 @@ impl Shards {
     /// Keeps the time, releases committed replies, notices a lost lead, and does a leader's chores.
     fn settle_lead(&mut self, cx: &Context<'_>, id: ShardId) {
         let Some(shard) = self.held.get_mut(&id) else { return };
-        shard.keep_time(id, cx.now, &self.replicas);
+        shard.keep_time(id, cx.now, cx.network, &self.replicas);
         let lead = self.replicas.lead(cx.now, id);
         let changed = shard.lead.replace(lead) != Some(lead);
         self.leader_found |= changed && matches!(lead, Lead::Here { .. } | Lead::At(_));

@@ -23,6 +23,8 @@ const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 pub(crate) struct Dropper {
     stage: Stage,
     exchange: Exchange,
+    /// The last item that had been fetched when the drop was asked for. A drop may outlast its caller, and must take no later mail.
+    last: Option<u64>,
     pub awaits_list: bool,
 }
 
@@ -82,6 +84,14 @@ impl Dropper {
         keeper: &Keeper,
         now: Moment,
     ) -> Result<()> {
+        let mailbox = tx.identity().mailbox();
+        let last = match (self.last, &self.stage) {
+            (Some(last), _) => last,
+            (None, Stage::Dropping { .. }) => {
+                *self.last.insert(tx.incoming().drop_point(&mailbox, 0)?.cursor.number)
+            }
+            (None, _) => return Ok(()),
+        };
         if network.link().is_none() || self.timer().is_none_or(|at| at > now) {
             return Ok(());
         }
@@ -98,7 +108,6 @@ impl Dropper {
             }
             return Ok(());
         }
-        let mailbox = tx.identity().mailbox();
         let gone = if let Stage::Dropping { gone, .. } = self.stage { gone } else { None };
         let point = tx.incoming().drop_point(&mailbox, gone.unwrap_or(0))?;
         let (op, priority) = if gone.is_none() && point.through < point.cursor.number {
@@ -106,7 +115,7 @@ impl Dropper {
             (Op::Fetch(what_is_gone()), Priority::Newest)
         } else {
             self.stage = Stage::Dropping { gone, point: Some(point) };
-            (Op::Drop { through: point.through, cursor: point.cursor }, Priority::Text)
+            (Op::Drop { through: point.through.min(last), cursor: point.cursor }, Priority::Text)
         };
         let signer = tx.drop_key()?;
         let (request, key) = (Request { mailbox, op }, Some(&signer));
