@@ -607,7 +607,7 @@ Each entry argues why the rest is a limit.
 | By the search of 0.5.0 | 46 | 13 | 6 |
 | Since | 40 | 6 | 12 |
 
-The older bugs above are not counted. Fixes caused eleven of the new ones: N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md).
+The older bugs above are not counted. Fixes caused eleven of the new ones: N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
