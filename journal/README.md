@@ -605,9 +605,9 @@ Each entry argues why the rest is a limit.
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | By the search of 0.5.0 | 46 | 13 | 6 |
-| Since | 40 | 6 | 12 |
+| Since | 41 | 6 | 12 |
 
-The older bugs above are not counted. Fixes caused eleven of the new ones: N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused twelve of the new ones: N2061, N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
@@ -702,6 +702,7 @@ The older bugs above are not counted. Fixes caused eleven of the new ones: N2203
 - [N1920: after its relays hang, a follower now and then waits 9 s](bug-N1920-mute-guard-after-a-hang.md)
 - [N1922: the load's checker raised false alarms of order](bug-N1922-false-alarms-of-order.md)
 - [N2060: `retire` was refused while its replacement was starting](bug-N2060-retire-outruns-its-replacement.md)
+- [N2061: after a loss, one dead directory node held reads up for 10 s](bug-N2061-dead-directory-node-delays-reads.md)
 - [N2100: freed file loses its text](bug-N2100-freed-file-loses-its-text.md)
 - [N2104: saved mail expired while full disks kept everyone from reading it](bug-N2104-full-disks-age-unreadable-mail.md)
 - [N2105: a mirror that was briefly full never took a lock](bug-N2105-full-mirror-undoes-sign-out.md)

@@ -19,6 +19,8 @@ use crate::command::Command;
 use crate::locks::{self, FEATURE_LEVEL_MIN, with_deposits};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Readers are owed their five seconds even while one directory node is dead.
+const MINORITY_WAIT: Duration = Duration::from_secs(1);
 /// A directory node's file may have been damaged since.
 const SURVEY_INTERVAL: Duration = Duration::from_hours(1);
 /// So many fit one entry, or one small frame.
@@ -35,6 +37,8 @@ pub struct Depositor {
     /// The last entry that changes a lock, and the last that brings deposits back or settles them.
     last_lock: u64,
     last_recovery: u64,
+    /// Since when a majority has answered.
+    majority_since: Option<Moment>,
     next_review: Moment,
     next_survey: Moment,
     pub questions: Vec<(NodeId, Slip<Change>)>,
@@ -99,6 +103,8 @@ impl Desk<'_> {
             );
             own.next_review = now;
         }
+        let has_majority = own.stocks().count() >= self.network.signers().majority();
+        own.majority_since = has_majority.then(|| own.majority_since.unwrap_or(now));
         let is_unsettled = locks::is_unsettled(self.network, age, self.ledger);
         if applied < own.last_recovery {
             return Ok(Chores::Unfinished);
@@ -136,9 +142,10 @@ impl Desk<'_> {
     fn has_heard_directory(&self) -> bool {
         let own = &self.leader.depositor;
         let is_lost = |node| self.network.roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
-        own.stocks().count() >= self.network.signers().majority()
-            && (!self.is_patient()
-                || own.vaults.iter().all(|(node, vault)| vault.stock.is_some() || is_lost(node)))
+        own.majority_since.is_some_and(|since| {
+            self.now.moment >= since + MINORITY_WAIT
+                || own.vaults.iter().all(|(node, vault)| vault.stock.is_some() || is_lost(node))
+        })
     }
 
     fn review_deposits(&mut self, is_unsettled: bool) -> Result<(), Refusal> {
