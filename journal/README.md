@@ -604,8 +604,8 @@ Each entry argues why the rest is a limit.
 
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| By the search of 0.5.0 | 46 | 13 | 6 |
-| Since | 41 | 6 | 12 |
+| By the search of 0.5.0 | 45 | 14 | 6 |
+| Since | 42 | 6 | 11 |
 
 The older bugs above are not counted. Fixes caused twelve of the new ones: N2061, N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
@@ -627,11 +627,11 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N2222: one `group join` waives every later sign-out](bug-N2222-one-join-waives-all.md)
 - [N2223: giving the directory to its reserves looks like a loss of mail](bug-N2223-reseating-looks-like-a-loss.md)
 - [N2224: posts stay held however often the admin connects](bug-N2224-posts-wait-though-admin-connects.md)
-- [N2226: while an admin cannot read, a plain `send` gets no post out](bug-N2226-admins-plain-send-never-leaves.md)
 - [N2227: a directory that went to its reserves has no leader on earlier backups](bug-N2227-reseated-directory-on-backups.md)
 
 **Partly fixed**
 
+- [N1854: an admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
 - [N1804: a restore of every node undoes sign-outs and revocations](bug-N1804-restore-undoes-sign-out.md)
 - [N1806: a returning member handed over mail that had expired](bug-N1806-returning-member-revives-expired-mail.md)
 - [N1820: a restored backup sent to a name's former address](bug-N1820-backup-sends-to-former-address.md)
@@ -654,6 +654,7 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 
 **Fixed**
 
+- [N2226: while an admin cannot read, a plain `send` gets no post out](bug-N2226-admins-plain-send-never-leaves.md)
 - [N1801: a second loss hid the first](bug-N1801-second-loss-hides-the-first.md)
 - [N1802: after a loss, a signed-out device read and dropped mail while the mirror was paused](bug-N1802-loss-opens-a-locked-mailbox.md)
 - [N1803: the loss of the only swarm undid a sign-out](bug-N1803-only-swarms-loss-undoes-sign-out.md)
@@ -679,7 +680,6 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N1850: a call for help stayed owed to a revoked caller](bug-N1850-help-owed-to-a-revoked-caller.md)
 - [N1852: an admin threw away word of a sign-out](bug-N1852-admin-discards-sign-out.md)
 - [N1853: word of a sign-out expired while the admin was away](bug-N1853-word-of-sign-out-expires.md)
-- [N1854: an admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
 - [N1855: a lone admin's lost leave closed the group for a newcomer](bug-N1855-lone-leave-closes-for-others.md)
 - [N1870: evicting a site left keys unbarred](bug-N1870-evict-by-site.md)
 - [N1871: in mid-upgrade the map took a format that 0.4.0 cannot read](bug-N1871-unreadable-map.md)

@@ -1,6 +1,8 @@
 # An admin who only posts shuts nobody out
 
-Status: fixed
+Status: partly fixed
+
+**The wait before a post, described below, is held back.** Only the one before a change is in force. With it, each `send` by an admin took about 1.6 s, probably from the random gap between a read and a send to one swarm. `device/closed_group_loses_last_posts` then outran its alarm. Second readers rejected both a longer alarm and another author for its posts, until the changed script is seen to fail on its own bug. The code is `sender/briefing.rs` in 2e97ded8. `open_n1854_…` shows what is left.
 
 **Found by** the tester of groups (a model). After a member's sign-out the admin ran `send`, `group remove` and `send`. The signed-out device read both posts.
 

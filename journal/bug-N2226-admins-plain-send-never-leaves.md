@@ -1,6 +1,6 @@
 # N2226: while an admin cannot read, a plain `send` gets no post out
 
-Status: open
+Status: gone while that part of the fix of N1854 is held back
 
 **Found by** the second tester of the fixes (a model).
 
@@ -10,4 +10,4 @@ Status: open
 
 **A fix to try.** Count from when the post was queued and first had a link.
 
-**Test.** `regressions/operator/admins_plain_send_never_leaves`, expected to fail.
+**Test.** `regressions/operator/admins_plain_send_never_leaves`.

@@ -18,7 +18,6 @@ use crate::paths::Aim;
 use crate::reader::Reader;
 use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry};
-use crate::sender::HASTY_WAIT;
 
 /// Few enough that a person's mail never finds much ahead of it on the link.
 const NOTICES_OPEN_MAX: usize = 8;
@@ -30,6 +29,8 @@ const NOTICES_STALLED_MAX: usize = 4096;
 const SHELVES_OF_SMALL_GROUP: u32 = 5;
 /// Some work falls due by the calendar.
 const LOOK_INTERVAL: Duration = Duration::from_hours(1);
+/// A change to a group waits no longer than this for the admin's own mail.
+const HASTY_WAIT: Duration = Duration::from_secs(3);
 /// How often to look whether other people have done what a group waits for.
 const STUCK_INTERVAL: Duration = Duration::from_mins(5);
 /// Work that proves to have no request is left alone for this long, and the store is looked at again meanwhile.

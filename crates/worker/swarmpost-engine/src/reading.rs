@@ -62,8 +62,6 @@ pub(crate) struct Reading {
     finished: Option<(LinkId, Moment)>,
     /// A refusal that trying again will not cure.
     pub stuck: Option<Refusal>,
-    /// How many have been taken.
-    pub pages: u64,
 }
 
 impl Reading {
@@ -82,7 +80,6 @@ impl Reading {
             wanted_since,
             finished: None,
             stuck: None,
-            pages: 0,
         }
     }
 
@@ -99,21 +96,6 @@ impl Reading {
     pub(crate) fn fetch(&mut self, now: Moment) {
         (self.wanted_since, self.stuck) = (Some(now), None);
         self.retries().for_each(|retry| *retry = Retry::default());
-    }
-
-    /// Has it read to its end, with no retry hurried.
-    pub(crate) fn want(&mut self, now: Moment) {
-        let since = match &self.front.open {
-            // A subscription need not be opened again for that.
-            Some(open) if open.fetch.follow => open.resting_since.is_none().then_some(open.started),
-            _ => Some(now),
-        };
-        self.wanted_since = self.wanted_since.max(since);
-    }
-
-    /// Whether new mail is pushed, and all before it has been read.
-    pub(crate) fn is_following(&self) -> bool {
-        !self.is_ahead && self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some())
     }
 
     pub(crate) fn is_wanted(&self) -> bool {
@@ -427,7 +409,6 @@ impl Reading {
         match taken {
             Some((end, is_kept, is_behind)) => {
                 (self.stuck, self.is_ahead) = (None, is_ahead || is_kept);
-                self.pages += 1;
                 if end {
                     self.wanted_since.take_if(|since| *since <= started);
                     self.finished = network.link().map(|link| (link, started));

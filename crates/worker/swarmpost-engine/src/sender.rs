@@ -6,7 +6,6 @@
 
 mod asking;
 mod attempt;
-mod briefing;
 mod hearing;
 mod job;
 mod turns;
@@ -16,8 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{MailboxId, Moment};
 
-use self::briefing::Briefing;
-pub(crate) use self::briefing::HASTY_WAIT;
 use self::job::{Job, Parts};
 use self::turns::Turns;
 use crate::alive::Alive;
@@ -53,7 +50,6 @@ pub(crate) struct Sender {
     held: BTreeSet<MailboxId>,
     /// Those whose posts have been refused for that.
     refused_as_held: BTreeSet<MailboxId>,
-    briefing: Briefing,
     alive: Alive,
     started: bool,
     /// Whether the whole outbox needs another look.
@@ -74,7 +70,6 @@ impl Sender {
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
             refused_as_held: BTreeSet::new(),
-            briefing: Briefing::default(),
             alive: Alive::default(),
             started: false,
             stale: true,
@@ -96,11 +91,7 @@ impl Sender {
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.jobs
-            .values()
-            .filter(|job| !job.is_in_flight())
-            .map(|job| job.retry.due_at())
-            .chain(self.briefing.timers())
+        self.jobs.values().filter(|job| !job.is_in_flight()).map(|job| job.retry.due_at())
     }
 
     pub(crate) fn advance(
@@ -116,7 +107,6 @@ impl Sender {
         if network.send_link().is_none() {
             return Ok(());
         }
-        self.briefing.advance(tx, reader, now)?.into_iter().for_each(|group| self.wake(group));
         let allowance = tx.resend_allowance()?;
         self.stale |= std::mem::replace(&mut self.allowance, allowance) < allowance;
         if std::mem::take(&mut self.stale) {
@@ -152,7 +142,6 @@ impl Sender {
         }
         self.try_jobs(tx, network, now, &urgent, failing)?;
         self.add_part_jobs(tx, network, now, &urgent)?;
-        self.briefing.ask(tx, network, reader, now)?;
         if !self.held.is_empty() && reader.freshen(network, now) {
             for mailbox in std::mem::take(&mut self.held) {
                 if tx.outgoing().way(&mailbox)? == Way::Held {

@@ -36,9 +36,7 @@ impl Sender {
         {
             network.hurry();
         }
-        let is_first = job.parts.is_none() && job.routes == 0;
-        let may_go = way == Way::Open && !(is_first && self.briefing.holds(tx, now, job.mailbox)?);
-        let mut parcels = if may_go { job.load(tx, network)? } else { Vec::new() };
+        let mut parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
         if parcels.is_empty() {
             return self.end_job(tx, network, id);
         }
@@ -106,9 +104,6 @@ impl Sender {
         let Some(stream) = network.send(now, sealed, &job.retry) else { return Ok(()) };
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
-        }
-        if is_first {
-            self.briefing.spend(&job.mailbox);
         }
         (job.routes, job.just_probed, job.answerer) = (job.routes + 1, false, None);
         if !is_opener {
