@@ -109,10 +109,6 @@ impl Reader {
         reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
     }
 
-    pub(crate) fn reading(&mut self, mailbox: &MailboxId) -> Option<&mut Reading> {
-        self.readings.get_mut(mailbox)
-    }
-
     /// Whether any mailbox is being read to its end. One whose reads are failing holds nothing up.
     pub(crate) fn is_mail_coming(&self) -> bool {
         self.readings.values().any(Reading::is_under_way)
