@@ -17,13 +17,17 @@ pub(crate) const STEPS: &[Step] = &[
     to_7::search::STEP,
     // Version 8 begins with the same tables, but they may hold values that a program of version 7 would misread.
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
+    // So does version 9.
+    Step { schema: "", tallied: &[], convert: |_| Ok(()) },
 ];
-
-const STEPS_OF_VERSION_7: usize = 8;
 
 /// That of a store which has taken so many steps.
 pub(crate) const fn version_after(steps: usize) -> u32 {
-    if steps <= STEPS_OF_VERSION_7 { 7 } else { 8 }
+    match steps {
+        ..=8 => 7,
+        9 => 8,
+        _ => 9,
+    }
 }
 
 /// One change to the tables, or to what they hold.
