@@ -103,6 +103,8 @@ pub struct Send {
     /// An acknowledged ID, sent again.
     #[serde(default, skip_serializing_if = "is_false")]
     pub resend: bool,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub urgent: bool,
     /// Rises in the order that this client's messages entered its outbox.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub written: Option<u64>,

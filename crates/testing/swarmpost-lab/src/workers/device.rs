@@ -161,6 +161,7 @@ pub fn send_line(
         bytes: bytes as u64,
         body: Some(send.body.to_string()),
         sent_bytes: Some(body.len() as u64),
+        urgent: send.is_urgent,
         due: now,
         start: now,
         ..Default::default()
