@@ -39,7 +39,7 @@ Documents, data channels, spreadsheets, locks, books, staff's notices, backups a
 | `core_calls` | Requests by name, as the page makes them | 198,000 |
 
 `documents` and `data_channels` also ran for two minutes, and the other 23 targets for 45 s, at a load average of 300. None failed. That is shallow: the four in the simulator tried under 500 inputs each.
-Still without a target of their own: the facts in a worker's list, mirrors' letters, the owner's greeting and the header of a WebTransport stream.
+The facts in a worker's list and mirrors' letters got targets for 0.6.0, which have run only on seeded damage. Two inputs have none, since the project parses nothing in them: the owner's greeting is a bounded frame that `ciborium` reads, and the header of a WebTransport stream is compared with three fixed bytes.
 
 ## Limits
 Of some 75 new bounds on sizes and counts, most only size a queue or a search. These refuse what a person gives.

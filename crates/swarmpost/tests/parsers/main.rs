@@ -74,4 +74,6 @@ checks! {
     no_request_to_enrol_stops_a_registrar_or_gets_in_unchecked: StaffNotices, 500;
     a_bad_backup_or_code_gets_an_error: Backups, 500;
     nothing_from_another_device_breaks_a_store: Changes, 2000;
+    devices_agree_on_any_facts_in_either_order: AccountFacts, 3000;
+    damaged_letters_between_mirrors_panic_no_node: MirrorLetters, 60;
 }

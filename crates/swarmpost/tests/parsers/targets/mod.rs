@@ -2,6 +2,7 @@
 //!
 //! Where a checksum, a cipher or a signature guards a parser, the target applies it to the input, as a hostile sender would.
 
+mod accounts;
 mod calls;
 mod chains;
 mod device;
@@ -19,6 +20,7 @@ mod staff;
 use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 
+pub use accounts::{AccountFacts, MirrorLetters};
 pub use calls::CoreCalls;
 pub use chains::{Chains, Parities};
 pub use device::{Envelopes, GroupNotices, Identities};

@@ -16,8 +16,8 @@ use swarmpost_wire::report::{Call, encode_call};
 use super::{Target, script, steps};
 
 const SEED: u64 = 1;
-const STEPS_MAX: usize = 32;
-const SETTLING: Duration = Duration::from_millis(600);
+pub(super) const STEPS_MAX: usize = 32;
+pub(super) const SETTLING: Duration = Duration::from_millis(600);
 const SEIZED_RELAY: NodeId = NodeId(4);
 
 fn world() -> (World, Mailbox) {
@@ -31,7 +31,7 @@ fn world_of(seed: u64) -> (World, Mailbox) {
     (world, mailbox)
 }
 
-fn pick(nodes: &[NodeId], choice: u8) -> NodeId {
+pub(super) fn pick(nodes: &[NodeId], choice: u8) -> NodeId {
     nodes[usize::from(choice) % nodes.len()]
 }
 

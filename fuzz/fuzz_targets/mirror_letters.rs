@@ -1,0 +1,3 @@
+#![no_main]
+
+swarmpost_fuzz::fuzz!(MirrorLetters);
