@@ -9,12 +9,17 @@ Status: partly fixed
 **Fix.** `accept-loss directory` now has the operator sign a history that names the running directory nodes as signers, if there are three. Workers have always let a history name its signers. Each node builds the same next map, and signs it only once it takes the dropped signers for lost.
 A node with no map now trusts the network file's operator's key for that, as an invite does.
 
-**Not chosen.** Letting all five sign. One site could then sign a map alone, and its fire would end the directory.
+| Not chosen | Why |
+|---|---|
+| No reserves, or only where they cost no tolerated failure | Three, one and one would outlive any two nodes. But one site could sign a map alone, and its fire would leave two keys of five, which ends the map for good. 0.5.0 outlives that fire, and the manual promises it |
+| Two votes for each lone node | It would outlive any site, and any two nodes but the two lone ones. The Raft library has no weights |
+| Moving a seat as soon as a signer is silent | It does nothing for two that fail together, and each reboot would add handovers to every worker's map for good |
 
 **Left.** It takes a command. No rule can go on by itself after both the loss of the three-node site and the loss of the other two nodes: the two sets of survivors share no node, so a cut between them would fork the map.
 The manual now counts signers for what recovers by itself.
 
-**Cost.** It needs feature level 5, and the network's first operator's key, as does every later `new-history`. Workers see a new history, and download the map whole.
+**Cost.** It needs feature level 6, and the network's first operator's key, as does every later `new-history`. Workers see a new history, and download the map whole.
 A thief with that first key, even a replaced one, could give a false map to a node that has none, or to the operator's commands, if they also hold a node that is asked for it.
 
-**Test.** `regressions/operator/reserves_outlive_two_of_five`, which failed without the fix.
+**Test.** `regressions/operator/reserves_outlive_two_of_five`, which failed without the fix. `open_n1874_…` in the simulator is expected to fail.
+This fix caused [N2223](bug-N2223-reseating-looks-like-a-loss.md), [N2227](bug-N2227-reseated-directory-on-backups.md) and [N2340](bug-N2340-reseating-seats-an-evicted-node.md).

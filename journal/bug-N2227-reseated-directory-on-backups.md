@@ -1,13 +1,16 @@
 # N2227: a directory that went to its reserves has no leader on earlier backups
 
-Status: open
+Status: fixed
 
 **Found by** the second tester of the fixes (a model).
 
-**How it shows.** The advice of the status changes nothing. A second `accept-loss directory` mends it.
+**How it showed.** The advice of the status changed nothing. A second `accept-loss directory` mended it.
 
-**Cause.** Not traced. The voters of the restored log are probably the old signers.
+**Cause.** The voters of the restored log were the old signers, two of them dead. That the operator had given this log up was kept only in memory.
 
-**A fix to try.** Have the status advise that command.
+**Fix.** The signed map says when the signers were named, and a log's history says when it began. A node with an earlier log accepts its loss unasked, once every present signer answers and the fleet shows no newer map.
+That also finishes a command that was cut short.
 
-**Test.** `regressions/operator/reseated_directory_stays_dead_on_backup`, expected to fail.
+**Cost.** None.
+
+**Test.** `regressions/operator/reseated_directory_stays_dead_on_backup`, which failed without the fix.

@@ -4,10 +4,13 @@ use std::{collections::BTreeMap, iter, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{
-    Extras, HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey,
+    Extra, Extras, HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey,
 };
 
 use crate::{Annex, History};
+
+/// In [`About`]: the start of a history that only changed the signers, and the last restore before it.
+const RESEATED: Extra<(u64, u64)> = Extra::new(0);
 
 /// Enough to build an onion to any mailbox. It holds no storage node's address.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +91,20 @@ impl About {
     /// The first version of this map's history, or 0 for the first history.
     pub fn history_start(&self) -> u64 {
         self.history.as_ref().map_or(0, |history| history.start)
+    }
+
+    /// The start of the last history that followed a restore, or 0. One that only changed the signers lost no mail.
+    pub fn last_restore(&self) -> u64 {
+        match self.extras.get(RESEATED) {
+            Some((start, last_restore)) if start == self.history_start() => last_restore,
+            _ => self.history_start(),
+        }
+    }
+
+    /// Goes on in `history`, which follows no restore.
+    pub(crate) fn reseat(&mut self, history: &History) {
+        self.extras.set(RESEATED, &(history.start, self.last_restore()));
+        self.history = Some(history.clone());
     }
 }
 

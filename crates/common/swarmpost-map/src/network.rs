@@ -275,7 +275,7 @@ impl Network {
     /// Whether this has a later number in the same history, or the same, and yet cannot have come from `earlier`.
     pub fn has_forked_from(&self, earlier: &Self) -> bool {
         let is_comparable = self.version >= earlier.version
-            && self.map.about.history_start() == earlier.map.about.history_start()
+            && self.map.about.last_restore() == earlier.map.about.last_restore()
             && earlier.roster.founded
             && !earlier.is_released();
         let follows = || match earlier.patched(&self.update_for_node(earlier.version)) {
@@ -321,7 +321,7 @@ impl Network {
     /// to hand over. Those are lost in it.
     pub fn reseated(&self, history: &History) -> Self {
         let (mut map, mut roster) = (self.map.clone(), self.roster.clone());
-        map.about.history = Some(history.clone());
+        map.about.reseat(history);
         let is_dropped = |key| self.signers().keys.contains(&key) && !history.signers.keys.contains(&key);
         for record in roster.nodes.values_mut().filter(|record| is_dropped(record.contact.key)) {
             record.state = NodeState::Lost;
@@ -330,9 +330,9 @@ impl Network {
         self.next_at(history.start, map, roster, Some(handover))
     }
 
-    /// Whether it descends from [`Network::reseated`], so that only a history leads to it from the first keys.
-    pub fn was_reseated(&self) -> bool {
-        self.chain.iter().any(|(_, handover)| handover.endorsements.is_empty())
+    /// The last version that [`Network::reseated`] made. If there is one, only a history leads here from the first keys.
+    pub fn reseated_in(&self) -> Option<u64> {
+        self.chain.iter().rfind(|(_, handover)| handover.endorsements.is_empty()).map(|(version, _)| *version)
     }
 
     /// `key`'s signature on this version, if it is one of the signers.

@@ -12,7 +12,7 @@ pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
 
 /// The highest feature level that this release has.
-pub const FEATURE_LEVEL: u32 = 5;
+pub const FEATURE_LEVEL: u32 = 6;
 
 /// The metric that counts what a node has turned away for want of room that all workers share.
 pub const TURNED_AWAY: &str = "turned_away_total";

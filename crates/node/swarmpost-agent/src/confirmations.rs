@@ -116,7 +116,7 @@ impl<R: Role> Agent<R> {
             Vec::from_iter(signers.filter_map(|signer| self.confirmations.answers.get(&signer)));
         let mut reached = BTreeMap::<ShardId, Reached>::new();
         for (_, progress, _) in &answers {
-            if progress.history_start == self.network.map.about.history_start() {
+            if progress.history_start == self.network.map.about.last_restore() {
                 for (shard, said) in &progress.shards {
                     reached.entry(*shard).and_modify(|known| *known = *said.max(known)).or_insert(*said);
                 }

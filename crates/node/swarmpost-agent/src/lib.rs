@@ -494,7 +494,7 @@ impl<R: Role> Agent<R> {
     fn tell_progress(&mut self, even_if_unchanged: bool, out: &mut Vec<Action>) {
         let (Some(role), Some(to)) = (&self.role, self.liaison.leader()) else { return };
         let progress =
-            Progress { history_start: self.network.map.about.history_start(), shards: role.progress() };
+            Progress { history_start: self.network.map.about.last_restore(), shards: role.progress() };
         let epochs = role.unpublished_epochs(&self.network.map);
         if !progress.shards.is_empty() && (even_if_unchanged || progress != self.progress_told) {
             send(out, to, &Control::Progress(progress.clone()));

@@ -78,7 +78,7 @@ impl ProgressRecord {
                 && history(held) == reached.history
                 && (reached.history + 1..heard).contains(&history(later))
         };
-        later.map.about.history_start() == self.known.history_start && self.known.shards.iter().any(went_on)
+        later.map.about.last_restore() == self.known.history_start && self.known.shards.iter().any(went_on)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,7 +125,7 @@ impl ProgressRecord {
         Progress { history_start, shards }: Progress,
         times: &BTreeMap<ShardId, WallTime>,
     ) {
-        if history_start != network.map.about.history_start() {
+        if history_start != network.map.about.last_restore() {
             return;
         }
         for kept in

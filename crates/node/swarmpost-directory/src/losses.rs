@@ -26,7 +26,7 @@ impl Draft {
         let reported =
             plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
         // Every log's terms are at least as late as the start of the map's history.
-        let last = plan.history.max(History::log_number(self.map.about.history_start()));
+        let last = plan.history.max(History::log_number(self.map.about.last_restore()));
         let next_history = log_history_after(reported.fold(last, u64::max), self.now);
         let copies = Vec::from_iter(plan.members().filter_map(|node| fleet.copy(node, shard)));
         let is_at_work = |copy: &&ShardReport| {

@@ -1,5 +1,6 @@
 //! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
 
+mod leaderless;
 #[cfg(test)]
 mod tests;
 
@@ -7,7 +8,7 @@ use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Endorsement, History, NodeRole, NodeState, UpdateError};
+use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, UpdateError};
 use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::peer::PeerFrame;
@@ -21,7 +22,6 @@ use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
-use crate::status::some;
 use crate::updates::Updates;
 use crate::vault::Vault;
 use crate::vigil::Vigil;
@@ -262,13 +262,7 @@ impl Seat {
                 return self.lookout.start(cx, asked, self.genesis.ledger.shard_count);
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
-                self.accepts_loss = true;
-                self.name_the_lost(cx);
-                // Not while it is only electing, or waits for a node that may have the best log.
-                if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
-                    let history = self.replicas.history(GROUP).unwrap_or_default();
-                    self.replicas.accept_loss(GROUP, log_history_after(history.number, cx.now.wall));
-                }
+                self.accept_loss(cx);
                 Answer::Elsewhere(None)
             }
             (Request::FoundDirectory, None) if leader.is_none() && self.replicas.history(GROUP).is_none() => {
@@ -292,37 +286,6 @@ impl Seat {
         answer(cx, call, &reply);
     }
 
-    fn reseat(
-        &self,
-        cx: &mut Context<'_>,
-        base: u64,
-        history: &History,
-        mut endorsements: Vec<Endorsement>,
-    ) -> Answer {
-        if base != cx.network.version || history.start <= base || self.leader(cx.now, cx.me).is_some() {
-            return Answer::Elsewhere(None);
-        }
-        let next = cx.network.reseated(history);
-        // A node is taken for lost only once most of the fleet has shown that it holds no newer map.
-        let is_awaited = |node: &NodeId| {
-            cx.network.roster.nodes[node] != next.roster.nodes[node] && !self.told_lost().contains(node)
-        };
-        let awaited = Vec::from_iter(cx.network.signing_nodes().filter(is_awaited));
-        if !awaited.is_empty() {
-            return Answer::NotYet(format!(
-                "it waits for {}. Start them, or run `swarmpost node declare-lost`",
-                some(awaited)
-            ));
-        }
-        let Some(own) = next.endorse(&self.key) else { return Answer::Elsewhere(None) };
-        endorsements.push(own);
-        if let Some(signed) = next.signed(endorsements) {
-            let update = Control::Update(signed.update_for_node(0)).frame();
-            signed.signing_nodes().for_each(|node| cx.send(node, update.clone()));
-        }
-        Answer::Good(Response::Endorsed(own))
-    }
-
     fn shuns(&self, cx: &Context<'_>, node: NodeId) -> bool {
         let (nodes, until) = &self.shunned;
         node != cx.me && cx.now.moment < *until && nodes.contains(&node)
@@ -334,36 +297,6 @@ impl Seat {
 
     fn is_fellow(&self, cx: &Context<'_>, node: NodeId) -> bool {
         node != cx.me && self.plan.holders.contains(&node)
-    }
-
-    fn name_the_lost(&mut self, cx: &Context<'_>) {
-        let lost = cx
-            .network
-            .roster
-            .with_role(NodeRole::Directory)
-            .filter(|(_, record)| record.state == NodeState::Lost);
-        // A log may name voters that have since been lost or evicted. But if it has missed a new signer, the group has gone on
-        // without them, and to count them as its bad disks would let this log fork from that one.
-        let voters = self.replicas.voters(GROUP);
-        let is_behind = cx.network.signing_nodes().any(|node| !voters.contains(&node));
-        let gone = lost.map(|(node, _)| node).chain(cx.network.departed()).chain(self.told_lost());
-        self.replicas.set_lost(gone.filter(|_| !is_behind || self.accepts_loss).collect());
-    }
-
-    fn keep_vigil(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
-        if self.leader(cx.now, cx.me).is_some() || !cx.network.roster.founded {
-            self.vigil = None;
-            return None;
-        }
-        let vigil = self.vigil.get_or_insert_with(|| Vigil::begin(cx.now.moment));
-        for node in vigil.flush(cx) {
-            if self.presumed_lost.insert(node) {
-                tracing::warn!(%node, "going on without a silent directory node");
-                // It may have signed a map with one that has since been restored, so the whole fleet must be heard first.
-                self.sure_from = None;
-            }
-        }
-        Some(vigil.due)
     }
 
     /// Indexes mean nothing across an accepted loss, or once the log that they were read from is gone.

@@ -32,16 +32,16 @@ impl Vigil {
         self.survey.iter_mut().for_each(|fleet| _ = fleet.hear(now, node, report.clone()));
     }
 
-    /// Returns the signers that may now be presumed lost.
-    pub fn flush(&mut self, cx: &mut Context<'_>) -> BTreeSet<NodeId> {
+    /// When a survey shows that the directory may go on, returns the signers that may be presumed lost.
+    pub fn flush(&mut self, cx: &mut Context<'_>) -> Option<BTreeSet<NodeId>> {
         let (now, network) = (cx.now.moment, cx.network);
         if now < self.due {
-            return BTreeSet::new();
+            return None;
         }
         let Some(fleet) = self.survey.take() else {
             network.roster.nodes.keys().for_each(|&node| cx.send(node, Control::Leading.frame()));
             (self.survey, self.due) = (Some(Fleet::new(now, &network.roster, 0)), now + ANSWER_WAIT);
-            return BTreeSet::new();
+            return None;
         };
         let overdue_at = self.since + network.roster.policy.replace_after;
         self.due = now + ((now - self.since) / 4).min(SURVEY_GAP_MAX);
@@ -57,6 +57,6 @@ impl Vigil {
             && !network.roster.nodes.keys().any(is_ahead);
         // A silent majority may be all that remembers what a restored fleet has lost, so it gets as long as any node.
         let may_go_on = heard.len() >= network.signers().majority() || now >= overdue_at;
-        if is_newest && may_go_on { silent } else { BTreeSet::new() }
+        (is_newest && may_go_on).then_some(silent)
     }
 }

@@ -26,7 +26,7 @@ pub struct Recovery {
 /// A shard's age, by this node's log and map.
 pub fn age(network: &Network, replicas: &Replicas, shard: ShardId) -> Age {
     let history = replicas.history(shard).map_or(0, |history| history.number);
-    Age { maps: network.map.about.history_start(), history }
+    Age { maps: network.map.about.last_restore(), history }
 }
 
 /// Whether some lock may still be missing.

@@ -39,7 +39,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas, was_told_lost: bool) 
         };
         replicas.set_plan(shard, plan);
     }
-    replicas.set_plans_start(map.about.history_start(), History::log_number(map.about.history_start()));
+    replicas.set_plans_start(map.about.last_restore(), History::log_number(map.about.last_restore()));
 }
 
 /// Tells them who is not waited for: those whom the map calls lost, and `others`.

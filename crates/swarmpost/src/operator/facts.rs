@@ -170,7 +170,7 @@ impl Session {
         self.persist(on_silence, async |operator| fetch(operator, &own).await).await
     }
 
-    fn load_facts(&mut self) -> anyhow::Result<()> {
+    pub fn load_facts(&mut self) -> anyhow::Result<()> {
         fact_file::read_into(&mut self.facts, &self.folder, &self.operator.genesis.salt).map(drop)
     }
 

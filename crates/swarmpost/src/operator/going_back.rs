@@ -105,7 +105,7 @@ async fn is_seen_in(session: &mut Session, status: &Status, network: Network) ->
     let seen = read(session, VERSION_FILE).unwrap_or(0);
     let (maps, last_map) = (known_maps(session).unwrap_or_default(), read_map(session));
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
-    let start = network.map.about.history_start();
+    let start = network.map.about.last_restore();
     if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
         return true;
     }
@@ -129,7 +129,7 @@ async fn is_seen_in(session: &mut Session, status: &Status, network: Network) ->
         || !lacking.is_empty()
         || maps.iter().any(|map| network.has_forked_from(map))
     {
-        write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.history_start())));
+        write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.last_restore())));
         return true;
     }
     write(session, VERSION_FILE, &version);

@@ -73,11 +73,13 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
 /// Returns once the directory has a leader again.
 pub async fn revive_directory(session: &mut Session) -> anyhow::Result<()> {
     let (keys, last_version) = recovery::history_keys_and_floor(session)?;
+    session.load_facts()?;
+    let rulings = session.facts.rulings();
     let revive = async |operator: &mut Operator| {
         let network = operator.network().await?;
         let logs = ask_who_has_a_log(operator, &network).await;
         let running = Vec::from_iter(logs.iter().map(|(contact, _)| *contact));
-        reseating::reseat_if_needed(operator, &network, &running, &keys, last_version).await?;
+        reseating::reseat_if_needed(operator, &network, running, &rulings, &keys, last_version).await?;
         let signers = network.signers();
         let signing = Vec::from_iter(logs.iter().filter(|(contact, _)| signers.keys.contains(&contact.key)));
         if signing.len() >= signers.majority() && signing.iter().all(|(_, has_log)| !has_log) {

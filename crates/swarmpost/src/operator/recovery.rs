@@ -96,7 +96,9 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
         let network = session.network().await?;
         let now = History::time_above(last_version.max(network.version), facts::now());
         let history = History::new(&network, now, &keys);
-        if network.was_reseated() && !history.is_by(session.operator.genesis.operator, &network.map.salt) {
+        if network.reseated_in().is_some()
+            && !history.is_by(session.operator.genesis.operator, &network.map.salt)
+        {
             return Err(Exit::Refused.because(reseating::FIRST_KEY_NEEDED));
         }
         let start = history.start;

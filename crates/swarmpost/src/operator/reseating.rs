@@ -2,13 +2,14 @@
 
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, Request, Response};
+use swarmpost_facts::Rulings;
 use swarmpost_local::Operator;
 use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, History, Network, Signers};
 
 use super::facts;
 
-/// The feature level of the first release that can verify such a map from the network file.
-const RESEAT_LEVEL: u32 = 5;
+/// The feature level of the first release that can verify such a map, and tell it from a restore.
+const RESEAT_LEVEL: u32 = 6;
 
 /// Nodes trust the network file, which names that key.
 pub const FIRST_KEY_NEEDED: &str =
@@ -18,20 +19,16 @@ pub const FIRST_KEY_NEEDED: &str =
 pub async fn reseat_if_needed(
     operator: &Operator,
     network: &Network,
-    running: &[Contact],
+    running: Vec<Contact>,
+    rulings: &Rulings,
     keys: &[SigningKey],
     last_version: u64,
 ) -> Result<(), AdminError> {
-    let present = network.signers();
-    let signing = running.iter().filter(|contact| present.keys.contains(&contact.key)).count();
-    if signing >= present.majority()
-        || running.len() < DIRECTORY_NODES_MIN
-        || network.roster.policy.feature_level < RESEAT_LEVEL
-    {
-        return Ok(());
-    }
-    let next =
-        Signers { epoch: present.epoch + 1, keys: running.iter().map(|contact| contact.key).collect() };
+    let Some(running) = to_seat(network, running, rulings) else { return Ok(()) };
+    let next = Signers {
+        epoch: network.signers().epoch + 1,
+        keys: running.iter().map(|contact| contact.key).collect(),
+    };
     let history = History::under(next, network, History::time_above(last_version, facts::now()), keys);
     if !history.is_by(operator.genesis.operator, &network.map.salt) {
         return Err(AdminError::Refused(FIRST_KEY_NEEDED.to_owned()));
@@ -48,4 +45,39 @@ pub async fn reseat_if_needed(
         }
     }
     Ok(())
+}
+
+/// A restore may have brought back a node that `rulings` evict. It gets no seat.
+fn to_seat(network: &Network, mut running: Vec<Contact>, rulings: &Rulings) -> Option<Vec<Contact>> {
+    let present = network.signers();
+    let signing = running.iter().filter(|contact| present.keys.contains(&contact.key)).count();
+    let evicted = rulings.to_evict(&network.roster);
+    running.retain(|contact| network.node_with(contact.key).is_some_and(|node| !evicted.contains(&node)));
+    let is_possible =
+        running.len() >= DIRECTORY_NODES_MIN && network.roster.policy.feature_level >= RESEAT_LEVEL;
+    (signing < present.majority() && is_possible).then_some(running)
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_base::NodeId;
+    use swarmpost_facts::{Decision, Fact, Facts};
+    use swarmpost_map::testing::node_record;
+    use swarmpost_map::{Genesis, NodeCard, NodeRole};
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_the_folder_has_evicted_gets_no_seat() {
+        let (key, role) = (SigningKey::from_seed([1; 32]), NodeRole::Directory);
+        let contacts = Vec::from_iter((1..=6).map(|node| node_record(NodeId(node), role).contact));
+        let cards = (1..).zip(&contacts).map(|(host, &it)| NodeCard::new(role, format!("d{host}"), it));
+        let (map, mut roster) = Genesis::new(&key, [0; 32], 1, cards.collect()).unwrap().first_version();
+        roster.policy.feature_level = RESEAT_LEVEL;
+        let signers = Signers { epoch: 0, keys: contacts[..3].iter().map(|it| it.key).collect() };
+        let network = Network::blank(signers).next(map, roster, None);
+        let eviction = Fact::timeless(&key, &[0; 32], &Decision::Evict(contacts[5].key.into()));
+        let seated = to_seat(&network, contacts[2..].to_vec(), &Facts::from_iter([eviction]).rulings());
+        assert_eq!(seated.as_deref(), Some(&contacts[2..5]));
+    }
 }

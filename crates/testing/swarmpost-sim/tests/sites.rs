@@ -360,6 +360,17 @@ fn the_directory_outlives_a_site_that_has_most_of_its_nodes() {
     }
 }
 
+/// No rule can do both this and the last, since the two sets of survivors may have no node in common.
+#[test]
+#[should_panic(expected = "the directory to answer")]
+fn open_n1874_a_directory_with_reserves_outlives_two_of_five_with_no_command() {
+    let mut world = crowded_directory(1, 2);
+    let [_, second, third, ..] = world.nodes(NodeRole::Directory)[..] else { panic!("there are five") };
+    [second, third].into_iter().for_each(|node| world.destroy(node));
+    world.run(REPLACE_AFTER);
+    world.add_pass();
+}
+
 #[test]
 fn a_reserve_takes_the_seat_of_a_lost_or_retired_signer() {
     let mut world = crowded_directory(3, 2);

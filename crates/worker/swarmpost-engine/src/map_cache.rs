@@ -76,7 +76,7 @@ impl MapCache {
         let first_history = stored
             .as_ref()
             .and_then(WorkerMap::map)
-            .map_or(invite.history_start, |map| map.about.history_start());
+            .map_or(invite.history_start, |map| map.about.last_restore());
         let stored = stored.filter(|stored| !stored.is_superseded_by(&invite));
         let stored = stored.unwrap_or_else(|| WorkerMap::invited(&invite));
         let verified = given.filter(|given| given.version() >= stored.version()).unwrap_or(stored);
@@ -174,7 +174,7 @@ impl MapCache {
         if std::mem::take(&mut self.is_lag_unsaved) && self.store_map {
             tx.set_setting(LAG, &self.lag)?;
         }
-        let start = self.map().map_or(self.first_history, |map| map.about.history_start());
+        let start = self.map().map_or(self.first_history, |map| map.about.last_restore());
         if self.history.replace(start) != Some(start) {
             tx.incoming().note_history(self.first_history, start)?;
         }
