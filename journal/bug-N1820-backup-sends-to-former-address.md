@@ -1,9 +1,19 @@
 # N1820: a restored backup sent to a name's former address
 
+Status: partly fixed
+
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** After `restore --backup`, `send NAME` exited with 0, and whoever had the name when the backup was made got the mail.
 - **Cause:** A name is resolved when mail is queued. The guard for an unread list covered only groups, and exempted names that the worker had chosen, which a backup's are.
 - **Fix:** Names that a backup brings while the list is unread are noted. `resolve` and `resolve_person` refuse them until the list has been read, and so do `timer`, `delete --conversation` and every change to a group. Refusing every name would also have stopped a contact just typed on that device, and readdressing queued mail cannot take back a group's key.
 - **Test:** `nothing_goes_by_a_backups_name_until_the_list_has_been_read`.
 - **Cost, and what is left:** Such a device needs one `sync` before those names work: the command exits with 2 and queues nothing. Addresses work.
-- **Still open:** a device that has read the list and then fallen behind uses the name as it last knew it (`open_n1820_…`). Only a read of the list at each send could tell it. By reasoning, a node that holds the list and the recipient's mailbox could then tie the two by the time, which is also why no send causes a copy. Mail that leaves during a `sync` could be held for the list at no such cost, and that has not been built.
+
+## A device that has fallen behind
+
+- **How it showed:** A laptop gave "Bob" a new address and synced. The phone then sent to the former one, or gave it a group's key, and exited with 0.
+- **Fix:** On a device that knows of another, what is addressed by a name waits for a read of the list that begins afterwards (`name_checks.rs`). If that brings news that the name is gone or another's, a message fails with the reason, and a change to a group is held.
+- **Rejected:** Holding the message would block later mail to that address until somebody answered. Readdressing it could send words that were meant for a role's earlier holder to the next. Judging every name at the read would fail mail after a rename on this very device. Doubting the list at each send would keep a stream of mail from ever letting a fetch end, so the read is a task of its own.
+- **Cost:** One read, and its round trip, before such mail. It waits while the list's swarm is down, urgent or not, and its line says so; mail to an address does not. If that swarm is also the recipient's, the send is put off by 0.3 to 2.5 s, as it is after a read of the worker's own mailbox, and a member can make the same guess by timing. Workers with one device pay nothing.
+- **Tests:** `a_device_that_has_fallen_behind_sends_nothing_…` and `…_gives_no_groups_key_…`. The page's unprepared files and roll calls have none of their own.
+- **Still open:** a device that has never heard of a second one, because that was restored from the phrase since its last sync (`open_n1820_…`). It cannot be told from the only device of any other worker, so every worker would have to read the list before every send, and show a storage node when they write. `timer`, `contact block` and `group leave` also go by the name as the device knows it. None of those sends anything to a wrong person.

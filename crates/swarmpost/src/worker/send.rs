@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::json;
 use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{InputError, Line, LineState, Unqueued};
+use swarmpost_client::social::{InputError, Line, LineState, NAME_MOVED, Unqueued};
 use swarmpost_client::{Error, Handle, Loss, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
 use swarmpost_envelope::{is_container, location_warning, without_metadata};
 use tokio::time::Instant;
@@ -270,6 +270,8 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
     }
     match line.latest_state() {
         LineState::Saved => Ok(()),
+        LineState::Failed if line.reason.as_deref() == Some(NAME_MOVED) => Err(Exit::Failed
+            .because(format!("not sent, since {NAME_MOVED}. See `swarmpost contact list`, and send it again"))),
         LineState::Failed if let Some(reason) = &line.reason => {
             Err(Exit::BadInput.because(format!("{reason}; choose another")))
         }

@@ -187,11 +187,15 @@ fn reader(topic: Topic) -> String {
 
 /// To follow a message, or a count of them, of which `row` is one.
 pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
+    let loss = client.call(ask::GetEntry { row }).ok().and_then(|entry| entry.loss);
     Ok(match client.call(ask::IsIdTaken { row })? {
         true => {
             format!("not sent; another of your devices has sent a different message under the ID of #{row}")
         }
-        false if client.call(ask::GetEntry { row }).is_ok_and(|entry| entry.loss == Some(Loss::GivenUp)) => {
+        false if loss == Some(Loss::NameMoved) => {
+            format!("not sent; #{row} was addressed by a name, and {}", swarmpost_client::social::NAME_MOVED)
+        }
+        false if loss == Some(Loss::GivenUp) => {
             format!("lost by the network and not sent again; the file of #{row} is no longer on this device")
         }
         false => {

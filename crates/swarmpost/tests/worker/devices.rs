@@ -6,7 +6,7 @@ use swarmpost_client::{Home, StoreMode};
 
 use crate::harness::{Worker, World, eventually, texts};
 
-fn linked(world: &World, old: &Worker, name: &str) -> Worker {
+pub fn linked(world: &World, old: &Worker, name: &str) -> Worker {
     let new = Worker { address: old.address.clone(), ..world.newcomer(name) };
     let waiting = new.start(&["device", "join", "--invite", old.ok(&["device", "invite"]).trim()]);
     let code = waiting.next_line()["code"].as_str().unwrap().to_lowercase();
@@ -16,11 +16,11 @@ fn linked(world: &World, old: &Worker, name: &str) -> Worker {
     new
 }
 
-fn history(worker: &Worker, who: &str) -> Vec<String> {
+pub fn history(worker: &Worker, who: &str) -> Vec<String> {
     texts(&worker.json(&["history", who]))
 }
 
-fn pair(world: &World) -> [Worker; 2] {
+pub fn pair(world: &World) -> [Worker; 2] {
     let [laptop, bob] = ["laptop", "bob"].map(|name| world.worker(name));
     laptop.ok(&["contact", "add", "Bob", &bob.address]);
     laptop.send("Bob", "one");
@@ -311,20 +311,6 @@ fn a_block_on_a_device_that_is_behind_hides_nothing_that_another_had_shown() {
     bob.send(&laptop.address, "after");
     [&phone, &laptop, &phone].iter().for_each(|device| drop(device.ok(&["sync"])));
     assert_eq!([history(&laptop, "Bob"), history(&phone, "Bob")], [["one", "two", "before"]; 2]);
-}
-
-#[test]
-#[should_panic(expected = "N1820")]
-fn open_n1820_a_device_that_has_fallen_behind_sends_nothing_to_a_names_former_address() {
-    let world = World::running();
-    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
-    let phone = linked(&world, &laptop, "phone");
-    phone.ok(&["sync"]);
-    laptop.ok(&["contact", "remove", "Bob"]);
-    laptop.ok(&["contact", "add", "Bob", &bob.address]);
-    laptop.ok(&["sync"]);
-    phone.run(&["send", "Bob", "route", "--wait"]);
-    assert_eq!(former.fetch(), ["one"], "N1820");
 }
 
 #[test]

@@ -143,9 +143,9 @@ fn leave_unqueued(worker: &Worker, to: &Worker, texts: &[&str]) {
     let store = Home::unlock(&worker.home, None).unwrap().store(StoreMode::Shared).unwrap();
     let keep = |tx: &Tx| {
         texts.iter().try_for_each(|text| {
-            tx.keep_unqueued(&to.key().0, &Message::text(*text), Preparation::Original)
+            tx.keep_unqueued(&to.key().0, &Message::text(*text), Preparation::Original).map(drop)
         })?;
-        tx.keep_unqueued(&to.key().0, &Message::file("broken.png", &b"?"[..]), Preparation::Photo)
+        tx.keep_unqueued(&to.key().0, &Message::file("broken.png", &b"?"[..]), Preparation::Photo).map(drop)
     };
     store.write(WallTime(0), keep).unwrap();
 }

@@ -13,6 +13,7 @@ mod home;
 mod honesty;
 mod input;
 mod labels;
+mod lagging;
 mod mail;
 mod mending;
 mod names;

@@ -23,6 +23,8 @@ pub(crate) struct Discretion {
     is_read_telling: bool,
     is_read_near: bool,
     held_until: Moment,
+    /// The swarm of the worker's list, and until when writes to it wait after a check of names.
+    checked: Option<(SwarmId, Moment)>,
     /// When each swarm last saw something that can cause a notice, or a change to the list of groups.
     caused_at: BTreeMap<SwarmId, Moment>,
 }
@@ -35,6 +37,7 @@ impl Discretion {
             is_read_telling: false,
             is_read_near: false,
             held_until: Moment::default(),
+            checked: None,
             caused_at: BTreeMap::new(),
         }
     }
@@ -65,6 +68,14 @@ impl Discretion {
         }
     }
 
+    /// Hears the answer to a read of the `list` for which mail has waited. A wait that is running is not prolonged, or
+    /// a stream of mail would never leave.
+    pub(crate) fn note_check(&mut self, now: Moment, map: &Map, list: &MailboxId, random: &mut Random) {
+        if self.checked.is_none_or(|(_, until)| until + DELAY.start <= now) {
+            self.checked = Some((swarm_of(map, list), now + random.random_range(DELAY)));
+        }
+    }
+
     /// Until when a request must wait, if it must.
     pub(crate) fn holds(
         &self,
@@ -74,6 +85,11 @@ impl Discretion {
         mailbox: &MailboxId,
         random: &mut Random,
     ) -> Option<Moment> {
+        if let Some((swarm, until)) = self.checked.filter(|(_, until)| duty != Duty::Read && *until > now)
+            && swarm == swarm_of(map, mailbox)
+        {
+            return Some(until);
+        }
         if duty == Duty::Read || swarm_of(map, mailbox) != swarm_of(map, &self.own_mailbox) {
             return None;
         }

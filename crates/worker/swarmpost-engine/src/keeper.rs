@@ -117,7 +117,8 @@ impl Keeper {
             Urgency::Reading => false,
             _ => job.is_answered() || job.keeps_failing(),
         };
-        self.looked_at.is_some() && self.jobs.iter().all(|(name, job)| is_notice(name) || is_over(job))
+        self.looked_at.is_some()
+            && self.jobs.iter().all(|(name, job)| is_notice(name) || *name == TaskName::Names || is_over(job))
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -230,6 +231,9 @@ impl Keeper {
         let Some(job) = self.jobs.get_mut(&name) else { return Ok(()) };
         let Some(task) = &job.task else { return Ok(()) };
         job.note_cause(network, now);
+        if task.checks_names() {
+            network.note_check(now, &task.request.mailbox);
+        }
         let mut answered = None;
         let exchange = if task.request.op.is_read() { &mut job.reads } else { &mut job.writes };
         self.revision += 1;
@@ -350,14 +354,13 @@ impl Job {
         if is_read {
             ask_for_read_link(network, &mut self.has_asked_for_link);
         }
+        let is_list = matches!(name, TaskName::List | TaskName::Names);
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) => put.piece > 0 || !put.last,
-            Op::GetRecordFrom(..) => name != TaskName::List,
+            Op::GetRecordFrom(..) => !is_list,
             Op::GetRecord(known) => {
-                known.id.number == 0
-                    && known.shelves.0.count_ones() > SHELVES_OF_SMALL_GROUP
-                    && name != TaskName::List
+                known.id.number == 0 && known.shelves.0.count_ones() > SHELVES_OF_SMALL_GROUP && !is_list
             }
             _ => false,
         };
@@ -369,7 +372,7 @@ impl Job {
                 _ if is_large => Priority::Part,
                 TaskName::ReadCopies | TaskName::WriteCopies => Priority::Part,
                 // Mail may be held until it has come.
-                TaskName::List if is_read => Priority::Text,
+                _ if is_list && is_read => Priority::Text,
                 _ => Priority::Group,
             },
             aim: if is_read { Aim::Any } else { Aim::Leader },

@@ -41,6 +41,8 @@ pub enum Cause {
     Inherited,
     /// It has waited for longer than mail does, perhaps in a disk image.
     Aged,
+    /// Another of its author's devices had moved a name that was typed for it.
+    NameMoved,
 }
 
 /// Takes out of `questions` what their author's `later` wish answers.

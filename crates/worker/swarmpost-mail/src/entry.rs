@@ -29,7 +29,7 @@ pub enum State {
     Cancelled,
     /// Taken out of the outbox after an attempt that may have stored it. It turns saved if that attempt is answered.
     Abandoned,
-    /// Damaged on this device before it was saved; or, with [`Loss::IdTaken`], turned down for good.
+    /// Damaged on this device before it was saved; or, with [`Loss::IdTaken`] or [`Loss::NameMoved`], turned down for good.
     Failed,
     /// Received, whole. It has no [`Entry::delivery`] yet if older mail is still to come.
     Delivered,
@@ -303,7 +303,7 @@ impl Tx<'_> {
         let loss = match state {
             State::Lost => Some(self.db.messages().loss(row)?),
             State::Failed => Some(self.db.messages().loss(row)?)
-                .filter(|loss| matches!(loss, Loss::IdTaken | Loss::GivenUp)),
+                .filter(|loss| matches!(loss, Loss::IdTaken | Loss::GivenUp | Loss::NameMoved)),
             _ => None,
         };
         let (state, resend) = if outgoing && phase != Phase::Done && self.db.deliveries().was_saved(row)? {

@@ -190,12 +190,12 @@ impl Outgoing<'_> {
         }
         heads.sort_unstable();
         heads.truncate(limit);
-        Ok(heads)
+        self.0.keep_checked(heads, |place| *place)
     }
 
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn unsaved_parts(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
-        Ok(self.0.db.outbox().uploads(mailbox, limit)?)
+        self.0.keep_checked(self.0.db.outbox().uploads(mailbox, limit)?, |upload| upload.place)
     }
 
     /// The head at `place`, sealed. If it is damaged, the message fails and this gives `None`.

@@ -15,8 +15,13 @@ impl Tx<'_> {
         Ok(self.db.packing().list()?)
     }
 
-    /// Stores a message that is still to be packed.
-    pub fn keep_unqueued(&self, conversation: &PublicKey, message: &Message, how: Preparation) -> Result<()> {
+    /// Stores a message that is still to be packed, and returns its ID.
+    pub fn keep_unqueued(
+        &self,
+        conversation: &PublicKey,
+        message: &Message,
+        how: Preparation,
+    ) -> Result<u64> {
         if message.file_name.is_some() {
             // It lies in the store and its log, and overwriting it takes the log again.
             self.check_room(3 * message.data.len() as u64)?;
@@ -36,7 +41,7 @@ impl Tx<'_> {
         let id = self.unqueued()?.last().map_or(0, |one| one.id);
         self.timers().note_unqueued(id, conversation)?;
         // That empties the log, which must not hold its only copy.
-        Ok(self.db.erase_after_commit()?)
+        Ok(self.db.erase_after_commit().map(|()| id)?)
     }
 
     /// The whole message, as it was written.
@@ -63,6 +68,7 @@ impl Tx<'_> {
     pub fn queue_prepared(&self, one: &Unqueued, packed: Packed) -> Result<()> {
         self.db.erase_after_commit().and_then(|()| self.db.packing().remove(one.id))?;
         let row = self.post_packed(&one.conversation, packed, None)?;
+        self.pass_name_check_on(one.id, row)?;
         self.timers().end_unqueued(one.id, Some(row))
     }
 }

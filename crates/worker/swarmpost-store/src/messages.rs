@@ -83,6 +83,8 @@ pub enum Loss {
     Untried = 8,
     /// The message came without them, from another device or a backup.
     Elsewhere = 9,
+    /// It is outgoing, and another of the worker's devices had moved the name that it was addressed by.
+    NameMoved = 10,
 }
 
 /// One row of the table.
@@ -343,6 +345,7 @@ impl Messages<'_> {
             Loss::IdTaken,
             Loss::Untried,
             Loss::Elsewhere,
+            Loss::NameMoved,
         ];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }

@@ -34,6 +34,15 @@ impl Who {
         self.resolve(tx)
     }
 
+    /// The name by which the worker has meant `key`. A conversation that they were shown had its name over it.
+    pub(super) fn naming(&self, tx: &Tx, key: PublicKey) -> Result<Vec<(String, PublicKey)>> {
+        let name = match self {
+            Self::Named(name) => Some(name.clone()),
+            Self::Key(key) => tx.name_of(&Address(*key))?,
+        };
+        Ok(Vec::from_iter(name.map(|name| (name, key))))
+    }
+
     pub(super) fn look_up(&self, tx: &Tx) -> Result<PublicKey> {
         match self {
             Self::Named(name) => tx.look_up_current(name),

@@ -1,7 +1,8 @@
 //! Roll calls: asking a group who is safe, and answering.
 
+use swarmpost_base::MailboxId;
 use swarmpost_base::Now;
-use swarmpost_mail::social::{Answer, Board, SafetyCall};
+use swarmpost_mail::social::{Addressed, Answer, Board, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -38,7 +39,12 @@ queries!(
 commands!(
     /// Asks each member of a group whether they are safe. It takes an admin. Answers with the call's number.
     fn StartSafetyCall(tx: &Tx, group: Who, order: String) -> Result<u32> {
-        tx.safety_calls().start(&group.recipient(tx)?, &order)
+        let key = group.recipient(tx)?;
+        let number = tx.safety_calls().start(&key, &order)?;
+        if let Some(post) = tx.tables().outbox().rows_for(&MailboxId(key))?.pop() {
+            tx.check_names(Addressed::Message(post), group.naming(tx, key)?)?;
+        }
+        Ok(number)
     }
 
     /// Gives the worker's answer, or changes it.

@@ -2,7 +2,7 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Message, PHOTO_FILE_BYTES_MAX, Packed};
-use swarmpost_mail::social::{InputError, Preparation, Problem, Unqueued};
+use swarmpost_mail::social::{Addressed, InputError, Preparation, Problem, Unqueued};
 use swarmpost_mail::{Error, Result, Row, Tx};
 
 use super::Who;
@@ -67,7 +67,8 @@ commands!(
     /// Queues a text at once, unless that would overtake a file. Anything else is stored as it is, to be prepared in its
     /// turn. It `replaces` the unqueued message that it was edited from.
     fn Accept(tx: &Tx, to: Who, message: Message, how: Preparation, replaces: Option<u64>) -> Result<()> {
-        let to = to.recipient(tx)?;
+        let key = to.recipient(tx)?;
+        let (to, names) = (key, to.naming(tx, key)?);
         if replaces.map(|id| tx.remove_unqueued(id)).transpose()? == Some(false) {
             return Err(InputError::Unreadable(GONE.into()).into());
         }
@@ -75,14 +76,14 @@ commands!(
         let waiting = tx.unqueued()?;
         let is_behind = waiting.iter().any(|one| one.conversation == to && one.problem.is_none());
         if let Some(text) = text.filter(|_| !is_behind) {
-            return tx.post_packed(&to, text, None).map(drop);
+            return tx.check_names(Addressed::Message(tx.post_packed(&to, text, None)?), names);
         }
         let bytes = waiting.iter().map(|one| one.bytes).sum::<u64>()
             + (message.text.len() + message.data.len()) as u64;
         if waiting.len() >= UNQUEUED_MESSAGES_MAX || bytes > UNQUEUED_BYTES_MAX {
             return Err(Error::TooMuchToPrepare);
         }
-        tx.keep_unqueued(&to, &message, how)
+        tx.check_names(Addressed::Unqueued(tx.keep_unqueued(&to, &message, how)?), names)
     }
 
     /// Notes how often preparing an unqueued message has been begun.
@@ -127,6 +128,8 @@ commands!(
 );
 
 fn post(tx: &Tx, Post { to, packed, label }: Post) -> Result<(Row, Option<PublicKey>)> {
-    let to = to.recipient(tx)?;
-    Ok((tx.post_packed(&to, packed, label.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
+    let key = to.recipient(tx)?;
+    let row = tx.post_packed(&key, packed, label.as_deref())?;
+    tx.check_names(Addressed::Message(row), to.naming(tx, key)?)?;
+    Ok((row, tx.admin_of(&key)?.map(|_| key)))
 }

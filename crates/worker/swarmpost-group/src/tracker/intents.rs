@@ -93,8 +93,17 @@ impl Tracker {
     /// Holds the worker's stepping down, since they have something to do first. Returns whether there was one.
     pub fn hold_stepping_down(&mut self, cx: &mut Context<impl CryptoRng>, cause: Cause) -> bool {
         let me = cx.me.address();
-        let is_held = |intent: &mut Intent| matches!(intent.wish, Wish::Demote(_)) && intent.wish.ousts(&me);
-        let held = Vec::from_iter(cx.archive.intents.extract_if(.., is_held));
+        self.hold_wishes(cx, cause, |wish| matches!(wish, Wish::Demote(_)) && wish.ousts(&me))
+    }
+
+    /// Has the worker asked about some of their wishes. Returns whether there was any.
+    pub fn hold_wishes(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        cause: Cause,
+        is_held: impl Fn(&Wish) -> bool,
+    ) -> bool {
+        let held = Vec::from_iter(cx.archive.intents.extract_if(.., |intent| is_held(&intent.wish)));
         for Intent { wish, made_at, .. } in held.iter().cloned() {
             cx.hold(Question { wish, made_at, cause });
         }

@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use super::contacts::About;
 
-use super::{Doubt, InputError, Leaving, Membership};
+use super::{Addressed, Doubt, InputError, Leaving, Membership, NAME_MOVED};
 use crate::{Entry, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -325,6 +325,12 @@ impl Tx<'_> {
             resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),
             reason: match latest {
                 _ if hold.is_some() => hold,
+                State::Queued
+                    if self.wall() - entry.stored_at > USUAL_WAIT
+                        && self.awaits_name_check(Addressed::Message(entry.row))? =>
+                {
+                    Some(AWAITS_LIST.to_owned())
+                }
                 State::Unknown if sending_again && self.awaits_allowance(entry.row)? => {
                     Some(AWAITS_ALLOWANCE.to_owned())
                 }
@@ -334,6 +340,7 @@ impl Tx<'_> {
                 }),
                 State::Unknown => self.outgoing().last_refusal(entry.row)?.map(|it| it.to_string()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
+                State::Failed if entry.loss == Some(Loss::NameMoved) => Some(NAME_MOVED.to_owned()),
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 // No swarm said that: it is how a held post is kept.
                 State::Refused(Refusal::NotOwner) if is_waiting => Some(WAS_HELD.to_owned()),
@@ -345,6 +352,9 @@ impl Tx<'_> {
     }
 }
 
+/// A message that has waited no longer needs no excuse.
+const USUAL_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
+const AWAITS_LIST: &str = "it goes once this device has fetched the names that your others have changed";
 const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";
@@ -396,6 +406,7 @@ impl File {
                     Loss::Barred => "you are no longer in that group",
                     Loss::Elsewhere => "it is not on this device; a backup from one that has it brings it",
                     Loss::IdTaken => ID_TAKEN,
+                    Loss::NameMoved => NAME_MOVED,
                     Loss::Damaged => "it was damaged on this device",
                 })
                 .map(str::to_owned),

@@ -46,6 +46,7 @@ pub(super) enum Kind {
     TimerChecked,
     UnqueuedTimer,
     TimerAnnounced,
+    NameCheck,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -75,7 +75,7 @@ fn a_message_that_is_packed_later_has_the_timer_that_it_was_written_under() {
         let (device, key, message) = (Device::new(), peer().address().0, Message::text("waits"));
         let sent = device.with(|tx| {
             then.map_or(Ok(()), |seconds| tx.set_timer(&key, seconds))?;
-            tx.keep_unqueued(&key, &message, Preparation::Original).and_then(|()| tx.set_timer(&key, now))?;
+            tx.keep_unqueued(&key, &message, Preparation::Original).and_then(|_| tx.set_timer(&key, now))?;
             tx.queue_prepared(&tx.unqueued()?[0], Packed::new(&message)?)?;
             tx.timers().to_send(Row(1), &tx.listed(Row(1))?.record)
         });

@@ -8,7 +8,7 @@ use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Fetch, LossMark, Op};
-use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
+use swarmpost_wire::record::{Known, Put, RecordId, RecordPage, Shelves};
 
 use super::{Groups, Kept, Task, TaskName, Urgency};
 use crate::Result;
@@ -159,11 +159,7 @@ impl Groups<'_> {
             return Ok(None);
         }
         let (list, held) = (self.list()?, self.list_record()?);
-        let task = |list: &AccountRecord, op: Op| {
-            let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
-            Ok(Some(Task { doubts: state.doubts, ..Task::new(TaskName::List, list.mailbox(), op, key) }))
-        };
-        let get = |id| Op::GetRecord(Known { id, shelves: Shelves::ALL });
+        let task = |list: &AccountRecord, op: Op| self.ask_of_list(TaskName::List, list, op).map(Some);
         match state.search {
             _ if state.is_in_doubt() => return task(&list, get(held.id())),
             Search::Spare => {
@@ -186,6 +182,22 @@ impl Groups<'_> {
                 Ok(self.0.db.set_setting(STATE, &state).map(|()| None)?)
             }
         }
+    }
+
+    /// A read for what waits under a name. It is a task of its own, so that a stream of mail starves no write to the list.
+    pub(super) fn names_task(self) -> Result<Option<Task>> {
+        if !self.0.has_name_checks()? || self.is_list_in_doubt()? || self.0.locks().holds_up_list()? {
+            return Ok(None);
+        }
+        self.ask_of_list(TaskName::Names, &self.list()?, get(self.list_record()?.id())).map(Some)
+    }
+
+    fn ask_of_list(self, name: TaskName, list: &AccountRecord, op: Op) -> Result<Task> {
+        let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
+        let is_check = key.is_none() && self.0.has_name_checks()?;
+        let (doubts, name_check) =
+            (self.list_doubts()?, if is_check { self.0.last_name_check()? } else { 0 });
+        Ok(Task { doubts, name_check, ..Task::new(name, list.mailbox(), op, key) })
     }
 
     pub(super) fn list_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
@@ -237,6 +249,7 @@ impl Groups<'_> {
             return Ok(());
         }
         self.align_names()?;
+        tx.end_name_checks(task.name_check)?;
         self.follow_kept_blocks()?;
         tx.devices().review()?;
         tx.review_blocked_mail(task.doubts, || list.state(&next))?;
@@ -274,6 +287,7 @@ impl Groups<'_> {
     pub(in crate::social) fn take_news(self, news: &AccountState) -> Result<()> {
         news.entries().try_for_each(|entry| self.take_entry(entry))?;
         self.follow_account(news)?;
+        self.0.stop_misaddressed(news)?;
         if self.is_list_unread()? {
             self.note_nameless(news.entries().map(|entry| entry.charter.conversation()))?;
         }
@@ -369,4 +383,8 @@ impl Groups<'_> {
         self.0.changes.borrow_mut().groups = true;
         Ok(self.0.db.set_setting(STATE, &state)?)
     }
+}
+
+fn get(id: RecordId) -> Op {
+    Op::GetRecord(Known { id, shelves: Shelves::ALL })
 }

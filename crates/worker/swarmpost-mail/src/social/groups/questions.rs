@@ -88,6 +88,7 @@ impl Tx<'_> {
             }
             (Cause::Inherited, _) => "it was waiting when this home was copied, and may be out of date".to_owned(),
             (Cause::Aged, _) => "it has waited for over 14 days, and may be out of date".to_owned(),
+            (Cause::NameMoved, _) => "you have removed or moved a name that you typed for it, on another device".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))

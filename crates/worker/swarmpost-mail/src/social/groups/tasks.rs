@@ -10,6 +10,7 @@ use swarmpost_wire::record::{Known, RecordPage};
 
 use super::{Evidence, Groups, Kept, Route};
 use crate::Result;
+use crate::social::Addressed;
 
 /// A piece of work that has one request open at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +19,8 @@ pub enum TaskName {
     Group(PublicKey),
     /// The worker's list of groups, contacts and blocks.
     List,
+    /// Reading it only to check names.
+    Names,
     /// Looking for answers to invitations.
     Answers,
     /// Sending one notice.
@@ -78,6 +81,8 @@ pub struct Task {
     /// Whether the same bytes may be sent again after a loss.
     pub is_repeatable: bool,
     pub(super) doubts: u32,
+    /// The last check of names that its answer ends.
+    pub(super) name_check: u64,
     pub(super) places: Vec<i64>,
     /// What answers that were cut have brought of a record.
     pub(super) earlier: Vec<super::pages::Asked>,
@@ -91,6 +96,7 @@ impl Task {
             key,
             is_repeatable: true,
             doubts: 0,
+            name_check: 0,
             places: Vec::new(),
             earlier: Vec::new(),
         }
@@ -99,6 +105,11 @@ impl Task {
     /// A send that is no group's, and of which no custody is kept.
     pub(in crate::social) fn unrepeatable(name: TaskName, mailbox: MailboxId, op: Op, doubts: u32) -> Self {
         Self { doubts, is_repeatable: false, ..Self::new(name, mailbox, op, None) }
+    }
+
+    /// Whether mail may be waiting for its answer, since it was addressed by a name.
+    pub fn checks_names(&self) -> bool {
+        self.name_check > 0
     }
 
     /// The count that its maker gave it.
@@ -133,6 +144,9 @@ impl Groups<'_> {
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
+            if self.awaits_names(&kept)? {
+                continue;
+            }
             let is_due = self.awaits_locks(&kept, 0)? || kept.tracker.is_due(self.0.wall());
             if is_due && !self.must_post_first(&kept)? {
                 let urgency = match &kept.tracker {
@@ -159,6 +173,7 @@ impl Groups<'_> {
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
+        tasks.extend(self.names_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
@@ -186,6 +201,7 @@ impl Groups<'_> {
         let task = match name {
             TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
             TaskName::List => self.list_task(),
+            TaskName::Names => self.names_task(),
             TaskName::Answers => self.answers_task(),
             TaskName::Notice(place) => self.notice_task(place),
             TaskName::Lock(person) => self.0.locks().task(person),
@@ -211,7 +227,7 @@ impl Groups<'_> {
                     return Ok(Answered::Again);
                 }
             }
-            (TaskName::List, Some((known, pages))) => self.take_list(task, known, pages)?,
+            (TaskName::List | TaskName::Names, Some((known, pages))) => self.take_list(task, known, pages)?,
             (TaskName::Lock(person), Some((_, pages))) => {
                 return self.0.locks().take_record(person, Some(task.doubts), &pages);
             }
@@ -370,7 +386,7 @@ impl Groups<'_> {
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 
-    pub(super) fn step_in(
+    pub(in crate::social) fn step_in(
         self,
         key: &PublicKey,
         work: impl FnOnce(&mut Tracker, &mut Context<Random>),
@@ -378,7 +394,15 @@ impl Groups<'_> {
         self.get(key)?.map_or(Ok(()), |mut kept| self.step(&mut kept, work))
     }
 
+    /// Whether all that a group could do next is a change whose names have yet to be checked.
+    fn awaits_names(self, kept: &Kept) -> Result<bool> {
+        Ok(!kept.tracker.is_in_doubt() && self.0.awaits_name_check(Addressed::Changes(kept.key()))?)
+    }
+
     fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
+        if self.awaits_names(&kept)? {
+            return Ok(None);
+        }
         let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);
         let is_announced = kept.tracker.view.as_ref().is_some_and(|view| view.state.announce);
         let posts_wait = is_announced

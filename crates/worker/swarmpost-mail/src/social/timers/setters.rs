@@ -102,12 +102,10 @@ impl Timers<'_> {
         CHECKED.put(tx, &conversation.0, &timer).and_then(|()| tx.locks().look(person))
     }
 
-    /// Whether mail waits for that, so as not to take a thief's timer to the owner. Urgent mail never does.
+    /// Whether mail waits for that, so as not to take a thief's timer to the owner.
     pub(crate) fn hold_up(self, mailbox: &MailboxId) -> Result<bool> {
         let tx = self.0;
-        Ok(CHECKED.get(tx, &mailbox.0.0)?.is_some()
-            && tx.locks().is_looking_at(&Address(mailbox.0))?
-            && tx.outgoing().urgent()?.iter().all(|(to, _)| to != mailbox))
+        Ok(CHECKED.get(tx, &mailbox.0.0)?.is_some() && tx.locks().is_looking_at(&Address(mailbox.0))?)
     }
 
     /// Whether somebody other than its author set a message's timer, and news of them is on its way.

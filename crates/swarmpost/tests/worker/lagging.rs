@@ -1,0 +1,93 @@
+//! A device that has not synced since another changed something.
+
+use crate::devices::{linked, pair};
+use crate::harness::{Worker, World};
+
+fn give_name(device: &Worker, name: &str, to: &Worker) {
+    device.ok(&["contact", "remove", name]);
+    device.ok(&["contact", "add", name, &to.address]);
+    device.ok(&["sync"]);
+}
+
+#[test]
+fn a_device_that_has_fallen_behind_sends_nothing_to_a_names_former_address() {
+    let world = World::running();
+    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
+    let (phone, (file, _)) = (linked(&world, &laptop, "phone"), world.file("map", 100_000));
+    phone.ok(&["sync"]);
+    give_name(&laptop, "Bob", &bob);
+    phone.ok(&["send", "Bob", "map", "--file", &file, "--id", "map", "--timeout", "0"]);
+    phone.ok(&["send", &former.address, "by address", "--timeout", "0"]);
+    phone.fails(&["send", "Bob", "route", "--urgent", "--wait"], 1, "on another device");
+    phone.fails(&["sync"], 1, "on another device");
+    assert_eq!(former.fetch(), ["one", "by address"]);
+    phone.ok(&["send", "Bob", "map", "--file", &file, "--id", "map", "--wait"]);
+    assert_eq!(bob.fetch(), ["map"]);
+
+    // A device that stays connected is behind too. A new name for the same person stops nothing.
+    let _following = phone.start(&["fetch", "--follow"]);
+    phone.send("Bob", "first");
+    laptop.ok(&["contact", "add", "Robert", &bob.address]);
+    laptop.ok(&["sync"]);
+    phone.send("Bob", "second");
+    give_name(&laptop, "Robert", &former);
+    phone.fails(&["send", "Robert", "third", "--wait"], 1, "on another device");
+    assert_eq!(bob.fetch(), ["first", "second"]);
+}
+
+#[test]
+fn a_device_that_has_fallen_behind_gives_no_groups_key_to_a_names_former_address() {
+    let world = World::running();
+    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
+    laptop.ok(&["group", "create", "team", "--wait"]);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    give_name(&laptop, "Bob", &bob);
+    phone.ok(&["group", "create", "pair", "Bob", "--timeout", "0"]);
+    phone.fails(&["group", "add", "team", "Bob", "--wait"], 3, "on another device");
+    for group in ["team", "pair"] {
+        phone.ok(&["group", "cancel", group]);
+        phone.ok(&["group", "add", group, "Bob", "--wait"]);
+        phone.send(group, "plan");
+    }
+    assert_eq!((former.fetch(), bob.fetch()), (vec!["one".into()], vec!["plan".into(); 2]));
+}
+
+#[test]
+#[should_panic(expected = "N1820")]
+fn open_n1820_a_device_that_has_never_heard_of_another_sends_nothing_to_a_names_former_address() {
+    let world = World::running();
+    let ([laptop, former], bob, new) = (pair(&world), world.worker("new bob"), world.newcomer("new"));
+    laptop.ok(&["sync"]);
+    new.run_with_input(&["restore", "--invite", &world.invite_file()], laptop.ok(&["phrase"]));
+    new.ok(&["sync"]);
+    give_name(&new, "Bob", &bob);
+    laptop.run(&["send", "Bob", "route", "--wait"]);
+    assert_eq!(former.fetch(), ["one"], "N1820");
+}
+
+/// What the timer is on Bob's urgent answer to Ann, after a thief of hers has set one.
+fn timer_on_answer(is_signed_out_first: bool) -> serde_json::Value {
+    let world = World::running();
+    let [ann, bob] = ["ann", "bob"].map(|name| world.worker(name));
+    let thief = linked(&world, &ann, "thief");
+    thief.ok(&["sync"]);
+    is_signed_out_first.then(|| ann.ok(&["sign-out"]));
+    thief.ok(&["timer", &bob.address, "1h"]);
+    thief.send(&bob.address, "forged");
+    (!is_signed_out_first).then(|| ann.ok(&["sign-out"]));
+    bob.fetch();
+    bob.ok(&["send", &ann.address, "help", "--urgent", "--wait"]);
+    ann.json(&["fetch"])[0]["disappears_after"].clone()
+}
+
+#[test]
+fn an_urgent_answer_takes_no_thiefs_timer_to_the_owner() {
+    assert!(timer_on_answer(true).is_null());
+}
+
+#[test]
+#[should_panic(expected = "N1825")]
+fn open_n1825_a_timer_that_a_thief_set_before_the_sign_out_is_undone() {
+    assert!(timer_on_answer(false).is_null(), "N1825");
+}

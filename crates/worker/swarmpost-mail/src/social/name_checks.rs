@@ -1,0 +1,145 @@
+//! What is addressed by a name waits for the worker's list, if another of their devices may have moved that name.
+//!
+//! Only a read that begins afterwards will do. If it shows that the name has moved, the mail fails, or the change is held.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, codec};
+use swarmpost_envelope::{Address, WrittenAddress};
+use swarmpost_group::account::AccountState;
+use swarmpost_group::{Cause, Wish};
+use swarmpost_store::{Loss, Phase, Problem, Setting};
+
+use super::table::{Kind, Table};
+use crate::{Result, Row, State, Tx};
+
+const CHECKS: Table<Check> = Table::new(Kind::NameCheck);
+const LAST: Setting<u64> = Setting::new("last check of names");
+
+/// Why a message with [`Loss::NameMoved`] has failed.
+pub const NAME_MOVED: &str =
+    "you have removed that name on another device, or given it to another person or group";
+
+/// What a name can be typed for. New variants go at the end.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Addressed {
+    /// A message in the outbox.
+    Message(Row),
+    /// One that is still to be packed.
+    Unqueued(u64),
+    /// The changes that wait for a group.
+    Changes(PublicKey),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Check {
+    number: u64,
+    subject: Addressed,
+    /// Each with whom it led to.
+    names: BTreeSet<(String, PublicKey)>,
+}
+
+impl Tx<'_> {
+    /// Has `subject` wait until the list shows that each of `names` still leads where it did here. Addresses need no check.
+    pub fn check_names(&self, subject: Addressed, mut names: Vec<(String, PublicKey)>) -> Result<()> {
+        names.retain(|(name, _)| name.parse::<WrittenAddress>().is_err());
+        if names.is_empty() || !self.has_other_devices()? {
+            return Ok(());
+        }
+        let (key, number) = (codec::encode(&subject), self.last_name_check()? + 1);
+        let earlier = CHECKS.get(self, &key)?.map(|check| check.names).unwrap_or_default();
+        CHECKS.put(
+            self,
+            &key,
+            &Check { number, subject, names: earlier.into_iter().chain(names).collect() },
+        )?;
+        self.changes.borrow_mut().groups = true;
+        self.set_setting(LAST, &number)
+    }
+
+    /// Hears that an unqueued message has been queued.
+    pub(crate) fn pass_name_check_on(&self, unqueued: u64, row: Row) -> Result<()> {
+        let check = CHECKS.get(self, &codec::encode(&Addressed::Unqueued(unqueued)))?;
+        check.map_or(Ok(()), |check| self.check_names(Addressed::Message(row), Vec::from_iter(check.names)))
+    }
+
+    pub(crate) fn awaits_name_check(&self, subject: Addressed) -> Result<bool> {
+        Ok(self.has_name_checks()? && CHECKS.get(self, &codec::encode(&subject))?.is_some())
+    }
+
+    /// Leaves out the first item of the outbox that waits for a check, and all behind it.
+    pub(crate) fn keep_checked<T>(&self, mut items: Vec<T>, place: impl Fn(&T) -> i64) -> Result<Vec<T>> {
+        for index in 0..if self.has_name_checks()? { items.len() } else { 0 } {
+            if let Some(queued) = self.db.outbox().at(place(&items[index]))?
+                && self.awaits_name_check(Addressed::Message(queued.row))?
+            {
+                items.truncate(index);
+                break;
+            }
+        }
+        Ok(items)
+    }
+
+    pub(super) fn has_name_checks(&self) -> Result<bool> {
+        Ok(!CHECKS.is_empty(self)?)
+    }
+
+    /// The number of the last check that a read of the list ends, if it begins now.
+    pub(super) fn last_name_check(&self) -> Result<u64> {
+        match self.setting(LAST)? {
+            Some(last) => Ok(last),
+            // A repair may have lost it.
+            None => Ok(CHECKS.all(self)?.iter().map(|check| check.number).max().unwrap_or(0)),
+        }
+    }
+
+    pub(super) fn end_name_checks(&self, last: u64) -> Result<()> {
+        for Check { subject, names, .. } in CHECKS.all(self)?.into_iter().filter(|it| it.number <= last) {
+            CHECKS.remove(self, &codec::encode(&subject))?;
+            if let Addressed::Message(_) = subject {
+                self.changes.borrow_mut().outbox.extend(names.iter().map(|(_, key)| MailboxId(*key)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops what waits under a name that this `news` from other devices has moved.
+    pub(super) fn stop_misaddressed(&self, news: &AccountState) -> Result<()> {
+        let changed = BTreeSet::from_iter(news.claims().map(|claim| claim.name));
+        for Check { subject, names, .. } in if changed.is_empty() { Vec::new() } else { CHECKS.all(self)? } {
+            for (name, key) in names.iter().filter(|(name, _)| changed.contains(&self.name_hash(name))) {
+                // Somebody who has only been renamed is still who was meant.
+                let is_anothers =
+                    self.claims(name)?.0.iter().any(|it| it.owner != *key && it.text().is_some());
+                if is_anothers || self.name_of(&Address(*key))?.is_none() {
+                    self.stop(subject, key)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn stop(&self, subject: Addressed, former: &PublicKey) -> Result<()> {
+        match subject {
+            Addressed::Message(row) => {
+                if self.db.outbox().get(row)?.is_some_and(|queued| queued.mailbox.0 == *former) {
+                    self.outgoing().end(row, Phase::Failed, State::Failed)?;
+                    self.db.messages().lose(row, Loss::NameMoved)?;
+                }
+                Ok(())
+            }
+            Addressed::Unqueued(id) => self.update_unqueued(id, |one| {
+                one.problem = Some(Problem { text: format!("Not sent: {NAME_MOVED}."), is_location: false })
+            }),
+            Addressed::Changes(group) => {
+                let is_held = |wish: &Wish| match wish {
+                    Wish::Release(..) | Wish::Close(..) | Wish::Renew => false,
+                    _ => group == *former || wish.people().contains(&Address(*former)),
+                };
+                self.groups()
+                    .step_in(&group, |tracker, cx| _ = tracker.hold_wishes(cx, Cause::NameMoved, is_held))
+            }
+        }
+    }
+}
