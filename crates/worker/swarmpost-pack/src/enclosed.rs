@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use regex::bytes::Regex;
 
-use crate::containers::{Budget, Container, Embedded, Part, take_embedded};
+use crate::containers::{Budget, Container, Embedded, Part, walk_records};
 use crate::formats::{is_drawing, is_metafile};
 use crate::location::{Location, in_exif, in_other_format, in_picture};
 
@@ -25,10 +25,7 @@ pub(crate) fn in_container(container: Container, file: &[u8], depth: usize, budg
     }
     let mut found = Location::Absent;
     let walked = container.walk(file, budget, &mut |part, budget| {
-        found = found.max(match part {
-            Part::File(file) => in_part(file, depth + 1, budget),
-            Part::Records(records) => in_records(records, depth + 1, budget),
-        });
+        found = found.max(in_part(part, depth + 1, budget));
     });
     if found == Location::Present || has_stray_position(file, budget) == Some(true) {
         return Location::Present;
@@ -36,7 +33,20 @@ pub(crate) fn in_container(container: Container, file: &[u8], depth: usize, budg
     walked.and(budget.spend(0)).map_or(Location::Unknown, |()| found)
 }
 
-fn in_part(file: &[u8], depth: usize, budget: &mut Budget) -> Location {
+fn in_part(part: Part, depth: usize, budget: &mut Budget) -> Location {
+    use Embedded::*;
+    match part {
+        Part::File(file) | Part::Embedded(Container(file)) => in_file(file, depth, budget),
+        Part::Records(records) => in_records(records, depth, budget),
+        Part::Embedded(Picture(file)) => in_picture(file, budget).unwrap_or(Location::Unknown),
+        Part::Embedded(PerhapsTiff(tiff)) if in_exif(tiff) == Location::Present => Location::Present,
+        Part::Embedded(Xmp(xmp)) if PLACE.is_match(xmp) => Location::Present,
+        Part::Embedded(PerhapsTiff(_) | Xmp(_) | Chance) => Location::Absent,
+        Part::Embedded(Unread) => Location::Unknown,
+    }
+}
+
+fn in_file(file: &[u8], depth: usize, budget: &mut Budget) -> Location {
     if let Some(container) = Container::of(file) {
         let found = in_container(container, file, depth, budget);
         return if is_drawing(file) { found.max(in_other_format(file)) } else { found };
@@ -46,18 +56,9 @@ fn in_part(file: &[u8], depth: usize, budget: &mut Budget) -> Location {
     })
 }
 
-fn in_records(mut records: &[u8], depth: usize, budget: &mut Budget) -> Location {
+fn in_records(records: &[u8], depth: usize, budget: &mut Budget) -> Location {
     let mut found = Location::Absent;
-    while let Some(embedded) = take_embedded(&mut records, budget) {
-        found = found.max(match embedded {
-            Embedded::Picture(file) => in_picture(file, budget).unwrap_or(Location::Unknown),
-            Embedded::Container(file) => in_part(file, depth, budget),
-            Embedded::PerhapsTiff(tiff) if in_exif(tiff) == Location::Present => Location::Present,
-            Embedded::Xmp(xmp) if PLACE.is_match(xmp) => Location::Present,
-            Embedded::PerhapsTiff(_) | Embedded::Xmp(_) | Embedded::Chance => Location::Absent,
-            Embedded::Unread => Location::Unknown,
-        });
-    }
+    walk_records(records, budget, &mut |part, budget| found = found.max(in_part(part, depth, budget)));
     found
 }
 

@@ -49,7 +49,7 @@ pub(crate) fn family(file: &[u8]) -> Family {
         AutodeskAnimator | AutodeskAnimatorPro | SiliconGraphicsImage | ArbitraryBinaryData => {
             Family::Unknown
         }
-        ArchivedByRobertJung | Cpio | UnixCompress => Family::Unknown,
+        ArchivedByRobertJung | Cpio | Gzip | UnixCompress => Family::Unknown,
         // Containers that may hold a video.
         AdvancedSystemsFormat | ExtensibleBinaryMetaLanguage | OggMultiplexedMedia | Realmedia => {
             Family::Picture
@@ -63,7 +63,12 @@ pub(crate) fn family(file: &[u8]) -> Family {
     }
 }
 
-fn is_markup(file: &[u8]) -> bool {
+/// Sound, a font or bare pixels, whose own data is as varied as a hidden picture's.
+pub(crate) fn is_dense_by_nature(file: &[u8]) -> bool {
+    matches!(FileFormat::from_bytes(file).kind(), Kind::Audio | Kind::Font | Kind::Image)
+}
+
+pub(crate) fn is_markup(file: &[u8]) -> bool {
     file.strip_prefix(b"\xef\xbb\xbf").unwrap_or(file).trim_ascii_start().starts_with(b"<")
 }
 

@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 
-use data_encoding::{BASE64, BASE64_MIME, HEXLOWER, HEXUPPER};
+use data_encoding::{BASE32, BASE64, BASE64_MIME, BASE64URL, HEXLOWER, HEXUPPER};
+use flate2::Compression;
+use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use swarmpost_pack::Location::{Absent, Present, Unknown};
 use swarmpost_pack::location;
 use swarmpost_pack::testing::{from_phone, picture};
@@ -15,6 +17,23 @@ fn noise(bytes: usize) -> Vec<u8> {
     let mut noise = vec![0; bytes];
     blake3::Hasher::new().finalize_xof().fill(&mut noise);
     noise
+}
+
+fn all_of(mut from: impl Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    from.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+fn attached_in_outlook(file: &[u8]) -> Vec<u8> {
+    let mut email = cfb::CompoundFile::create(std::io::Cursor::new(Vec::new())).unwrap();
+    email.create_stream("__substg1.0_37010102").unwrap().write_all(file).unwrap();
+    email.into_inner().into_inner()
+}
+
+fn form(field: &str) -> String {
+    let data = format!(r#"<d xmlns="http://www.xfa.org/schema/xfa-data/1.0/">{field}</d>"#);
+    format!("%PDF-1.7\n1 0 obj\n<</Length {}>>\nstream\n{data}\nendstream\nendobj\n%%EOF", data.len())
 }
 
 fn email(encoding: &str, body: &str) -> String {
@@ -30,7 +49,20 @@ fn texts(file: &[u8]) -> Vec<(&'static str, String)> {
     let page = |data: &str| format!(r#"<html><img src="data:a/b;base64,{data}"></html>"#);
     let quoted = page(&line).replace('=', "=3D");
     let quoted: Vec<_> = quoted.as_bytes().chunks(75).map(String::from_utf8_lossy).collect();
+    let each = |spell: fn(u8) -> String| file.iter().copied().map(spell).collect::<String>();
     vec![
+        ("base64 for URLs", format!(r#"{{"data":"{}"}}"#, BASE64URL.encode(file))),
+        ("base64 twice", BASE64.encode(line.as_bytes())),
+        ("base64 of a record", BASE64_MIME.encode(&[b"\x80\x04well\0", file].concat())),
+        ("base64 of zlib", BASE64.encode(&all_of(ZlibEncoder::new(file, Compression::fast())))),
+        ("base32", BASE32.encode(file)),
+        ("numbers", format!("{file:?}")),
+        ("signed numbers", each(|byte| format!("{},", byte as i8))),
+        ("C", each(|byte| format!("{byte:#04x}, "))),
+        ("spaced hexadecimal", each(|byte| format!("{byte:02X} "))),
+        ("escapes", file.escape_ascii().to_string()),
+        ("percent signs", each(|byte| format!("%{byte:02X}"))),
+        ("quoted file", email("quoted-printable", &each(|byte| format!("={byte:02X}=\r\n")))),
         ("page", page(&line)),
         ("page with a logo", format!("<svg></svg>{}", page(&line))),
         ("CDATA", format!("<photo><![CDATA[{line}]]></photo>")),
@@ -60,7 +92,12 @@ fn archives(file: &[u8]) -> Vec<(&'static str, Vec<u8>)> {
         ("bzip2", bzip2),
         ("xz", xz.finish().unwrap()),
         ("zstd", zstd::encode_all(&tar[..], 1).unwrap()),
-        ("V7 tar", tar),
+        ("V7 tar", tar.clone()),
+        ("zlib", all_of(ZlibEncoder::new(file, Compression::best()))),
+        ("Deflate", all_of(DeflateEncoder::new(file, Compression::best()))),
+        ("installer", all_of(b"#!/bin/sh\nexit\n".chain(GzEncoder::new(&tar[..], Compression::best())))),
+        ("Outlook", attached_in_outlook(&all_of(GzEncoder::new(file, Compression::best())))),
+        ("PDF form", form(&BASE64.encode(file)).into_bytes()),
         ("unknown format", [b"wells\0\x01", file].concat()),
     ]
 }
@@ -108,6 +145,32 @@ fn what_is_compressed_or_encrypted_in_another_way_is_not_clean() {
 }
 
 #[test]
+fn dense_data_that_cannot_be_read_is_not_clean_whatever_its_format() {
+    let photo = from_phone(&picture(320, 240), 4);
+    let scrambled: Vec<u8> = photo.iter().map(|byte| byte.wrapping_mul(77) ^ 0x5a).collect();
+    let in_base85 = |four: &[u8]| {
+        let number = u32::from_be_bytes(four.try_into().unwrap());
+        [4, 3, 2, 1, 0].map(|digit| b'!' + (number / 85u32.pow(digit) % 85) as u8)
+    };
+    let dumped = |(line, bytes)| format!("{:08x}: {}\n", 16 * line, HEXLOWER.encode(bytes));
+    let files = [
+        [&b"!BDN"[..], &[0; 20], &scrambled].concat(),
+        photo.chunks_exact(4).flat_map(in_base85).collect(),
+        photo.chunks(16).enumerate().map(dumped).collect::<String>().into(),
+        sample("located.mov.gpg"),
+        b"Subject: Pump\n\n-----BEGIN PGP MESSAGE-----\n\njA0E".into(),
+        [&b"wells\0\x01"[..], &sample("other.mkv")].concat(),
+    ];
+    assert_eq!(files.map(|file| location(&file)), [Unknown; 6]);
+}
+
+#[test]
+fn a_position_is_found_in_brotli_and_in_a_photos_sidecar() {
+    let sidecar = b"<x:xmpmeta><rdf:RDF><exif:GPSLatitude>1,40.8S</exif:GPSLatitude></rdf:RDF></x:xmpmeta>";
+    assert_eq!([location(&sample("located.mov.br")), location(sidecar)], [Present; 2]);
+}
+
+#[test]
 fn what_only_looks_like_the_start_of_a_picture_is_clean() {
     let tokens = |token: &[u8]| format!("{},{}\n", BASE64.encode(token), HEXLOWER.encode(token));
     let files = [
@@ -116,6 +179,10 @@ fn what_only_looks_like_the_start_of_a_picture_is_clean() {
             .repeat(9)
             .into(),
         [&noise(999)[..], b"\xff\xd8\xff\xe3\x12\x34abc", &noise(99_999)].concat(),
+        BASE64_MIME.encode(&noise(1 << 20)).into(),
+        format!("{:?}", noise(1 << 20)).into(),
+        format!("<audio src='data:audio/ogg;base64,{}'>", BASE64.encode(&sample("voice.opus"))).into(),
     ];
-    assert_eq!(files.map(|file| location(&file)), [Absent; 3]);
+    assert_eq!(files.map(|file| location(&file)), [Absent; 6]);
+    assert!(noise(20 << 20).chunks(4096).all(|key| location(key) == Absent));
 }

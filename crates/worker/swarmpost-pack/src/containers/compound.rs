@@ -12,6 +12,9 @@ use super::{Budget, PART_BYTES, Part, Visit};
 pub(super) const START: &[u8] = b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1";
 /// The record that says that the rest of a workbook is encrypted.
 const FILE_PASS: [u8; 2] = [0x2f, 0];
+/// The streams that hold an inserted file, and the attachments and text of Outlook's saved email.
+const FILES: [&str; 5] =
+    ["\u{1}Ole10Native", "Package", "__substg1.0_3701", "__substg1.0_1000", "__substg1.0_1013"];
 
 /// The header of a drawing, or of an object in a slide, and the two bytes with which zlib then starts.
 static DEFLATED: LazyLock<Regex> = LazyLock::new(|| {
@@ -32,6 +35,10 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
             is_whole = false;
             continue;
         };
+        if FILES.iter().any(|name| entry.name().starts_with(name)) {
+            visit(Part::File(&records), budget);
+            continue;
+        }
         visit(Part::Records(&records), budget);
         for header in DEFLATED.find_iter(&records) {
             let mut decoder = ZlibDecoder::new(&records[header.end() - 2..]);

@@ -3,7 +3,9 @@
 mod compound;
 mod embedded;
 mod pdf;
+mod runs;
 mod text;
+mod unknown;
 
 use std::io::{Cursor, Read};
 
@@ -11,9 +13,10 @@ use bzip2::bufread::MultiBzDecoder;
 use flate2::bufread::MultiGzDecoder;
 use lzma_rust2::XzReader;
 use memchr::memmem;
+use regex::bytes::Regex;
 use zip::ZipArchive;
 
-pub(crate) use embedded::{Embedded, take_embedded};
+pub(crate) use embedded::{Embedded, walk as walk_records};
 
 use crate::formats::{Family, family};
 use crate::metadata::Metadata;
@@ -37,7 +40,7 @@ pub(crate) enum Container {
     Tar,
     /// Another kind of archive, or something encrypted.
     Unopened,
-    /// All else that is no picture or video. It may hold files as they are, or spelt out in letters.
+    /// All else that is no picture or video. It may hold files as they are, compressed, or spelt out in letters.
     Other,
 }
 
@@ -45,6 +48,8 @@ pub(crate) enum Part<'a> {
     File(&'a [u8]),
     /// Records that are not followed here. A file may start anywhere among them.
     Records(&'a [u8]),
+    /// What was found among such records.
+    Embedded(Embedded<'a>),
 }
 
 type Visit<'a> = &'a mut dyn FnMut(Part, &mut Budget);
@@ -93,7 +98,7 @@ impl Container {
             Self::Zip => walk_zip(file, budget, visit),
             Self::Pdf => pdf::walk(file, budget, visit),
             Self::Compound => compound::walk(file, budget, visit),
-            Self::Other => text::walk(file, budget, visit),
+            Self::Other => unknown::walk(file, budget, visit),
             Self::Unopened => None,
             Self::Gzip => visit_file(MultiGzDecoder::new(file), budget, visit),
             Self::Bzip2 => visit_file(MultiBzDecoder::new(file), budget, visit),
@@ -102,6 +107,10 @@ impl Container {
             Self::Tar => walk_tar(file, budget, visit),
         }
     }
+}
+
+fn fixed(pattern: &str) -> Regex {
+    Regex::new(&format!("(?-u){pattern}")).expect("it is fixed")
 }
 
 fn visit_file(from: impl Read, budget: &mut Budget, visit: Visit) -> Option<()> {

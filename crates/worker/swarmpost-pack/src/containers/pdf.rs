@@ -10,6 +10,7 @@ use regex::bytes::Regex;
 use weezl::{BitOrder, LzwStatus, decode::Decoder};
 
 use super::{Budget, PART_BYTES, Part, Visit};
+use crate::formats::is_markup;
 use crate::metadata::Metadata;
 
 /// Readers allow this much before a PDF's first line.
@@ -108,13 +109,18 @@ fn visit_stream(dictionary: &Dictionary, packed: &[u8], budget: &mut Budget, vis
     if is_jpeg {
         visit(Part::File(bytes.trim_ascii()), budget);
         Metadata::is_known(bytes.trim_ascii()).then_some(())?;
-    } else if dictionary.has_type(b"EmbeddedFile") || dictionary.has(b"Params") {
+    } else if dictionary.has_type(b"EmbeddedFile") || dictionary.has(b"Params") || is_form(&bytes) {
         visit(Part::File(&bytes), budget);
     } else {
         visit(Part::Records(&bytes), budget);
         (!WRAPPED_INLINE.is_match(&bytes)).then_some(())?;
     }
     Some(())
+}
+
+/// A form keeps what was filled in, photos too, as XML.
+fn is_form(stream: &[u8]) -> bool {
+    is_markup(stream) && memmem::find(stream, b"www.xfa.org/schema/xfa-data").is_some()
 }
 
 fn unfiltered(

@@ -6,10 +6,10 @@ use std::sync::LazyLock;
 use data_encoding::{BASE64_NOPAD, HEXLOWER_PERMISSIVE};
 use regex::bytes::{Captures, Regex};
 
-use super::{Budget, PART_BYTES, Part, Visit};
+use super::{Budget, Embedded, PART_BYTES, Part, Visit, fixed, runs};
 
 /// Decoding a letter takes as long as unpacking this many bytes.
-const DECODING_COST: usize = 4;
+pub(super) const DECODING_COST: usize = 4;
 
 /// A JPEG, PNG, GIF, WebP, TIFF, video, PDF or zip, or else an RTF's object or drawing.
 static HEXADECIMAL: LazyLock<Regex> = LazyLock::new(|| {
@@ -41,16 +41,21 @@ static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
 /// An email may break a line anywhere. Base64 may end with the same sign, but no long word follows that.
 static SOFT_BREAK: LazyLock<Regex> =
     LazyLock::new(|| fixed(r#"=\r?\n([A-Za-z0-9+/]{40}|[A-Za-z0-9+/]*(?:=3D|["')]))"#));
-static UUENCODED: LazyLock<Regex> = LazyLock::new(|| fixed(r"begin [0-7]{3} [^\n]+\nM[ -`]{60}"));
-
-fn fixed(pattern: &str) -> Regex {
-    Regex::new(&format!("(?-u){pattern}")).expect("it is fixed")
-}
+static XMP: LazyLock<Regex> = LazyLock::new(|| fixed("(?s)<x:xmpmeta.*?</x:xmpmeta"));
+/// Spellings that are not read here.
+static UNREAD: LazyLock<Regex> = LazyLock::new(|| {
+    let old = r"begin [0-7]{3} [^\n]+\n(?:M[ -`]{60}|h[+\w-]{60})|(?:\nM[ -`]{60}\r?){4}|=ybegin .*line=|converted with BinHex";
+    let encrypted = r"-----BEGIN (?:PGP MESSAGE|AGE ENCRYPTED FILE)-----\r?\n|smime-type=\W?(?:auth)?[eE]nveloped|\$ANSIBLE_VAULT;\d";
+    // What `xxd`, `hexdump` and `od` print of a long file, and a JPEG or PNG that was saved as if it were text.
+    let dump = r"\n000+(?:1[fF]0|760):? .*\n000+(?:200|1000):? ";
+    let recoded =
+        r"\xc3\xbf\xc3\x98\xc3\xbf\xc3[\x9b-\xaf].{1,4}(?:JFIF\x01|Exif(?:II|MM))|\xc2\x89PNG\r?\n\x1a";
+    fixed(&format!("{old}|{encrypted}|{dump}|{recoded}"))
+});
 
 pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
     let mut letters = Cow::Borrowed(file);
     if file.contains(&0) {
-        visit(Part::Records(file), budget);
         // Without its zeros, UTF-16 reads as ASCII.
         letters.to_mut().retain(|&byte| byte != 0);
     }
@@ -59,17 +64,32 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
         let meanings = escape.iter().skip(1).zip([b"/", b"+", b"\n", b","]);
         meanings.filter_map(|(written, meaning)| written.and(Some(meaning))).next().expect("one has matched")
     });
+    let mut read = Vec::new();
     for found in HEXADECIMAL.captures_iter(&text) {
+        read.push(found.get(0)?.range());
         let digits = data_of(&found, budget)?;
         visit(Part::Records(&HEXLOWER_PERMISSIVE.decode(&digits[..digits.len() & !1]).ok()?), budget);
     }
     for found in BASE64.captures_iter(&text) {
+        // The alphabet for URLs has two other signs, and is read as any run is.
+        if matches!(text[found.get(0)?.end() - 1..], [b'!'.., b'-' | b'_', ..]) {
+            continue;
+        }
+        read.push(found.get(0)?.range());
         let letters = data_of(&found, budget)?;
         // Where no sign ends the data, the next word has been taken with it.
         let whole_groups = |_| BASE64_NOPAD.decode(&letters[..letters.len() & !3]);
         visit(Part::File(&BASE64_NOPAD.decode(&letters).or_else(whole_groups).ok()?), budget);
     }
-    (!UUENCODED.is_match(file)).then_some(())
+    let mut rest = text.into_owned();
+    read.into_iter().for_each(|at| rest[at].fill(b'.'));
+    runs::walk(&rest, budget, visit)?;
+    runs::walk_escaped(&letters, budget, visit);
+    // A photo's metadata may be kept in a file of its own.
+    for xmp in XMP.find_iter(&letters) {
+        visit(Part::Embedded(Embedded::Xmp(xmp.as_bytes())), budget);
+    }
+    (!UNREAD.is_match(&letters)).then_some(())
 }
 
 fn data_of(found: &Captures, budget: &mut Budget) -> Option<Vec<u8>> {
