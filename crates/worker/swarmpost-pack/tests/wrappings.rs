@@ -122,7 +122,11 @@ fn a_position_is_found_however_its_file_is_wrapped_and_the_same_without_one_is_c
             wrapped.push((name, text.into_bytes()));
         }
         let verdicts = wrapped.iter().map(|(name, wrapped)| (number, *name, location(wrapped)));
-        wrong.extend(verdicts.filter(|&(_, _, found)| found != verdict));
+        // Among escapes, nothing shows where a video ends.
+        let is_unread = |name| number == 4 && matches!(name, "escapes" | "quoted file");
+        wrong.extend(
+            verdicts.filter(|&(_, name, found)| found != if is_unread(name) { Unknown } else { verdict }),
+        );
     }
     assert_eq!(wrong, []);
 }

@@ -72,7 +72,7 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
     }
     for found in BASE64.captures_iter(&text) {
         // The alphabet for URLs has two other signs, and is read as any run is.
-        if matches!(text[found.get(0)?.end() - 1..], [b'!'.., b'-' | b'_', ..]) {
+        if matches!(text[found.get(0)?.end() - 1..], [b'!'..=b'~', b'-' | b'_', ..]) {
             continue;
         }
         read.push(found.get(0)?.range());
