@@ -12,3 +12,9 @@ Nor did it know that a repeated `send` may stay in the outbox: one exited 4 a se
 **Cost.** Mail that survived such a loss is passed over too, since most resends leave no line in the record.
 
 **Test.** The record with the four alarms now passes, and every plant is still found. The seven rules that had no plant now have one. The `losses` profile was not run again.
+
+## A long text before urgent mail
+
+Another run raised 35 alarms over one pair: a text of 35 kB was stored before a file that was written just ahead of it. The manual lets text overtake a file, but the checker allowed that to a long text only if it was urgent. This one was followed by urgent mail, which takes earlier text with it. The checker now allows just that case.
+
+In the same run the day never began, probably because the browser asked for the web app before its host listened. It now waits for the host.

@@ -50,6 +50,18 @@ class Message:
         return f"{self.sender}>{self.to}:{self.id}"
 
 
+def is_text_before_urgent_mail(send, messages):
+    """Such a text leaves as urgent mail does, so that the urgent mail does not overtake it."""
+    return not send["letter"]["data"] and any(
+        later["letter"]["urgent"]
+        and later["device"] == send["device"]
+        and later["out"]
+        and later["out"][0]["row"] > send["out"][0]["row"]
+        for message in messages
+        for later in message.sends
+    )
+
+
 class Check:
     def __init__(self, events, judge=True):
         self.found, self.counts, self.events = [], Counter(), defaultdict(list)
@@ -476,6 +488,9 @@ class Check:
                             or self.options["quota"]
                             and not other.sends[0]["letter"]["data"]
                             or other.sends[0]["letter"]["urgent"]
+                            or send["letter"]["data"]
+                            and other_row > row
+                            and is_text_before_urgent_mail(other.sends[0], order)
                             or min(m.sends[0]["letter"]["bytes"] for m in (message, other)) < 16000
                         )
                         self.expect(

@@ -105,8 +105,9 @@ def enrol():
     first = {name: Terminal(cluster, f"{name}.first") for name in PEOPLE if name != IN_APP}
     each(lambda user: user.must("init", "--invite", invites / user.person), first.values())
     cluster.must("web", "--built", os.environ["SWARMPOST_SITE"], "--out", ROOT / "site")
-    host = [sys.executable, "-m", "http.server", "8080", "--bind", "127.0.0.1", "--directory", ROOT / "site"]
-    subprocess.Popen(host, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    host = [sys.executable, "-um", "http.server", "8080", "--bind", "127.0.0.1", "--directory", ROOT / "site"]
+    # It prints a line once it listens. The browser does not try twice.
+    subprocess.Popen(host, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout.readline()
     app = Page(cluster, f"{IN_APP}.app")
     app.launch(registrar.must("web", "--link", APP, "--invite", invites / IN_APP)[0]["link"])
     until(lambda: app.press("Join"), "the app offers to join")
