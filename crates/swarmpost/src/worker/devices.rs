@@ -46,7 +46,7 @@ pub async fn sign_out(session: &Session, given: SignOut) -> anyhow::Result<()> {
         if standing.holds_phrase {
             output.note("A device that holds your phrase can do the same. `swarmpost phrase --forget` takes it off this one.");
         }
-        output.note("Telling your contacts and groups. Each group shuts those devices out when one of its admins connects.");
+        output.note("Telling your contacts and groups. Each group shuts those devices out when one of its admins connects, and its posts wait until then.");
         Ok(client.flush().await?)
     };
     given.patience.run(&client, None, work).await

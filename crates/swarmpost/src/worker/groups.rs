@@ -209,7 +209,7 @@ async fn carry_out(
 ) -> anyhow::Result<()> {
     let QueuedChange { key, last_event, goal, is_alone } = queued;
     flush(client, output, &key, &delivery).await?;
-    let GroupWork { changes, notices, refused, owed, word, is_checked, is_closed, .. } =
+    let GroupWork { changes, notices, refused, owed, deferred, word, is_checked, is_closed, .. } =
         client.call(ask::GetGroupWork { key })?;
     let mut events = client.call(ask::GroupLog { key, limit: u32::MAX })?;
     events.retain(|event| Some(event.number) > last_event);
@@ -238,6 +238,13 @@ async fn carry_out(
             return Err(Exit::Refused.because(why));
         }
         output.note(format!("Warning: {why}."));
+    }
+    match (deferred, &goal) {
+        (Some(why), Some(Goal::Members(_, true))) if changes == 0 && is_met == Some(false) => {
+            return Err(Exit::Refused.because(why));
+        }
+        (Some(why), _) if done == "Created" || done == "Added to" => output.note(format!("Warning: {why}.")),
+        _ => {}
     }
     if changes == 0 && is_met == Some(false) {
         return Err(Exit::Refused

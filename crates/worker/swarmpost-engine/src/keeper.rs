@@ -339,12 +339,12 @@ impl Job {
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, name: TaskName) -> Result<()> {
         (self.task, self.pages) = (tx.groups().task(name)?, Vec::new());
-        let Some(Task { request, key, .. }) = &self.task else {
+        let Some(task @ Task { request, key, .. }) = &self.task else {
             *self = Self { urgency: self.urgency, ..Self::default() };
             self.reads.retry.put_off(now + IDLE_PAUSE);
             return Ok(());
         };
-        if self.held_until.is_none() && is_sequel(name, &request.op) {
+        if self.held_until.is_none() && (task.is_sequel || is_sequel(name, &request.op)) {
             self.held_until = network.draw_sequel(&request.mailbox);
             if self.held_until.is_some_and(|until| until > now) {
                 return Ok(());

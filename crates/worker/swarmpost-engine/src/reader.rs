@@ -109,6 +109,10 @@ impl Reader {
         reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
     }
 
+    pub(crate) fn is_following(&self, mailbox: &MailboxId) -> bool {
+        self.readings.get(mailbox).is_some_and(Reading::is_following)
+    }
+
     /// Whether any mailbox is being read to its end. One whose reads are failing holds nothing up.
     pub(crate) fn is_mail_coming(&self) -> bool {
         self.readings.values().any(Reading::is_under_way)

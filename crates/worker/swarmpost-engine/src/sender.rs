@@ -6,6 +6,7 @@
 
 mod asking;
 mod attempt;
+mod briefing;
 mod hearing;
 mod job;
 mod turns;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{MailboxId, Moment};
 
+use self::briefing::Briefing;
 use self::job::{Job, Parts};
 use self::turns::Turns;
 use crate::alive::Alive;
@@ -50,6 +52,7 @@ pub(crate) struct Sender {
     held: BTreeSet<MailboxId>,
     /// Those whose posts have been refused for that.
     refused_as_held: BTreeSet<MailboxId>,
+    briefing: Briefing,
     alive: Alive,
     started: bool,
     /// Whether the whole outbox needs another look.
@@ -70,6 +73,7 @@ impl Sender {
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
             refused_as_held: BTreeSet::new(),
+            briefing: Briefing::default(),
             alive: Alive::default(),
             started: false,
             stale: true,
@@ -91,7 +95,11 @@ impl Sender {
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.jobs.values().filter(|job| !job.is_in_flight()).map(|job| job.retry.due_at())
+        self.jobs
+            .values()
+            .filter(|job| !job.is_in_flight())
+            .map(|job| job.retry.due_at())
+            .chain(self.briefing.timers())
     }
 
     pub(crate) fn advance(
@@ -105,6 +113,7 @@ impl Sender {
             tx.outgoing().abandon_attempts()?;
         }
         if network.send_link().is_none() {
+            std::mem::take(&mut self.briefing).into_waiting().for_each(|group| self.wake(group));
             return Ok(());
         }
         let allowance = tx.resend_allowance()?;
@@ -133,13 +142,14 @@ impl Sender {
             job.parts.is_none() && job.retry.failures() > 1 && !urgent.contains(&job.mailbox)
         });
         self.try_jobs(tx, network, now, &urgent, due)?;
-        while let Some(mailbox) = self.heads.first()
-            && self.has_room(network, &urgent, &mailbox, false)
-        {
-            if let Some(id) = self.add_next_heads_job() {
-                self.try_job(tx, network, now, id)?;
+        self.add_head_jobs(tx, network, now, &urgent)?;
+        for group in self.briefing.advance(tx, network, reader, now)? {
+            self.wake(group);
+            if urgent.contains(&group) {
+                self.heads.promote(group);
             }
         }
+        self.add_head_jobs(tx, network, now, &urgent)?;
         self.try_jobs(tx, network, now, &urgent, failing)?;
         self.add_part_jobs(tx, network, now, &urgent)?;
         if !self.held.is_empty() && reader.freshen(network, now) {
@@ -155,6 +165,23 @@ impl Sender {
                 // That verdict is out of date, so whoever waits for one must wait for the next.
                 tx.retry_refused()?;
                 self.refused_as_held.remove(&mailbox);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_head_jobs(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        urgent: &BTreeSet<MailboxId>,
+    ) -> Result<()> {
+        while let Some(mailbox) = self.heads.first()
+            && self.has_room(network, urgent, &mailbox, false)
+        {
+            if let Some(id) = self.add_next_heads_job() {
+                self.try_job(tx, network, now, id)?;
             }
         }
         Ok(())

@@ -7,7 +7,7 @@
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Signature, codec};
+use swarmpost_base::{PublicKey, Signature, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, TAKES_LEAVE_NOTES};
@@ -32,6 +32,8 @@ pub(crate) struct Noted {
     pub step: Step,
     /// The key of posts after it.
     pub key: Secret,
+    /// See [`Group::sign_outs`].
+    pub sign_out: Option<(Address, PublicKey)>,
 }
 
 impl Group {
@@ -55,13 +57,19 @@ impl Group {
 
     /// Whether somebody who has left still has the key of posts.
     pub fn is_exposed(&self) -> bool {
-        self.notes.iter().any(|note| !note.step.events.is_empty() && note.step.old_key.is_none())
+        self.leavers_with_key().next().is_some()
+    }
+
+    pub(crate) fn leavers_with_key(&self) -> impl Iterator<Item = &Address> {
+        let bare = self.notes.iter().filter(|note| note.step.old_key.is_none());
+        bare.flat_map(|note| &note.step.events).flat_map(|event| &event.people)
     }
 
     /// Whether an admin should make a record though nobody has asked for a change.
     pub(crate) fn needs_record(&self) -> bool {
         let takes_notes = self.held.record().is_none_or(|record| record.has_extra(TAKES_LEAVE_NOTES));
-        self.state.needs_renewal || self.lacks_roll() || self.has_leavers() || !takes_notes
+        let has_notes = self.has_leavers() || self.sign_outs().next().is_some();
+        self.state.needs_renewal || self.lacks_roll() || has_notes || !takes_notes
     }
 
     /// Whether somebody has left whose leaf an admin has yet to empty.
@@ -100,14 +108,18 @@ impl Group {
             (step.by, self.state.count, self.state.listed) =
                 (leaver, self.state.count.saturating_sub(1), staying);
         }
-        self.notes.push(Noted { parent, step, key: self.key.1.clone() });
+        let sign_out = self.open_sign_out(parent, note);
+        self.notes.push(Noted { parent, step, key: self.key.1.clone(), sign_out });
         Ok(())
     }
 
     fn with_leave(&self, me: &DeviceKeys, keys: Vec<Vec<u8>>) -> Option<Held> {
         let parent = self.held.id();
         let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, &keys)));
-        let note = self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature });
+        self.with_note(self.key.1.seal(&("rider", parent), &Leave { leaver: me.address(), keys, signature }))
+    }
+
+    pub(crate) fn with_note(&self, note: Vec<u8>) -> Option<Held> {
         Some(self.held.clone().followed_by(self.held.record()?.with_leave_note(note.into())?, []))
     }
 
@@ -121,17 +133,19 @@ impl Group {
 
     /// Those of the listed members who stay, if `leaver` may leave by a note. A large group lists none.
     fn staying(&self, leaver: &Address) -> Option<Vec<Address>> {
-        let listed = &self.state.listed;
-        let is_member = match listed.is_empty() {
-            // A group for announcements has no roll. A false leave there holds nothing up, since only admins post.
+        (self.may_have_member(leaver) && !self.has_admin(leaver))
+            .then(|| self.state.listed.iter().copied().filter(|one| one != leaver).collect())
+    }
+
+    pub(crate) fn may_have_member(&self, person: &Address) -> bool {
+        match self.state.listed.is_empty() {
+            // A group for announcements has no roll. A false note there holds no member up, since only admins post.
             true => {
-                self.leavers().all(|one| one != leaver)
-                    && (self.state.announce || self.authors().has_now(leaver))
+                self.leavers().all(|one| one != person)
+                    && (self.state.announce || self.authors().has_now(person))
             }
-            false => listed.contains(leaver),
-        };
-        (is_member && !self.has_admin(leaver))
-            .then(|| listed.iter().copied().filter(|one| one != leaver).collect())
+            false => self.state.listed.contains(person),
+        }
     }
 
     /// Whoever has `key` can do the same, and so check what another member was given.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::{Address, DeviceKeys};
+use swarmpost_envelope::Address;
 use swarmpost_wire::lock::Rank;
 use swarmpost_wire::record::SUMS;
 
@@ -74,29 +74,16 @@ impl Group {
         holders.into_iter().flatten().flatten().any(|holder| holder.next_key(keys, 0).is_some())
     }
 
-    /// Whether this is an ordinary member who can tell that their posts would reach somebody who is revoked, or a device
-    /// that has been signed out.
-    pub(crate) fn lets_in_shut_out(
-        &self,
-        me: &DeviceKeys,
-        keys: &LatestKeys,
-        is_revoked: impl Fn(&Address) -> bool,
-    ) -> bool {
-        // No new key will come to a device that is shut out itself.
-        let is_signed_out =
-            keys.get(&me.address()).is_some_and(|(_, key)| *key != me.latest().signing_key().public());
-        if self.is_admin() || self.post_key().is_none() || is_signed_out || is_revoked(&me.address()) {
-            return false;
-        }
+    /// Those of the listed members' `keys` that the record says it has not followed.
+    pub(crate) fn unfollowed_moves(&self, keys: &LatestKeys) -> impl Iterator<Item = (Address, PublicKey)> {
         let number = self.notes.first().map_or(self.held.id(), |note| note.parent).number;
         let sealed = self.held.slots().get(SUMS, FOLLOWED_SLOT);
         let followed =
             sealed.and_then(|sealed| self.signed_key.open::<Followed>(&(FOLLOWED, number), sealed));
-        let has_moved_on = |member: &Address| {
-            let known = followed.as_ref().zip(keys.get(member));
-            known.is_some_and(|(followed, (rank, _))| followed.get(&start_of(member)) < Some(rank))
-        };
-        self.state.listed.iter().any(|member| has_moved_on(member) || is_revoked(member))
+        self.state.listed.iter().filter_map(move |member| {
+            let (rank, key) = keys.get(member)?;
+            (followed.as_ref()?.get(&start_of(member)) < Some(rank)).then_some((*member, *key))
+        })
     }
 
     /// For an admin, the members whose leaves were sealed to a new key after record `number`, and after they joined.

@@ -1,4 +1,4 @@
-//! No post is sealed to a device that its author could know to be shut out.
+//! No post is sealed to a device that is shut out.
 
 use super::cases::friends;
 use super::*;
@@ -9,6 +9,12 @@ impl Org {
         self.world.set_online(worker, true);
         self.world.wait_for("a flush", PATIENCE, |world| world.engine(worker).is_flushed().unwrap());
         self.world.set_online(worker, false);
+    }
+
+    fn post(&mut self, worker: Worker, group: PublicKey, text: &str) -> State {
+        let row = self.world.command(worker, |tx| tx.post(&group, Message::text(text), None)).unwrap();
+        self.flush(worker);
+        self.state(worker, row)
     }
 
     /// Returns the device that is shut out.
@@ -28,18 +34,8 @@ impl Org {
 }
 
 #[test]
-fn an_admin_who_only_changes_the_group_shuts_the_device_out() {
-    an_admin_shuts_the_device_out(&[(false, false)]);
-}
-
-#[test]
-#[should_panic(expected = "false true")]
-fn open_n1854_an_admin_who_only_posts_shuts_the_device_out() {
-    an_admin_shuts_the_device_out(&[(false, true), (true, true)]);
-}
-
-fn an_admin_shuts_the_device_out(cases: &[(bool, bool)]) {
-    for &(is_revoked, posts) in cases {
+fn an_admin_who_only_posts_or_changes_the_group_shuts_the_device_out() {
+    for (is_revoked, posts) in [(false, true), (true, true), (false, false)] {
         let (mut org, [amina, zoe, third], key) = friends(310);
         let thief = org.shut_out(amina, is_revoked);
         if !posts {
@@ -115,12 +111,93 @@ fn they_also_go_after_a_reinstatement_or_if_their_author_chooses() {
 }
 
 #[test]
-#[should_panic(expected = "the thief reads it")]
-fn open_n1847_a_member_who_has_not_heard_posts_to_no_signed_out_device() {
-    let (mut org, [amina, _, third], key) = friends(322);
+fn a_member_who_has_not_heard_and_only_posts_reaches_nobody_who_is_shut_out() {
+    for (is_revoked, is_large) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut org, [amina, zoe, third], key) = friends(322);
+        if is_large {
+            let crowd = Vec::from_iter((0..200).map(|seed| Identity::from_seed([seed; 32]).address()));
+            org.world.command(zoe, |tx| tx.add_members(&key, &crowd)).unwrap();
+            [zoe, amina, third].into_iter().for_each(|one| org.try_sync(one));
+        }
+        let thief = org.shut_out(amina, is_revoked);
+        assert!(matches!(org.post(third, key, "secret"), State::Refused(_)), "{is_revoked} {is_large}");
+        assert!(!org.reads(thief, key, "secret"));
+        [zoe, third].into_iter().for_each(|one| org.try_sync(one));
+        assert!(org.reads(zoe, key, "secret") && !org.reads(thief, key, "secret"));
+        assert_eq!(org.reads(amina, key, "secret"), !is_revoked);
+    }
+}
+
+#[test]
+fn a_registrar_who_only_announces_shuts_the_device_out() {
+    let (mut org, [amina, _]) = Org::of(324, 1);
+    let (thief, key) = (org.shut_out(amina, false), org.key(amina, "all-staff"));
+    assert_eq!(org.post(org.registrar, key, "secret"), State::Saved);
+    assert!(org.reads(amina, key, "secret") && !org.reads(thief, key, "secret"));
+}
+
+#[test]
+fn going_on_waives_only_what_held_the_posts_then() {
+    for is_revoked in [false, true] {
+        let (mut org, [amina, _, third], key) = friends(325);
+        org.shut_out(amina, false);
+        org.try_sync(third);
+        org.world.command(third, |tx| tx.join_group(&key)).unwrap();
+        org.try_sync(third);
+        assert_eq!(org.post(third, key, "hello"), State::Saved);
+        org.shut_out(amina, is_revoked);
+        org.try_sync(third);
+        assert!(matches!(org.post(third, key, "secret"), State::Refused(_)), "{is_revoked}");
+    }
+}
+
+#[test]
+fn adding_somebody_who_was_shut_out_earlier_holds_no_post() {
+    for is_revoked in [false, true] {
+        let (mut org, [amina, zoe, third]) = Org::of(326, 1);
+        let newcomer = if is_revoked { amina } else { device(&mut org.world) };
+        let [address, thirds] = [newcomer, third].map(|one| org.world.address(one));
+        org.world.command(newcomer, |tx| tx.add_contact("Friend", &thirds)).unwrap();
+        org.world.command(third, |tx| tx.add_contact("Friend", &address)).unwrap();
+        let key = claims::found(&mut org, zoe, "friends", third);
+        org.shut_out(newcomer, is_revoked);
+        org.settle(&[zoe, third]);
+        org.world.command(zoe, |tx| tx.add_members(&key, &[address])).unwrap();
+        org.flush(zoe);
+        org.try_sync(third);
+        assert_eq!(org.post(third, key, "help"), State::Saved, "{is_revoked}");
+    }
+}
+
+#[test]
+fn an_admin_who_cannot_read_the_lock_takes_no_note_away_and_posts_nothing() {
+    let (mut org, [amina, zoe]) = Org::of(327, 3);
+    let map = org.world.network().map.clone();
+    let swarm = |mailbox| map.placement(map.shard_of(&mailbox)).swarm;
+    let hers = swarm(org.world.address(amina).mailbox());
+    // The admin is an outsider, whom no book tells.
+    let (admin, key) = (0..)
+        .find_map(|number| {
+            let admin = device(&mut org.world);
+            let key = claims::found(&mut org, admin, &format!("friends {number}"), zoe);
+            org.try_sync(admin);
+            let group =
+                org.world.look(admin, |tx| swarmpost_client::social::testing::group_mailbox(tx, &key));
+            (swarm(group) != hers && swarm(org.world.address(admin).mailbox()) != hers)
+                .then_some((admin, key))
+        })
+        .unwrap();
+    let address = org.world.address(amina);
+    org.world.command(admin, |tx| tx.add_members(&key, &[address])).unwrap();
+    [admin, amina].into_iter().for_each(|one| org.try_sync(one));
+    org.world.command(amina, |tx| tx.join_group(&key)).unwrap();
     let thief = org.shut_out(amina, false);
-    org.write(third, key, "secret");
-    assert!(!org.reads(thief, key, "secret"), "the thief reads it");
+    map.swarms[&hers].iter().for_each(|&node| org.world.power_cut(node));
+    assert!(matches!(org.post(admin, key, "secret"), State::Refused(_)));
+    map.swarms[&hers].iter().for_each(|&node| org.world.start(node));
+    org.world.run(Duration::from_secs(30));
+    org.try_sync(admin);
+    assert!(org.reads(amina, key, "secret") && !org.reads(thief, key, "secret"));
 }
 
 #[test]

@@ -101,6 +101,8 @@ pub struct GroupWork {
     pub refused: u64,
     /// All of that in words.
     pub owed: Vec<Owed>,
+    /// See [`Tx::deferred_additions`].
+    pub deferred: Option<String>,
     /// See [`Tx::own_word`].
     pub word: Word,
     /// Whether the record that [`CheckGroup`] asked for has come.
@@ -132,6 +134,7 @@ queries!(
             notices,
             refused,
             owed: tx.owed(Some(&key))?,
+            deferred: tx.deferred_additions(&key)?,
             word: tx.own_word(&key)?,
             is_checked: tx.is_group_checked(&key)?,
             is_closed: tx.admins(&key)?.is_empty(),
@@ -158,7 +161,8 @@ queries!(
     /// Whether anything for a group waits for the network.
     fn IsGroupWaiting(tx: &Tx, key: PublicKey) -> Result<bool> {
         let has_work = tx.unfinished_changes(&key)? != [0; 3] || tx.outgoing().has_mail(&MailboxId(key))?;
-        Ok(has_work || !tx.is_group_checked(&key)? || tx.owed(Some(&key))?.iter().any(|owed| !owed.held))
+        let is_unsure = !tx.is_group_checked(&key)? || tx.groups().is_reading_locks(&key)?;
+        Ok(has_work || is_unsure || tx.owed(Some(&key))?.iter().any(|owed| !owed.held))
     }
 
     /// Whether that waits for a fetch.

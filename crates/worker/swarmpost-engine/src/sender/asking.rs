@@ -36,8 +36,13 @@ impl Sender {
         {
             network.hurry();
         }
-        let mut parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
+        let is_first = job.parts.is_none() && job.routes == 0;
+        let may_go = way == Way::Open && !(is_first && self.briefing.holds(tx, now, job.mailbox)?);
+        let mut parcels = if may_go { job.load(tx, network)? } else { Vec::new() };
         if parcels.is_empty() {
+            if is_first {
+                self.briefing.spend(&job.mailbox);
+            }
             return self.end_job(tx, network, id);
         }
         if job.attempts.len() >= ATTEMPTS_OPEN {
@@ -104,6 +109,9 @@ impl Sender {
         let Some(stream) = network.send(now, sealed, &job.retry) else { return Ok(()) };
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
+        }
+        if is_first {
+            self.briefing.spend(&job.mailbox);
         }
         (job.routes, job.just_probed, job.answerer) = (job.routes + 1, false, None);
         if !is_opener {

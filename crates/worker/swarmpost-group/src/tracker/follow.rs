@@ -7,6 +7,7 @@ use swarmpost_envelope::DeviceKeys;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
+use super::exposed::judge_exposure;
 use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
 use crate::bridge::may_follow;
 use crate::tree::open_leaf;
@@ -151,22 +152,23 @@ impl Tracker {
             self.fetch.whole = Some(group.shelves());
             return;
         }
-        // The read key lasts until an admin's next key.
-        let is_waived = self.view.as_ref().is_some_and(|view| {
-            view.chore == Some(Chore::RekeyWaived) && view.read.0 == *group.read_key().seed()
-        });
+        let exposure = judge_exposure(cx, &group);
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
-            _ if group.is_exposed() || group.lets_in_shut_out(cx.me, cx.keys, cx.is_revoked) => {
-                Some(if is_waived { Chore::RekeyWaived } else { Chore::Rekey })
-            }
+            _ if exposure.is_some() => exposure,
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
             _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
         };
         if group.is_admin() {
             let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);
-            let leavers = new.flat_map(|note| &note.step.events).flat_map(|event| &event.people);
+            let is_news = |(member, key): &(_, _)| cx.keys.get(member).is_none_or(|known| known.1 != *key);
+            let leavers = new.clone().flat_map(|note| &note.step.events).flat_map(|event| &event.people);
             cx.effects.extend(leavers.copied().map(Effect::CheckLeaver));
+            cx.effects.extend(
+                new.filter_map(|note| note.sign_out)
+                    .filter(is_news)
+                    .map(|(member, _)| Effect::CheckSignOut(member)),
+            );
         }
         let effects_before = cx.effects.len();
 
@@ -204,6 +206,7 @@ impl Tracker {
         self.review_questions(cx, Some(&group));
         self.vouch(cx, &group);
         self.plan_leave_note(cx, &group);
+        self.plan_sign_out_note(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.fetch.whole) = (Some(Trouble::Lost), Some(group.shelves()));

@@ -13,7 +13,7 @@ use crate::merge::lineage;
 use crate::{Cause, Charter, EventKind, Group, Lost, Question, Shut};
 
 impl Archive {
-    /// Holds `next`. The answer to an upload has no receipt, so what the last one speaks of is kept until another comes.
+    /// Holds `next`. A node of 0.5.0 answers an upload with no receipt, so what the last one speaks of is kept until another comes.
     pub(super) fn move_to(&mut self, next: Held) {
         let old = std::mem::replace(&mut self.held, next);
         if old.id() != self.held.id() && self.receipt.is_some_and(|receipt| receipt.record == old.id()) {
@@ -23,7 +23,7 @@ impl Archive {
     }
 
     /// Keeps the earliest receipt for the latest record of the line that is held.
-    pub(super) fn take_receipt(&mut self, new: Option<Receipt>) {
+    pub fn take_receipt(&mut self, new: Option<Receipt>) {
         let receipts = [self.receipt, new].into_iter().flatten();
         let of =
             |held: &Held| receipts.clone().filter(|one| one.record == held.id()).min_by_key(|one| one.age);

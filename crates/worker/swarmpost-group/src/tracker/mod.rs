@@ -3,6 +3,7 @@
 //! A [`Tracker`] says what to ask next, and is told each answer. What it cannot do itself it returns as [`Effect`]s.
 
 mod ask;
+mod exposed;
 mod follow;
 mod intents;
 mod merging;
@@ -34,8 +35,8 @@ pub use vouch::Word;
 
 use crate::tree::{Start, start_of};
 use crate::{
-    Charter, Entry, Group, Intent, IntentId, Lost, MembershipId, Outcome, Question, Rejection, Secret, State,
-    Step, Wish,
+    Charter, Entry, Exposure, Group, Intent, IntentId, Lost, MembershipId, Outcome, Question, Rejection,
+    Revoked, Secret, State, Step, Wish,
 };
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
@@ -247,10 +248,12 @@ pub struct Pieces {
 pub struct Context<'a, R> {
     /// The worker.
     pub me: &'a DeviceKeys,
-    /// The keys that people have moved to. Only those who may post need them.
+    /// The keys that people have moved to. Whoever may not post needs only their own.
     pub keys: &'a crate::LatestKeys,
-    /// Whether the worker's organisation has revoked somebody.
-    pub is_revoked: &'a dyn Fn(&Address) -> bool,
+    /// Whom the worker's organisation has revoked.
+    pub revoked: &'a dyn Revoked,
+    /// What the worker has chosen to post in spite of.
+    pub waived: &'a mut BTreeSet<Exposure>,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// Those of its last upload.
@@ -259,6 +262,8 @@ pub struct Context<'a, R> {
     pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something, or to ask again.
     pub now: WallTime,
+    /// Whether the group is a stranger's, which is told of no sign-out.
+    pub is_strangers: bool,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// The intents that were waiting when the device's store was last copied.
@@ -284,6 +289,8 @@ pub enum Effect {
     Leave(Vec<Address>, MembershipId),
     /// Find out, before the next record, whether somebody who has left by a note had signed devices out.
     CheckLeaver(Address),
+    /// Read the lock of a member whose sign-out note is news. Nothing is posted meanwhile.
+    CheckSignOut(Address),
     /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
     Vouch(Address, Era),
     /// Show a change that is in force.

@@ -163,9 +163,6 @@ impl Tracker {
     pub fn go_on(&mut self) {
         self.vouching.chosen_in = Some(self.vouching.era);
         self.readmitted.clear();
-        if self.awaits_new_key() {
-            self.view.iter_mut().for_each(|view| view.chore = Some(Chore::RekeyWaived));
-        }
     }
 
     /// Hears that the disputed record is gone. Whoever went on with it has not chosen its successor.

@@ -46,6 +46,7 @@ impl Tx<'_> {
     }
 
     /// Adds people. Adding a member again sends them a new invitation, and cancels any earlier leave of theirs.
+    /// Somebody who is revoked joins only once they are reinstated.
     pub fn add_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
         let (kept, mut members) = (self.administered(key)?, self.members_to_be(key)?);
         people.iter().try_for_each(|person| Destination::Person(*person).check())?;
@@ -53,7 +54,10 @@ impl Tx<'_> {
         if members.len() > GROUP_MEMBERS_MAX {
             return Err(InputError::TooManyMembers.into());
         }
-        self.queue_change(kept, Wish::Add(people.to_vec()))
+        match self.groups().defer_revoked(key, people)? {
+            none if none.is_empty() && !people.is_empty() => Ok(()),
+            rest => self.queue_change(kept, Wish::Add(rest)),
+        }
     }
 
     /// Removes members, and changes the keys. Until that is in force, this device's posts to the group wait.
@@ -64,7 +68,9 @@ impl Tx<'_> {
             return Err(InputError::AdminStays.into());
         }
         self.staff().check_may_go(key, people)?;
-        all_in(&members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?).collect(), people)?;
+        let mut known = self.groups().take_deferred(key, people)?;
+        known.extend(members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?));
+        all_in(&known, people)?;
         self.queue_end(kept, &members, people, Wish::Remove)
     }
 
@@ -123,7 +129,12 @@ impl Tx<'_> {
                 self.groups().step_in(key, |tracker, cx| {
                     tracker.accept_fork(cx.archive);
                     tracker.go_on();
+                    tracker.waive_exposures(cx);
                 })?;
+                self.groups()
+                    .get(key)?
+                    .iter_mut()
+                    .try_for_each(|kept| self.groups().end_wait_for_sign_outs(kept))?;
                 self.retry_refused()?;
             }
             Membership::Invited => {

@@ -1,16 +1,17 @@
 //! What the organisation and people's locks need of groups.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupId};
 use swarmpost_group::tracker::Standing;
-use swarmpost_group::{Secret, Wish};
+use swarmpost_group::{Admin, Revoked, Secret, Wish};
 use swarmpost_wire::mail::Op;
 
 use super::{Groups, Kept, Notice, Task, TaskName};
 use crate::social::{GROUP_MEMBERS_MAX, InputError, Membership, is_request, staff};
-use crate::{Error, Result};
+use crate::{Error, Result, Tx};
 
 /// What their notices are filed under.
 const NO_GROUP: PublicKey = PublicKey([0; 32]);
@@ -28,6 +29,43 @@ impl Task {
     }
 }
 
+/// Tells a tracker who is revoked, and keeps the store's error for afterwards.
+pub(super) struct Revocations<'a> {
+    tx: &'a Tx<'a>,
+    registrar: Option<Address>,
+    error: Cell<Option<Error>>,
+}
+
+impl<'a> Revocations<'a> {
+    pub(super) fn of(tx: &'a Tx<'a>) -> Result<Self> {
+        let registrar = tx.staff().organisation()?.map(|by| Address(by.registrar));
+        Ok(Self { tx, registrar, error: Cell::default() })
+    }
+
+    pub(super) fn check(self) -> Result<()> {
+        self.error.take().map_or(Ok(()), Err)
+    }
+
+    /// Whether a group with these `admins` may still have the revoked. A registrar puts them out of its own.
+    fn concern(&self, admins: &[Admin]) -> bool {
+        self.registrar.is_some_and(|registrar| admins.iter().all(|admin| admin.address != registrar))
+    }
+
+    fn answer<T: Default>(&self, result: Result<T>) -> T {
+        result.map_err(|error| self.error.set(Some(error))).unwrap_or_default()
+    }
+}
+
+impl Revoked for Revocations<'_> {
+    fn includes(&self, person: &Address) -> bool {
+        self.registrar.is_some() && self.answer(self.tx.staff().has_revoked(person))
+    }
+
+    fn left_to(&self, admins: &[Admin]) -> Vec<Address> {
+        if self.concern(admins) { self.answer(self.tx.staff().revoked()) } else { Vec::new() }
+    }
+}
+
 impl Kept {
     pub(super) fn is_administered(&self) -> bool {
         self.tracker.standing() == Standing::Member
@@ -41,9 +79,15 @@ impl Kept {
 }
 
 impl Groups<'_> {
-    /// Whether the worker is a group's admin, and it has other members.
-    pub fn answers_for_others(self, key: &PublicKey) -> Result<bool> {
-        Ok(self.get(key)?.is_some_and(|kept| kept.answers_for_others()))
+    /// Whether only the book can show that a member of a group has been revoked.
+    pub fn depends_on_book(self, key: &PublicKey) -> Result<bool> {
+        let Some(view) = self.get(key)?.and_then(|kept| kept.tracker.view) else { return Ok(false) };
+        Ok(view.state.count > 1 && Revocations::of(self.0)?.concern(&view.state.admins))
+    }
+
+    /// Where a group lives.
+    pub(in crate::social) fn mailbox(self, key: &PublicKey) -> Result<Option<MailboxId>> {
+        Ok(self.get(key)?.map(|kept| kept.tracker.entry.charter.mailbox))
     }
 
     /// Sends a notice, as invitations are sent.
@@ -185,11 +229,16 @@ impl Groups<'_> {
         self.review_exposure(people)
     }
 
-    /// The same where the worker is an ordinary member, whose posts wait while somebody who is shut out has the key.
+    /// The same where the worker is an ordinary member, whose posts wait while somebody who is shut out has the key, and
+    /// who notes their own sign-out on the record.
     pub(in crate::social) fn review_exposure(self, people: &BTreeSet<Address>) -> Result<()> {
         for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
-            let view = kept.tracker.view.as_ref().filter(|view| !view.is_admin && view.may_post());
-            if view.is_some_and(|view| view.state.listed.iter().any(|member| people.contains(member))) {
+            let Some(view) = kept.tracker.view.as_ref().filter(|view| !view.is_admin) else { continue };
+            let may_have_any = match &view.state.listed[..] {
+                [] => Revocations::of(self.0)?.concern(&view.state.admins),
+                listed => listed.iter().any(|member| people.contains(member)),
+            };
+            if may_have_any && view.may_post() || people.contains(&self.0.identity().address()) {
                 self.doubt(&kept.key())?;
             }
         }

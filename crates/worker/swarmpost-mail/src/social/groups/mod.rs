@@ -6,6 +6,7 @@ mod authors;
 mod claims;
 mod commands;
 mod copies;
+mod deferred;
 mod eras;
 mod events;
 mod for_staff;
@@ -28,15 +29,19 @@ mod suspicion;
 mod tasks;
 mod unproved;
 
+use std::collections::BTreeSet;
+
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
+use swarmpost_group::Exposure;
 use swarmpost_group::tracker::{Context, Effect, Pieces, Standing, Tracker, View};
 use swarmpost_store::{Keys, Mailbox, Setting};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
+use for_staff::Revocations;
 pub(crate) use mending::Whole;
 use notices::{Answer, Notice};
 pub use owed::{Owed, OwedKind};
@@ -48,6 +53,9 @@ pub use tasks::{Answered, Task, TaskName, Urgency};
 use super::Membership;
 use super::contacts::{About, Group};
 use crate::{Result, Row, Tx};
+
+/// For each group: see [`Context::waived`].
+const WAIVED: Setting<BTreeSet<Exposure>> = Setting::new("waived in");
 
 /// One group's own of a setting that each has.
 fn setting<T>(what: Setting<T>, key: &PublicKey) -> Setting<T> {
@@ -139,15 +147,23 @@ impl Groups<'_> {
         let (has_other_devices, inherited) =
             (tx.has_other_devices()? || self.is_list_in_doubt()?, self.inherited()?);
         let is_reader = kept.tracker.view.as_ref().is_some_and(|view| !view.is_admin && !view.may_post());
-        let (me, keys) = (tx.keys()?, if is_reader { Default::default() } else { tx.locks().latest_keys()? });
-        let has_staff = tx.staff().organisation()?.is_some();
-        // If the store cannot say, posts wait.
-        let is_revoked = |person: &Address| has_staff && tx.staff().has_revoked(person).unwrap_or(true);
+        let me = tx.keys()?;
+        let keys = match is_reader {
+            true => {
+                tx.locks().moves(&me.address())?.latest().map(|own| (me.address(), own)).into_iter().collect()
+            }
+            false => tx.locks().latest_keys()?,
+        };
+        let (revoked, is_strangers) = (Revocations::of(tx)?, super::is_request(tx, &key)?);
+        let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
+        let mut waived = waived_before.clone();
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
                 keys: &keys,
-                is_revoked: &is_revoked,
+                revoked: &revoked,
+                waived: &mut waived,
+                is_strangers,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,
@@ -160,6 +176,10 @@ impl Groups<'_> {
             kept.tracker.check_removal(&mut cx);
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
+        revoked.check()?;
+        if waived != waived_before {
+            tx.set_setting(setting(WAIVED, &key), &waived)?;
+        }
         if let Some(view) = &kept.tracker.view
             && self.take_lost_removal(kept)?
             && view.is_admin
@@ -173,7 +193,7 @@ impl Groups<'_> {
         if archive != before.0 {
             self.store_archive(&key, &archive)?;
         }
-        if super::is_request(tx, &key)? {
+        if is_strangers {
             kept.tracker.put_off_chores(&archive);
             effects.retain(|effect| {
                 !matches!(
@@ -182,6 +202,7 @@ impl Groups<'_> {
                         | Effect::AwaitAnswer(..)
                         | Effect::Vouch(..)
                         | Effect::CheckLeaver(_)
+                        | Effect::CheckSignOut(_)
                 )
             });
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
@@ -206,6 +227,7 @@ impl Groups<'_> {
                     })?;
                 }
                 Effect::CheckLeaver(person) => self.check_leaver(&key, person)?,
+                Effect::CheckSignOut(person) => self.check_sign_out(&key, person)?,
                 Effect::Uninvite(people) => {
                     self.withdraw_invitations(&key, &people)?;
                     self.tell_released_of_removal(&key, &people)?;

@@ -215,8 +215,11 @@ impl Groups<'_> {
     pub(super) fn notice_answered(self, place: i64, refusal: Option<&Refusal>) -> Result<()> {
         let (groups, is_saved) = (self.0.db.groups(), refusal.is_none());
         let notice = groups.notice::<Outgoing>(place)?;
-        if is_saved && let Some((_, Outgoing::Notice(to, id, notice))) = &notice {
+        if is_saved && let Some((key, Outgoing::Notice(to, id, notice))) = &notice {
             self.0.db.sent().saved(&to.0, *id)?;
+            if let Notice::Invite { answer: Some(_), .. } = **notice {
+                self.check_newcomer(key, *to)?;
+            }
             // An invitation is sent again instead, and only if it has no answer.
             if !matches!(
                 **notice,

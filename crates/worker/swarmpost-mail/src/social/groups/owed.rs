@@ -200,7 +200,9 @@ impl Kept {
     fn owes_keys(&self) -> bool {
         let tracker = &self.tracker;
         let is_able = (tracker.standing() == Standing::Member || tracker.is_unsure()) && !self.must_move;
-        is_able && tracker.changes_waiting() == 0 && (tracker.holds_up_reading() || tracker.is_changing())
+        is_able
+            && tracker.changes_waiting() == 0
+            && (tracker.holds_up_reading() || tracker.is_changing() || tracker.is_noting_sign_out())
     }
 }
 

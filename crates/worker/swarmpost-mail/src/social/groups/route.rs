@@ -17,7 +17,8 @@ const UNMOVED: &str = "the group's admin has not connected with this release yet
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
 pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
-const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected, or you go on with `group join`";
+const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out, or you go on with `group join`";
+const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
 const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
@@ -50,6 +51,9 @@ impl Groups<'_> {
             && tracker.posting().is_some_and(View::may_post)
         {
             return held(&format!("posts wait for your answer, since {question}"));
+        }
+        if self.awaits_sign_outs(&queue.0)? {
+            return if self.is_checking_locks(&queue.0)? { Ok(Some(Route::Wait)) } else { held(LOCK_UNREAD) };
         }
         if let Some((view, (number, key))) = tracker.posting().zip(tracker.keys.last()) {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);

@@ -22,8 +22,48 @@ const EXPIRED: Setting<u64> = Setting::new("expired before the locks in");
 /// Contacts who have written since the worker's mailbox was last read to its end. Their letters may come before word
 /// that earlier mail has expired.
 const WRITERS: Setting<BTreeSet<Address>> = Setting::new("contacts who have just written");
+/// For each group: the members whose sign-out notes its admin has seen, and whose locks have yet to be read.
+const NOTED: Setting<BTreeSet<Address>> = Setting::new("sign-outs noted in");
 
 impl Groups<'_> {
+    /// Hears of a sign-out note. Only the member's lock says which key shuts the device out, so posts wait for that.
+    pub(super) fn check_sign_out(self, key: &PublicKey, member: Address) -> Result<()> {
+        if !self.0.members_to_be(key)?.contains(&member) {
+            return Ok(());
+        }
+        let mut noted = self.0.setting(setting(NOTED, key))?.unwrap_or_default();
+        noted.insert(member);
+        self.0.set_setting(setting(NOTED, key), &noted)?;
+        self.0.locks().look(member)?;
+        self.await_locks(key, [member])
+    }
+
+    pub(super) fn awaits_sign_outs(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.setting(setting(NOTED, key))?.is_some())
+    }
+
+    /// Ends that wait once the locks have been read.
+    pub(super) fn review_sign_outs(self, kept: &mut Kept) -> Result<()> {
+        let Some(noted) = self.0.setting(setting(NOTED, &kept.key()))? else { return Ok(()) };
+        let members = self.0.members_to_be(&kept.key())?;
+        for member in noted.intersection(&members).filter(|_| kept.is_administered()) {
+            if self.0.locks().is_open(member)? {
+                return Ok(());
+            }
+        }
+        self.end_wait_for_sign_outs(kept)
+    }
+
+    /// Ends it regardless.
+    pub(super) fn end_wait_for_sign_outs(self, kept: &mut Kept) -> Result<()> {
+        if !self.awaits_sign_outs(&kept.key())? {
+            return Ok(());
+        }
+        self.0.db.remove_setting(setting(NOTED, &kept.key()))?;
+        kept.tracker.doubt();
+        self.put(kept).and_then(|()| self.0.retry_refused())
+    }
+
     /// Hears that somebody has signed devices out. The group that they name may be any in which they last saw the worker
     /// as an admin.
     pub(in crate::social) fn hear_sign_out(self, from: Address, named: Option<PublicKey>) -> Result<()> {
@@ -64,6 +104,23 @@ impl Groups<'_> {
         }
         self.0.set_setting(UNPLACED, &rest)?;
         due.into_iter().try_for_each(|person| self.hear_sign_out(person, Some(key)))
+    }
+
+    /// Has the lock of somebody read who has just been invited, since they may have signed devices out before. Reading it
+    /// any sooner would tie their mailbox to the record. Of a crowd, each says so when they connect.
+    pub(super) fn check_newcomer(self, key: &PublicKey, person: Address) -> Result<()> {
+        let tx = self.0;
+        let is_crowd = tx.db.groups().unsent_notices(Some(key))? > LISTED_MAX as u64;
+        // The book tells of a colleague's sign-out.
+        if is_crowd || tx.staff().vouches_for(&person)? || tx.locks().is_open(&person)? {
+            return Ok(());
+        }
+        tx.locks().look(person)
+    }
+
+    /// Whether the worker is a group's admin, and locks are being read that may call for a new key.
+    pub fn is_reading_locks(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.locks().is_looking()? && self.administers(key)?)
     }
 
     /// Hears of a new message, which may be a contact's.

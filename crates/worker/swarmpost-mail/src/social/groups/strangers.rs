@@ -77,11 +77,12 @@ impl Groups<'_> {
     /// Does what was put off while a group was a request.
     fn catch_up(self, key: &PublicKey) -> Result<()> {
         let has_room = self.0.check_room_for_group().is_ok();
+        let has_moved = self.0.keys()?.moved().is_some();
         self.update(key, |kept| {
             if has_room {
                 kept.tracker.join();
             }
-            if kept.tracker.view.as_ref().is_some_and(|view| view.is_admin) {
+            if kept.tracker.view.as_ref().is_some_and(|view| view.is_admin || has_moved) {
                 kept.tracker.doubt();
             }
         })?;

@@ -5,6 +5,7 @@ use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
 use swarmpost_group::{Cause, Wish};
 use swarmpost_store::Keys;
+use swarmpost_wire::keeping::Receipt;
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, RecordPage};
 
@@ -80,6 +81,8 @@ pub struct Task {
     pub key: Option<SigningKey>,
     /// Whether the same bytes may be sent again after a loss.
     pub is_repeatable: bool,
+    /// Whether it follows from a write to the worker's own mailbox, so that its time could link the two.
+    pub is_sequel: bool,
     pub(super) doubts: u32,
     /// The last check of names that its answer ends.
     pub(super) name_check: u64,
@@ -95,6 +98,7 @@ impl Task {
             request: Request { mailbox, op },
             key,
             is_repeatable: true,
+            is_sequel: false,
             doubts: 0,
             name_check: 0,
             places: Vec::new(),
@@ -144,6 +148,7 @@ impl Groups<'_> {
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
+            self.review_sign_outs(&mut kept)?;
             if self.awaits_names(&kept)? {
                 continue;
             }
@@ -248,6 +253,11 @@ impl Groups<'_> {
             Keys::Person(_) => self.0.locks().take_record(Address(mailbox.0), None, &pages).map(drop),
             _ => Ok(()),
         }
+    }
+
+    /// Takes the receipt that came with the answer to an upload.
+    pub fn take_receipt(self, key: &PublicKey, receipt: Receipt) -> Result<()> {
+        self.step_in(key, |_, cx| cx.archive.take_receipt(Some(receipt)))
     }
 
     /// Takes any other reply.
@@ -409,7 +419,11 @@ impl Groups<'_> {
             && (kept.tracker.awaits_admins() || self.is_suspected(&kept)?)
             && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
         let awaits_locks = self.awaits_locks(&kept, 0)?;
+        let awaits_sign_outs = self.awaits_sign_outs(&kept.key())?;
         let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
+            if awaits_sign_outs {
+                tracker.put_off_new_key();
+            }
             if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait)
                 || tracker.waits_for_admin() && !tracker.is_due(cx.now)
                 || awaits_locks && !tracker.is_in_doubt()
@@ -425,7 +439,10 @@ impl Groups<'_> {
             Ask::Get(known, doubts) => {
                 Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) }
             }
-            Ask::Put(put, key, Some(era)) => Task::new(name, mailbox, Op::PutIn(era, put), Some(key)),
+            Ask::Put(put, key, Some(era)) => Task {
+                is_sequel: kept.tracker.is_noting_sign_out(),
+                ..Task::new(name, mailbox, Op::PutIn(era, put), Some(key))
+            },
             Ask::PutRival(put, key, receipt) => {
                 Task::new(name, mailbox, Op::PutRival(receipt, put), Some(key))
             }

@@ -17,7 +17,7 @@ mod unmet;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
 use swarmpost_staff::sheet::fold;
 use swarmpost_staff::{Code, Entry};
@@ -113,7 +113,24 @@ impl Tx<'_> {
 
     /// Whether that has yet to be answered.
     pub fn are_revocations_coming(&self) -> Result<bool> {
-        Ok(!self.staff().is_registrar()? && self.staff().is_book_coming()?)
+        let Some(Role::Worker(by)) = self.setting(ROLE)? else { return Ok(false) };
+        // Whoever is out of the list cannot open the book.
+        Ok(self.groups().is_member(&teams::all_staff(&by))? && self.staff().is_book_coming()?)
+    }
+
+    /// The mailbox whose followers hear when the book changes.
+    pub fn all_staff_mailbox(&self) -> Result<Option<MailboxId>> {
+        self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))
+    }
+
+    /// Whether the book has kept posts waiting, and not answered since.
+    pub fn is_book_late(&self) -> Result<bool> {
+        Ok(self.setting(book::IS_LATE)?.is_some())
+    }
+
+    /// Hears that it has.
+    pub fn note_book_late(&self) -> Result<()> {
+        self.set_setting(book::IS_LATE, &true)
     }
 
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
@@ -258,6 +275,7 @@ impl Staff<'_> {
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
         tx.groups().review_exposure(&(&gone | &back))?;
+        tx.groups().add_deferred(&back)?;
         tx.groups().hear_of_return(&come)?;
         tx.groups().trust_any(&come)
     }

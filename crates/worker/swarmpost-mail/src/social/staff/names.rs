@@ -86,6 +86,15 @@ impl Staff<'_> {
         Ok(self.person_at(address)?.is_some_and(|person| person.entry.active() != Some(*address)))
     }
 
+    /// Every address of which that holds.
+    pub(in crate::social) fn revoked(self) -> Result<Vec<Address>> {
+        let mut all = Vec::new();
+        for Person { entry, .. } in PEOPLE.all(self.0)? {
+            all.extend(entry.addresses().filter(|address| entry.active() != Some(*address)));
+        }
+        Ok(all)
+    }
+
     /// Whether that was no later than `time`. An address that has been replaced has no date, and counts.
     pub(in crate::social) fn was_revoked_by(
         self,

@@ -1,0 +1,113 @@
+//! Who is out of a group, and still has the key of its posts.
+//!
+//! A member who signs devices out says so by a **sign-out note** on the record. It travels as a leave note does, so the
+//! swarm refuses every post whose author has not seen it. Earlier releases pass over it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, Signature, codec};
+use swarmpost_envelope::{Address, DeviceKeys};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::RecordId;
+
+use crate::tree::open_leaf;
+use crate::{Group, LatestKeys};
+
+const PURPOSE: &str = "swarmpost 6 group sign-out";
+
+/// Names one reason for posts to wait, until an admin next changes the key.
+pub type Exposure = [u8; 16];
+
+/// Whom the worker's organisation has revoked.
+pub trait Revoked {
+    /// Whether `person` is one of them.
+    fn includes(&self, person: &Address) -> bool;
+
+    /// Those who may still be in a group that has these `admins`. Listing them is slow.
+    fn left_to(&self, admins: &[crate::Admin]) -> Vec<Address>;
+}
+
+#[derive(Serialize)]
+enum Reason {
+    Left(Address),
+    Revoked(Address),
+    MovedTo(Address, PublicKey),
+}
+
+/// It is sealed with the key of posts. A signed-out device can sign one too, so an admin takes no key from it, and goes
+/// by the member's lock.
+#[derive(Serialize, Deserialize)]
+struct SignOut {
+    member: Address,
+    moved_to: PublicKey,
+    signature: Signature,
+}
+
+impl Group {
+    /// The record by which `me` says that devices which they have signed out still open their leaf, unless this one says
+    /// so already, or takes no more notes.
+    pub(crate) fn with_sign_out(&self, me: &DeviceKeys, keys: &LatestKeys) -> Option<Held> {
+        let (member, moved_to) = self.own_unfollowed_move(me, keys)?;
+        if self.is_admin() || self.sign_outs().any(|noted| noted == (member, moved_to)) {
+            return None;
+        }
+        let parent = self.held.id();
+        let signature = me.signing_key().sign(PURPOSE, &codec::encode(&(self.mailbox, parent, moved_to)));
+        self.with_note(self.key.1.seal(&(PURPOSE, parent), &SignOut { member, moved_to, signature }))
+    }
+
+    pub(crate) fn open_sign_out(&self, parent: RecordId, note: &[u8]) -> Option<(Address, PublicKey)> {
+        let SignOut { member, moved_to, signature } = self.key.1.open(&(PURPOSE, parent), note)?;
+        member.0.verify(PURPOSE, &codec::encode(&(self.mailbox, parent, moved_to)), &signature).ok()?;
+        self.may_have_member(&member).then_some((member, moved_to))
+    }
+
+    /// The members whose sign-out notes the record has, each with the key that they have moved to.
+    pub(crate) fn sign_outs(&self) -> impl Iterator<Item = (Address, PublicKey)> {
+        self.notes.iter().filter_map(|note| note.sign_out)
+    }
+
+    /// All that `me` can tell would get their posts to somebody who is out. An admin finds moves in the tree, and puts the
+    /// revoked out.
+    pub(crate) fn exposures(
+        &self,
+        me: &DeviceKeys,
+        keys: &LatestKeys,
+        revoked: &dyn Revoked,
+    ) -> BTreeSet<Exposure> {
+        let mut reasons = Vec::from_iter(self.leavers_with_key().copied().map(Reason::Left));
+        // No new key will come to a device that is shut out itself.
+        let is_signed_out =
+            keys.get(&me.address()).is_some_and(|(_, key)| *key != me.latest().signing_key().public());
+        if self.post_key().is_some() && !is_signed_out && !revoked.includes(&me.address()) {
+            let mut moves = Vec::from_iter(self.sign_outs());
+            if !self.is_admin() {
+                moves.extend(self.unfollowed_moves(keys).chain(self.own_unfollowed_move(me, keys)));
+                reasons.extend(self.revoked_members(revoked).into_iter().map(Reason::Revoked));
+            }
+            reasons.extend(moves.into_iter().map(|(member, key)| Reason::MovedTo(member, key)));
+        }
+        let name = |reason| self.signed_key.derive("swarmpost 6 group exposure", reason);
+        reasons.iter().filter_map(|reason| name(reason).0.first_chunk().copied()).collect()
+    }
+
+    /// The last move of `me`, if it is in force and a device from before it opens their leaf.
+    fn own_unfollowed_move(&self, me: &DeviceKeys, keys: &LatestKeys) -> Option<(Address, PublicKey)> {
+        let (_, key) = keys.get(&me.address()).filter(|(_, key)| *key == me.latest().address().0)?;
+        open_leaf(self.held.slots(), &self.mailbox, &me.before_last_move()?, self.membership.leaf)?;
+        Some((me.address(), *key))
+    }
+
+    fn revoked_members(&self, revoked: &dyn Revoked) -> Vec<Address> {
+        if !self.state.listed.is_empty() {
+            return self.state.listed.iter().copied().filter(|member| revoked.includes(member)).collect();
+        }
+        let mut people = revoked.left_to(&self.state.admins);
+        if !people.is_empty() {
+            let authors = self.authors();
+            people.retain(|person| authors.names(person) && authors.has_now(person));
+        }
+        people
+    }
+}
