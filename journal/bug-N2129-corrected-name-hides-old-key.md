@@ -5,4 +5,4 @@
 - **Cause:** Only the typed name's earlier owners were looked for.
 - **Fix:** So are those who had any of that person's names before them.
 - **Test:** `a_removal_reaches_a_contacts_earlier_address_…`.
-- **Cost, and what is left:** A member who now has no name, and once had such a name, is removed too. That is N2208, with a name that had passed from one driver to another. The list has the same claims in both cases, and a removal can be undone, so it stays.
+- **Cost, and what is left:** A member who now has no name, and once had such a name, is removed too. That is N2208, with a name that had passed from one driver to another. The list has the same claims in both cases, so the command now asks.

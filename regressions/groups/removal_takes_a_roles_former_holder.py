@@ -1,4 +1,5 @@
 """The name "Driver" was Ann's and then Bob's, who is now called "Bob". Removing Bob must not remove Ann, who is added later.
+The command may ask who she is, since her address could be one that Bob has lost.
 
 --control: Bob never had that name.
 """
@@ -13,6 +14,10 @@ if not CONTROL:
     admin("contact", "add", "Driver", bob.address).must()
 admin("contact", "add", "Bob", bob.address).must()
 group("team", admin, [ann, bob])
-done = admin("group", "remove", "team", "Bob", "--wait").must()
+done = admin("group", "remove", "team", "Bob", "--wait")
+if done.code == 2 and ann.address in done.err:
+    admin("contact", "add", "Ann", ann.address).must()
+    done = admin("group", "remove", "team", "Bob", "--wait")
+done.must()
 need(admin.send("team", "news"), "not saved")
 verdict("news" in ann.fetch(), f"Ann has {ann.shown}; the command said {done.out.strip()} {done.err.strip()}")

@@ -281,7 +281,8 @@ fn a_removal_reaches_a_contacts_earlier_address_though_their_name_has_been_corre
     laptop.ok(&["group", "create", "team", "Bob", &bob.address, "--wait"]);
     laptop.ok(&["contact", "remove", "Bob"]);
     ["Bob", "Robert"].into_iter().for_each(|name| drop(laptop.ok(&["contact", "add", name, &bob.address])));
-    laptop.ok(&["group", "remove", "team", "Robert", "--wait"]);
+    laptop.fails(&["group", "remove", "team", "Robert", "--wait"], 2, &lost.address);
+    laptop.ok(&["group", "remove", "team", "Robert", &lost.address, "--wait"]);
     laptop.send("team", "secret");
     assert_eq!(lost.fetch(), ["one"]);
 }

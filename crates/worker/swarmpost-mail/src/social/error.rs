@@ -170,4 +170,9 @@ pub enum InputError {
     /// It concerns a roll call.
     #[error(transparent)]
     SafetyCall(super::SafetyCallError),
+    /// The name that was typed, and an address that is left out.
+    #[error(
+        "nothing was changed, since {1} once had an earlier name of {0:?}. If that is their lost address, give it too; if it is somebody else's, name it with `contact add` first"
+    )]
+    MayBeOldKey(String, String),
 }

@@ -115,20 +115,30 @@ impl Tx<'_> {
 
     /// [`Tx::resolve_people`], for putting people out of `among`. A name also stands for the keys that it had before,
     /// unless they have names of their own: whoever has got a new key has lost the old one.
+    ///
+    /// It fails if a key is left out that had only an earlier name of theirs. Nothing shows whether that name was
+    /// corrected, or had changed hands.
     pub fn resolve_with_old_keys(&self, texts: &[String], among: &[Address]) -> Result<Vec<Address>> {
         let (among, mut people) = (BTreeSet::from_iter(among), Vec::new());
         let claims = Vec::from_iter(self.account()?.claims().cloned());
+        let mut unsure = Vec::new();
         for (text, person) in texts.iter().zip(self.resolve_people(texts)?) {
-            let mut old = Vec::new();
+            let (mut old, typed) = (Vec::new(), self.claims(text)?.0);
             for key in self.earlier_owners(text, &claims)? {
                 if among.contains(&key) && self.name_of(&key)?.is_none() {
-                    old.push(key);
+                    match typed.iter().any(|claim| claim.owner == key.0) {
+                        true => old.push(key),
+                        false => unsure.push((text, key)),
+                    }
                 }
             }
             people
                 .extend((old.is_empty() || among.contains(&person)).then_some(person).into_iter().chain(old));
         }
-        Ok(people)
+        match unsure.into_iter().find(|(_, key)| !people.contains(key)) {
+            Some((text, key)) => Err(InputError::MayBeOldKey(text.clone(), self.address_text(&key)?).into()),
+            None => Ok(people),
+        }
     }
 
     /// Whoever has had a name, and whoever had any name of theirs before them, since a name can be corrected.
