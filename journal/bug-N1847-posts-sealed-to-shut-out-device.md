@@ -1,6 +1,6 @@
 # Posts are sealed to a device that their author knows to be shut out
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the documents' caveats, and by the tester of groups (a model), who read that an admin's post does not wait for the new key.
 
@@ -19,6 +19,10 @@ A member's posts wait while they know of a later move, or while the record lists
 **Cost.** After a sign-out or a revocation, those who know cannot post until an admin connects, or they run `group join`. That includes whoever signed out. An admin from outside the organisation never hears of a revocation, and must be asked.
 Each record has one more slot: 17 bytes, and up to 18 for each member who has moved.
 
-**Left.** A member who has not heard still posts under the old key. So do members of a group of over 200, who have no list of addresses, and, after a sign-out, those of a group that 0.5.0 last changed.
+**Tests.** `shut_out::the_posts_of_a_member_who_knows_…` and `they_also_go_after_…`. `groups/knowing_member_posts_to_thief` had been expected to fail.
 
-**Tests.** `shut_out::the_posts_of_a_member_who_knows_…` and `they_also_go_after_…`. `groups/knowing_member_posts_to_thief` had been expected to fail. `shut_out::open_n1847_…` shows the member who has not heard.
+## Members who had not heard
+They still posted under the old key, as did all members of a group of over 200. The sign-out note and the read of the book, both from [N1854](bug-N1854-admin-who-only-posts.md), hold their posts too. That entry has the costs and the limits.
+A member of a large group tests each revoked address against the roll.
+
+**Test.** `shut_out::a_member_who_has_not_heard_…`, whose first case had been expected to fail.

@@ -1,6 +1,6 @@
 # N2222: one `group join` waives every later sign-out
 
-Status: open
+Status: fixed
 
 **Found by** the second tester of the fixes (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The waiver lasts as long as the read key.
 
-**A fix to try.** Keep with the waiver whom it was for.
+**Fix.** Each reason to wait has a name: who left, who is revoked, or who moved to which key. `group join` stores the names that hold the posts then, and any other holds them again. The waiver had also covered later leaves and revocations.
 
-**Test.** `regressions/groups/one_join_waives_later_sign_outs`, expected to fail.
+**Cost.** A waiver from before the upgrade must be given once more, if the record changes and the key does not.
+
+**Test.** `regressions/groups/one_join_waives_later_sign_outs`, which had been expected to fail, and `shut_out::going_on_waives_…`.

@@ -1,6 +1,6 @@
 # N2224: posts stay held however often the admin connects
 
-Status: open
+Status: fixed
 
 **Found by** the second tester of the fixes (a model).
 
@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** The fix of N1847 holds the post, and tells no admin. It stays, since waiting is better than a leak.
 
-**A fix to try.** Have an admin read each newcomer's lock.
+**Fix.** An admin's device reads a newcomer's lock once the invitation is saved, and seals their leaf anew if they have moved. Reading it before the record would save that second record, but would tie their mailbox to the group with no random gap.
+Somebody who is revoked is not added until they are reinstated, and the command says so. Adding and then removing them was tried first. It broke `undoing::lost_mail_and_a_colleagues_invitation_…`, in which the addition must outlast the revocation.
 
-**Test.** `regressions/groups/posts_wait_for_an_admin_who_connects`, expected to fail.
+**Cost.** One read for each person who is invited, except colleagues and all but the last 200 of a crowd.
+
+**Left.** An admin from outside the organisation never hears of a revocation, and must be asked to remove that person. The reason that members are given now says that an admin must shut them out.
+
+**Test.** `regressions/groups/posts_wait_for_an_admin_who_connects`, which had been expected to fail, and `shut_out::adding_somebody_who_was_shut_out_…`.
