@@ -97,4 +97,11 @@ Fetching after each change of the admin key was built too, and taken out: its te
 **Tests.** That one, now on twelve seeds, and `the_real_admin_overrules_though_cut_off_…`. Both fail without the fix.
 
 A test of what is left cut her off ever sooner, by a tenth each time. The removal took 125 ms, and a cut after 112 ms lost the group. After other changes were merged, the same test no longer showed it, for a reason that was not traced. So it was not kept.
-A receipt in the upload's answer has still not been built. By reasoning, it would only narrow the gap: a device that is cut off before that answer holds nothing that a thief's unsent record lacks.
+
+## A receipt in the upload's answer
+It took no new reply after all. A put asks for it by an extra, and the answer has it as another, so earlier nodes and devices pass over both. A device that has heard that its record was taken now holds the receipt too.
+**Cost:** about 45 bytes in that answer. **Test.** `losses::the_real_admin_overrules_though_cut_off_as_soon_as_she_heard_…` cuts her off in the millisecond in which the answer comes. It failed without the fix.
+
+**Left, with no fix possible.** The answer itself may never come. After the loss, the nodes' disks are as they were before the upload. Ann's device holds a signed record and no word from any node.
+Every disk and device is in the same state if a thief makes that record on Ann's phone after Max has rightly removed her. No program can act differently in the two, and the thief must lose.
+Ann was never told that her change was made. `losses::open_k35_…` hands her upload to the swarm and drops the answer, so it depends on no timing.

@@ -1,10 +1,15 @@
 //! What a swarm itself says of a record: when it took it, and what its mirrors in other swarms have shown.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, codec};
+use swarmpost_base::{Extra, MailboxId, codec};
 
 use crate::mail::Era;
 use crate::record::RecordId;
+
+/// In a put. Only then does its answer have a [`RECEIPT`].
+pub const WANTS_RECEIPT: Extra<()> = Extra::new(25);
+/// In that answer: for the record in force.
+pub const RECEIPT: Extra<Receipt> = Extra::new(25);
 
 /// How a swarm keeps the record in force. The last page of an answer has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{Moment, WallTime};
+use swarmpost_base::{Extras, Moment, WallTime};
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::custody::{CHECKED, requiring};
+use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
@@ -247,6 +248,7 @@ impl Keeper {
             exchange.close(network);
             return Ok(());
         }
+        let receipt = report.word().and_then(|word| word.extras.get(RECEIPT));
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Record(page) if !tx.groups().afford(task, &page)? => {
                 answered = Some(Answered::Done);
@@ -287,6 +289,12 @@ impl Keeper {
             && task.is_repeatable
         {
             heads.iter().try_for_each(|head| tx.custody(map).keep_notice(mailbox, head, stub))?;
+        }
+        if let (TaskName::Group(key), Some(receipt), Op::PutIn(_, put) | Op::PutRival(_, put)) =
+            (name, receipt, &task.request.op)
+            && put.last
+        {
+            tx.groups().take_receipt(&key, receipt)?;
         }
         match answered {
             Some(Answered::Done) => (job.is_refused, job.held_until) = (false, None),
@@ -381,6 +389,9 @@ impl Job {
         let exchange = if is_read { &mut self.reads } else { &mut self.writes };
         if let Some(map) = network.map().map().filter(|_| is_notice(&name)) {
             exchange.extras = requiring(tx.custody(map).checked(&request.mailbox)?);
+        }
+        if let (TaskName::Group(_), false) = (name, is_read) {
+            exchange.extras = Extras::default().with(WANTS_RECEIPT, &());
         }
         exchange.ask(network, now, ask);
         Ok(())

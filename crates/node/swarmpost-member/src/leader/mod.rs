@@ -23,6 +23,7 @@ use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
+use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::mail::{Era, Lane, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
@@ -198,11 +199,19 @@ impl Desk<'_> {
             Err(refusal) => Verdict::OnCommit(Reply::Declined(refusal)),
         };
         let (Verdict::Now(reply) | Verdict::OnCommit(reply)) = &verdict;
-        let extras = self.reply_extras(unchecked, reply)?;
+        let mut extras = self.reply_extras(unchecked, reply)?;
+        if *reply == Reply::RecordPut
+            && unchecked.extras.get(WANTS_RECEIPT).is_some()
+            && let Some(keeping) = crate::note::keeping(&mailbox, self.held(&mailbox))
+        {
+            extras.set(RECEIPT, &keeping.receipt);
+        }
         let reply = match verdict {
             Verdict::Now(reply) if extras.is_empty() => reply,
             Verdict::Now(reply) | Verdict::OnCommit(reply) => match self.confirm_quorum() {
-                Ok(index) if reply == Reply::RecordPut && self.hold_for_mirror(asker, mailbox, index) => {
+                Ok(index)
+                    if reply == Reply::RecordPut && self.hold_for_mirror(asker, mailbox, index, &extras) =>
+                {
                     return Ok(None);
                 }
                 Ok(index) => {

@@ -551,6 +551,50 @@ fn the_real_admin_overrules_though_cut_off_as_soon_as_her_last_change_was_taken(
     }
 }
 
+/// Ann's removal of Max gets as far as `begin` takes it before the loss. Returns whether she has the group back afterwards,
+/// though Max has insisted on removing her.
+fn overrules_after(begin: fn(&mut World, Worker, PublicKey)) -> bool {
+    let mut world = network(163);
+    let (group, [ann, max, bob]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[max]);
+    world.sync(&[max]);
+    lose(&mut world, Loss::Restored, |world| {
+        queue(world, ann, REMOVE, group, &[max]);
+        begin(world, ann, group);
+    });
+    insist(&mut world, max, group, &[ann]);
+    [ann, bob].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    world.look(bob, |tx| tx.admins(&group)) == [world.address(ann)]
+}
+
+#[test]
+fn the_real_admin_overrules_though_cut_off_as_soon_as_she_heard_that_the_removal_was_taken() {
+    assert!(overrules_after(|world, ann, group| {
+        world.set_receive(ann, Receive::Manual);
+        world.set_online(ann, true);
+        assert!((0..30_000).any(|_| {
+            world.run(Duration::from_millis(1));
+            world.look(ann, |tx| tx.admins(&group)).len() == 1
+        }));
+    }));
+}
+
+#[test]
+#[should_panic(expected = "she has no receipt")]
+fn open_k35_the_real_admin_overrules_though_the_answer_to_her_removal_never_came() {
+    let begin = |world: &mut World, ann, group| loop {
+        let task = world.command(ann, |tx| tx.groups().task(TaskName::Group(group))).unwrap().unwrap();
+        let exchange = world.ask(world.leader(ShardId(0)).unwrap(), task.request.clone(), task.key.as_ref());
+        match world.finish(exchange).remove(0) {
+            Reply::Record(page) => {
+                _ = world.command(ann, |tx| tx.groups().take_record(&task, vec![*page])).unwrap()
+            }
+            answer => return assert_eq!(answer, Reply::RecordPut),
+        }
+    };
+    assert!(overrules_after(begin), "she has no receipt");
+}
+
 #[test]
 fn a_device_whose_list_and_seat_were_both_lost_says_that_groups_may_be_missing() {
     let mut world = network(94);

@@ -153,7 +153,7 @@ pub fn leave_regardless(tx: &Tx, group: &PublicKey) -> Result<()> {
     tx.begin_leaving(group, false)
 }
 
-/// Where a group lives, if the worker can post to it.
+/// Where a group lives.
 pub fn group_mailbox(tx: &Tx, group: &PublicKey) -> Result<MailboxId> {
-    Ok(tx.outgoing().request(&MailboxId(*group), &[], true)?.0.mailbox)
+    Ok(tx.groups().mailbox(group)?.ok_or(super::InputError::NotAGroup)?)
 }

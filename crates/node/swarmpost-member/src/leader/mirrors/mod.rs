@@ -10,7 +10,7 @@ mod peers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, codec};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId, ShardId, codec};
 use swarmpost_map::{Epochs, LossKind, Network};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Era, Reply};
@@ -61,6 +61,7 @@ struct Removal {
     mailbox: MailboxId,
     index: u64,
     until: Moment,
+    extras: Extras,
 }
 
 impl Mirrors {
@@ -88,7 +89,9 @@ impl Desk<'_> {
                 && (now >= removal.until || keeping.is_none_or(|it| !it.awaits_mirror))
         };
         let over = mirrors.removals.extract_if(.., is_over);
-        mirrors.outcomes.extend(over.map(|removal| (removal.asker, Reply::RecordPut.into())));
+        mirrors
+            .outcomes
+            .extend(over.map(|removal| (removal.asker, Outcome::Done(Reply::RecordPut, removal.extras))));
 
         if self.follow_network() {
             for mailbox in
@@ -116,10 +119,22 @@ impl Desk<'_> {
     }
 
     /// Holds the answer to a put, if the record has shut somebody out and no mirror knows yet. Returns whether it has.
-    pub(super) fn hold_for_mirror(&mut self, asker: Asker, mailbox: MailboxId, index: u64) -> bool {
+    pub(super) fn hold_for_mirror(
+        &mut self,
+        asker: Asker,
+        mailbox: MailboxId,
+        index: u64,
+        extras: &Extras,
+    ) -> bool {
         let waits = note::keeping(&mailbox, self.held(&mailbox)).is_some_and(|keeping| keeping.awaits_mirror);
         let until = self.now.moment + ANSWER_WAIT_MAX;
-        self.leader.mirrors.removals.extend(waits.then_some(Removal { asker, mailbox, index, until }));
+        self.leader.mirrors.removals.extend(waits.then(|| Removal {
+            asker,
+            mailbox,
+            index,
+            until,
+            extras: extras.clone(),
+        }));
         waits
     }
 
