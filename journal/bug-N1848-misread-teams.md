@@ -1,5 +1,7 @@
 # N1848: a misread spreadsheet puts people in the wrong team
 
+Status: fixed
+
 **Found by** the tester of staff (a model), on 0.5.0.
 
 **How it showed.** `0` or `NA` under `teams` made one group of all who had no team. A name with an unquoted comma shifted its row, so the office became a team, whose posts that person read.
@@ -20,6 +22,6 @@ A row with a team is now refused whenever it has more cells than the row of head
 
 **Tests.** `no_shifted_cell_becomes_a_team` and `a_list_of_teams_is_not_taken_for_one`. The earlier test of commas took a file whose every row was too long, and now takes one whose headings are as long.
 
-**Left.** Where `;` separates cells and teams come last, an unquoted `;` in a name or an office reads exactly as a row with one more team. No spreadsheet program writes that.
+Where `;` separates cells and teams come last, an unquoted `;` in a name or an office reads exactly as a row with one more team. Such a row is now refused with its line, as with any other separator. Guessing from the other rows would still misread some. The cost is that a hand-typed `Water;Logistics` needs quotes in such a file. Spreadsheet programs add them.
 
 Of 51 generated variants of one small file, 42 gave the same people, 8 were refused with their cause, and one had a tab in a name read as a space.

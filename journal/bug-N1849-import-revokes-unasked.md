@@ -1,6 +1,6 @@
 # N1849: an import revoked up to ten people unasked
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the documents' caveats. A row that was deleted by mistake revoked its person at once, and a corrected file did not undo that.
 
@@ -10,6 +10,8 @@ Status: partly fixed
 
 **Weighed.** Having a corrected file reinstate people would let any old file bring a leaver back. Requiring `--revoke` of every script is one line, but a nightly import that relies on the documented rule would then stop revoking leavers.
 
-**Cost.** One question. **Left.** A script that gives no `--revoke` still revokes up to ten, and `staff reinstate` undoes each.
+It was then chosen all the same: such an import fails loudly, and a wrong revocation is silent.
 
-**Test.** `groups/import_revokes_unasked`, on real processes. `groups/scripts_import_revokes_unasked` is expected to fail.
+**Cost.** One question. Scripts must give `--revoke COUNT`. `--revoke 10` keeps the former rule.
+
+**Test.** `groups/import_revokes_unasked` and `groups/scripts_import_revokes_unasked`, on real processes.

@@ -145,7 +145,8 @@ pub async fn stay(client: &Handle, work: impl Future<Output = anyhow::Result<()>
 }
 
 fn own(client: &Handle, number: Option<u32>) -> anyhow::Result<u32> {
-    let latest = client.call(ask::ListSafetyCalls {})?.iter().find(|call| call.yours).map(|call| call.number);
+    let own = client.call(ask::ListSafetyCalls {})?.into_iter().filter(|call| call.yours);
+    let latest = own.min_by_key(SafetyCall::is_cancelled).map(|call| call.number);
     number.or(latest).ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
 }
 

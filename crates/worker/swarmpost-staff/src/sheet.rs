@@ -122,7 +122,7 @@ struct Layout {
     places: [usize; 4],
     /// Up to the last heading.
     width: usize,
-    /// With any columns past that. Cells there may be anything, and not only more teams.
+    /// With any columns past that.
     cells: usize,
     separator: u8,
 }
@@ -182,14 +182,9 @@ impl Layout {
             .all(|(&at, column)| record.get(at).is_some_and(|cell| fold(cell) == column))
     }
 
-    /// Whether cells past the last heading are more teams.
-    fn do_teams_run_on(&self) -> bool {
-        self.separator == b';' && self.places[3] + 1 == self.width
-    }
-
     /// Fails if another cell may have shifted into the column of teams.
     fn check_length(&self, record: &StringRecord) -> Result<(), String> {
-        if record.len() > self.cells && !(self.do_teams_run_on() && self.cells == self.width) {
+        if record.len() > self.cells {
             Err(self.too_many_cells())
         } else if self.places.iter().any(|&at| at >= record.len()) {
             Err("it has fewer cells than there are headings. Add the empty ones".into())
@@ -213,12 +208,9 @@ impl Layout {
         spellings: &mut BTreeMap<String, String>,
     ) -> Result<Row, String> {
         let [id, name, office, teams] = self.places.map(|at| record.get(at).unwrap_or_default());
-        let mut teams = Vec::from_iter(teams.split(SEMICOLONS));
         let rest = Vec::from_iter(record.iter().skip(self.width).filter(|cell| !tidy(cell).is_empty()));
         if self.cells > self.width && !rest.is_empty() {
             return Err(format!("\"{}\" is in a column that has no heading. Give it one", tidy(rest[0])));
-        } else if self.do_teams_run_on() {
-            teams.extend(rest);
         } else if !rest.is_empty() {
             return Err(self.too_many_cells());
         }
@@ -236,7 +228,7 @@ impl Layout {
         }
         let office = cell("office", office, NAME_CHARACTERS_MAX)?;
         let mut row = Row { line, id, name, office, teams: BTreeSet::new() };
-        for team in teams {
+        for team in teams.split(SEMICOLONS) {
             let team = cell("team", team, TEAM_CHARACTERS_MAX)?;
             if team.starts_with('#') && (team.ends_with(['!', '?']) || team.contains('/')) {
                 return Err(format!("the team \"{team}\" is a formula's error"));

@@ -22,7 +22,7 @@ fn every_way_of_saving_it_gives_the_same_people() {
         &PLAIN.replace('\n', "\r"),
         &format!("Staff list,,,\nAs of May,,,\n,,,\n{PLAIN},,,\n\n\u{1a}"),
         "sep=;\nID;Name;Office;Teams\n007;Amina Yusuf;Goma;\"Water;Night shift\"\nE2;Dupré, Zoé;;",
-        "id;name;office;teams\n007;Amina Yusuf;Goma;Water;Night shift\nE2;Dupré, Zoé\n",
+        "id;name;office;teams\n007;Amina Yusuf;Goma;\"Water;Night shift\"\nE2;Dupré, Zoé\n",
         "\tTeams \tphone\tname\tid\toffice\n\tWater; Night  shift;water;\t1\t Amina\u{a0}Yusuf\t007\tGoma\n\
          \tTeams\tphone\tname\tid\toffice\n\tAll-Staff\t\"2\n3\"\tDupre\u{301}, Zoe\u{301}\u{200e}\tE2\t\n",
     ] {
@@ -116,6 +116,8 @@ fn no_shifted_cell_becomes_a_team() {
     for (text, said) in [
         ("id,name,office,teams\n1,Dupré, Zoé,Bukavu,\n2,Doe, Ann,Goma,\n", "line 2: it has more cells"),
         ("id,name,office,teams,\n1,Ann,Goma,,\n2,Dupré, Zoé,Bukavu,,\n", "line 3: it has more cells"),
+        ("id;name;office;teams\n1;Dupré; Zoé;Bukavu;Water\n", "line 2: it has more cells"),
+        ("id;name;office;teams\n1;Zoé;Goma; Kivu;\n", "line 2: it has more cells"),
         ("id,name,teams,office\n1,Ann,Goma,Goma\n2,Zoé,Goma\n", "line 3: it has fewer cells"),
     ] {
         assert!(parse(text).unwrap_err().to_string().contains(said), "{text}");

@@ -34,9 +34,10 @@ const [note, place] = [find("textarea", "answer-note"), find("input", "answer-po
  * @param {import("./api.js").Conversation | undefined} open
  */
 export function showRollCalls(calls, open) {
+  const made = calls.filter(({ state }) => state !== "cancelled");
   const shown = calls.filter((one) => {
     const isPressing = one.open || one.in_need > 0 || (one.answer && one.answer.state !== "saved");
-    const isLatest = () => one === calls.find(({ key, yours }) => key === one.key && yours === one.yours);
+    const isLatest = () => one === made.find(({ key, yours }) => key === one.key && yours === one.yours);
     return isPressing || one.answer?.needs_help || (one.key === open?.key && isLatest());
   });
   shown.sort((one, other) => Number(other.open) - Number(one.open));

@@ -49,7 +49,7 @@ impl Org {
     }
 
     fn import(&mut self) {
-        self.world.command(self.registrar, |tx| tx.import_staff(&self.sheet, None)).unwrap();
+        self.world.command(self.registrar, |tx| tx.import_staff(&self.sheet, Some(1))).unwrap();
     }
 
     fn invite(&self, place: usize) -> Invite {

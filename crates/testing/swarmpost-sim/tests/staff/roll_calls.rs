@@ -511,11 +511,19 @@ fn a_new_note_goes_to_those_last_answered_and_an_old_one_keeps_its_time() {
 fn a_reminder_and_a_second_call_come_last_although_the_clock_was_set_back() {
     let (mut org, [amina]) = Org::of(97, 1);
     let registrar = org.registrar;
+    let second = link(&mut org, registrar).unwrap();
     org.world.set_device_clock(registrar, clock(&org.world) + Duration::from_mins(5));
     org.call_roll();
     org.world.set_device_clock(registrar, clock(&org.world));
     org.order(|tx| tx.safety_calls().start(&tx.look_up(TEAM)?, "again"));
     assert_eq!(org.calls(registrar)[0].number, 2);
+    let backup = org.world.command(registrar, backup_of).unwrap();
+    let restored = org.world.restore_from_phrase(registrar);
+    org.world.command(restored, |tx| take_backup(tx, &backup)).unwrap();
+    for device in [second, restored] {
+        org.try_sync(device);
+        assert_eq!(org.calls(device)[0].text.as_deref(), Some("again"));
+    }
     org.order(|tx| tx.safety_calls().remind(1, Some("not north")));
     for worker in [registrar, amina] {
         org.visit(worker);
@@ -586,8 +594,12 @@ fn a_former_admins_board_is_incomplete_while_anybody_is_silent() {
 }
 
 #[test]
-#[should_panic(expected = "the call cannot be answered")]
-fn open_n1851_a_call_can_be_answered_after_its_callers_demotion() {
-    let (org, [amina, _]) = called_by_a_former_admin();
-    assert!(!org.calls(amina).is_empty(), "the call cannot be answered");
+fn a_call_can_be_answered_after_its_callers_demotion_and_none_can_be_made() {
+    let (mut org, [amina, bosco]) = called_by_a_former_admin();
+    org.answer(amina, true);
+    assert_eq!(org.board_on(bosco).counts.needs_help, 1);
+    let (team, label) = (org.key(bosco, TEAM), format!("roll-call-{}", "7".repeat(32)));
+    org.world.command(bosco, |tx| tx.post(&team, Message::text("where?"), Some(&label))).unwrap();
+    [bosco, amina].into_iter().for_each(|worker| org.visit(worker));
+    assert!(org.line(amina, team, "where?").is_some() && org.calls(amina).len() == 1);
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_group::Authors;
 use swarmpost_group::tracker::Tracker;
+use swarmpost_group::{Authors, EventKind};
 use swarmpost_store::Setting;
 use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
@@ -41,11 +41,26 @@ impl Groups<'_> {
 
     /// Whether post `number` was stored after its author was put out. A member can seal one with an earlier key.
     pub(crate) fn is_after_end(self, key: &PublicKey, author: &Address, number: u64) -> Result<bool> {
-        let Some((record, _)) = self.turns(key)?.into_iter().rfind(|(_, first)| *first <= number) else {
-            return Ok(false);
-        };
+        let Some(record) = self.record_at(key, number)? else { return Ok(false) };
         let former = self.0.setting(setting(FORMER, key))?.flatten();
         Ok(former.is_some_and(|former| former.has_ended(author, record)))
+    }
+
+    /// The record under which post `number` was stored.
+    fn record_at(self, key: &PublicKey, number: u64) -> Result<Option<u32>> {
+        Ok(self.turns(key)?.into_iter().rfind(|(_, first)| *first <= number).map(|(record, _)| record))
+    }
+
+    /// Whether somebody who is no admin now was one when post `number` was stored, and has only been demoted since.
+    pub(crate) fn was_demoted_after(self, key: &PublicKey, person: &Address, number: u64) -> Result<bool> {
+        let Some((record, kept)) = self.record_at(key, number)?.zip(self.get(key)?) else { return Ok(false) };
+        let Some(group) = kept.tracker.group(&self.archive(key)?, &self.0.keys()?) else { return Ok(false) };
+        let later =
+            group.steps().into_iter().filter(|step| step.number > record).flat_map(|step| step.events);
+        let theirs =
+            Vec::from_iter(later.filter(|event| event.people.contains(person)).map(|event| event.kind));
+        Ok(theirs.first() == Some(&EventKind::Demoted)
+            && !theirs.iter().any(|kind| matches!(kind, EventKind::Removed | EventKind::Left)))
     }
 
     /// Hears that a post is to be shown. The worker is told first if its author cannot be checked.

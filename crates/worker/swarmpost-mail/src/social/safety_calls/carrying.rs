@@ -1,6 +1,7 @@
 //! Roll calls on their way to another of the worker's devices, or into a backup.
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
 use swarmpost_envelope::Address;
 
 use super::heard::Heard;
@@ -43,8 +44,17 @@ impl SafetyCalls<'_> {
     pub(in crate::social) fn share_all(self) -> Result<Vec<Shared>> {
         let (mut calls, mut all) = (CALLS.all(self.0)?, Vec::new());
         calls.sort_by_key(|call| call.number);
+        let mut last_own = WallTime(0);
         for call in calls {
-            all.extend(self.share(call.key())?);
+            let mut shared = self.share(call.key())?;
+            if let Some(Shared::Call(own)) = &mut shared
+                && self.was_started_here(call.id)?
+            {
+                // A restored device has only the times to tell which came last.
+                last_own = last_own.max(own.called_at);
+                own.called_at = last_own;
+            }
+            all.extend(shared);
             all.extend(self.unsent(&call)?.map(|unsent| Shared::Unsent(call.caller, unsent.reply)));
             let heard = [self.heard(call.id)?, self.taken_back(call.id)?].concat();
             all.extend(heard.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())));

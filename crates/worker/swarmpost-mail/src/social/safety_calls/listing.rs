@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 
 use super::{Answer, Call, HEADING, SafetyCalls};
-use crate::social::LineState;
+use crate::social::{Line, LineState};
 use crate::{Result, Row};
 
 /// A roll call that the worker has made or received.
@@ -23,7 +23,7 @@ pub struct SafetyCall {
     pub from_name: Option<String>,
     /// Whether the worker is the caller.
     pub yours: bool,
-    /// By the caller's clock.
+    /// By the caller's clock, or on their other devices by the swarm's.
     pub called_at: WallTime,
     /// Its latest post, unless that has disappeared.
     pub row: Option<Row>,
@@ -37,6 +37,13 @@ pub struct SafetyCall {
     pub answer: Option<OwnAnswer>,
     /// For the caller: how many have asked for help.
     pub in_need: u32,
+}
+
+impl SafetyCall {
+    /// Whether the worker has cancelled all its posts.
+    pub fn is_cancelled(&self) -> bool {
+        self.state == Some(LineState::Cancelled)
+    }
 }
 
 /// What the worker has answered.
@@ -80,9 +87,20 @@ impl SafetyCalls<'_> {
         self.describe(&self.numbered(number)?)
     }
 
+    /// The last that was not cancelled, or else the first.
+    fn post_in_force(self, call: &Call) -> Result<Option<Line>> {
+        let mut found = None;
+        for row in self.rows(call)?.into_iter().rev() {
+            if found.insert(self.0.line(self.0.entry(row)?)?).state != LineState::Cancelled {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
     pub(super) fn describe(self, call: &Call) -> Result<SafetyCall> {
         let (tx, yours) = (self.0, call.caller == self.0.identity().address());
-        let line = self.rows(call)?.pop().map(|row| tx.line(tx.entry(row)?)).transpose()?;
+        let line = self.post_in_force(call)?;
         let is_doubted = line.as_ref().is_some_and(|line| line.doubt.is_some());
         let unsent =
             self.unsent(call)?.filter(|unsent| unsent.reply.given.as_ref() == call.answers.in_force());

@@ -60,7 +60,7 @@ pub enum SafetyCallError {
     NotYours,
     #[error("you called that roll call yourself")]
     Yours,
-    #[error("that roll call's order has disappeared; give the reminder a text")]
+    #[error("that roll call's order was cancelled or has disappeared; give the reminder a text")]
     OrderGone,
 }
 
@@ -144,8 +144,8 @@ impl SafetyCalls<'_> {
     /// Posts the order again, or a new `text`. Devices that have answered pass it over.
     pub fn remind(self, number: u32, text: Option<&str>) -> Result<()> {
         let call = self.own(number)?;
-        let text =
-            text.map(str::to_owned).or(self.describe(&call)?.text).ok_or(SafetyCallError::OrderGone)?;
+        let order = Some(self.describe(&call)?).filter(|it| !it.is_cancelled()).and_then(|it| it.text);
+        let text = text.map(str::to_owned).or(order).ok_or(SafetyCallError::OrderGone)?;
         let [id, end] = [&call.id.0[..], &self.0.random_id().0[..4]].map(|bytes| HEXLOWER.encode(bytes));
         let place = call.posts.last().map_or(0, |(last, _)| last.0.saturating_add(1)).max(self.0.wall().0);
         self.post(&call.group, format!("{LABEL}{id}-{end}@{place:x}"), &text)
@@ -171,10 +171,12 @@ impl SafetyCalls<'_> {
         tx.queue(&Draft::new(Destination::Members(*group), message)).map(drop)
     }
 
-    /// Hears of a message that has been queued or received.
-    pub(crate) fn note_post(self, group: &PublicKey, record: &Record) -> Result<()> {
+    /// Hears of a message that has been queued, or received with this `number`.
+    pub(crate) fn note_post(self, group: &PublicKey, record: &Record, number: Option<u64>) -> Result<()> {
         let (tx, Some(key @ (caller, _))) = (self.0, key_of(record)) else { return Ok(()) };
-        if tx.group(group)?.is_none() || !tx.admins(group)?.contains(&caller) {
+        let was_admin =
+            || number.map_or(Ok(false), |number| tx.groups().was_demoted_after(group, &caller, number));
+        if tx.group(group)?.is_none() || !tx.admins(group)?.contains(&caller) && !was_admin()? {
             return Ok(());
         }
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
@@ -185,9 +187,10 @@ impl SafetyCalls<'_> {
             return Ok(());
         }
         let is_first = known.as_ref().is_none_or(|call| call.is_deleted);
-        let mut call = known.map_or_else(|| self.new_call(key, *group, record.written_at), Ok)?;
-        (call.group, call.called_at, call.is_deleted) =
-            (*group, call.called_at.min(record.written_at), false);
+        // The worker's latest call is the one that commands mean, whatever the clock of the device that made it.
+        let at = record.saved_at.filter(|_| is_own).unwrap_or(record.written_at);
+        let mut call = known.map_or_else(|| self.new_call(key, *group, at), Ok)?;
+        (call.group, call.called_at, call.is_deleted) = (*group, call.called_at.min(at), false);
         let post = (place_of(record), record.id);
         if !call.posts.contains(&post) {
             call.posts.insert(call.posts.partition_point(|(at, _)| *at <= post.0), post);

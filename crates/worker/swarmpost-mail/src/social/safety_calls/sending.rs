@@ -59,13 +59,21 @@ impl SafetyCalls<'_> {
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
             }
         }
-        let asked = answered.iter().filter(|(_, given)| given.needs_help && !answer.needs_help);
         let mut last = self.0.setting(LAST_ANSWERED)?.unwrap_or_default();
         last.retain(|number| answered.iter().any(|it| it.0 == *number));
         // An answer that only spread to a call has no details.
         let likeliest = answered.iter().rev().max_by_key(|(_, given)| (given.at, given.has_details()));
-        let choices = [open, asked.map(|it| it.0).collect(), last, Vec::from_iter(likeliest.map(|it| it.0))];
-        self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)
+        let ends_every_need = open.is_empty() && !answer.needs_help;
+        let choices = [open, last, Vec::from_iter(likeliest.map(|it| it.0))];
+        let meant =
+            self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)?;
+        for (number, _) in answered.iter().filter(|_| ends_every_need) {
+            let call = self.numbered(*number)?;
+            if call.answers.needs_help() {
+                self.give(&Answer::default(), call)?;
+            }
+        }
+        Ok(meant)
     }
 
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {

@@ -9,9 +9,9 @@ pub enum StaffError {
     /// The spreadsheet has bad rows.
     #[error(transparent)]
     Sheet(#[from] Problems),
-    /// It lacks many people, who would be revoked.
+    /// It lacks people whom it was not agreed to revoke.
     #[error(
-        "the file lacks {missing} of the {of} people, so nothing has changed. See who with --dry-run. To revoke them all, add --revoke {missing}"
+        "the file lacks {missing} of the {of} people, so nothing has changed. See who with --dry-run. To revoke them, add --revoke {missing}"
     )]
     ManyMissing {
         /// How many.

@@ -12,8 +12,8 @@ use super::{PEOPLE, Person, StaffError};
 use crate::social::{InputError, names};
 use crate::{Result, Tx};
 
-/// An import revokes this many unasked, and no more than a fifth of the staff unless that is one person.
-const UNASKED_MAX: usize = 10;
+/// Over this many missing people, or several and over a fifth of the staff, must be agreed to by their exact number.
+const FEW_MAX: usize = 10;
 
 /// What an import has done, or would do. The field names are its JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,14 +59,14 @@ impl Tx<'_> {
         self.plan_import(sheet).map(|plan| plan.import)
     }
 
-    /// Makes this home the registrar of the people in a spreadsheet. Those whom it lacks are revoked. If they are many,
-    /// `revoking` must say how many, and no more than it says are ever revoked.
+    /// Makes this home the registrar of the people in a spreadsheet. Those whom it lacks are revoked, but it fails
+    /// if they are more than `revoking`. If they are many, that must be their number.
     /// It compares with what the device knows, so [`Tx::check_staff`] comes first.
     pub fn import_staff(&self, sheet: &str, revoking: Option<usize>) -> Result<Import> {
         let (staff, Plan { import, rows, active, teams }) = (self.staff(), self.plan_import(sheet)?);
         let missing = import.differences.iter().filter(|one| one.change == DifferenceKind::Revoked).count();
-        let is_many = missing > UNASKED_MAX || missing > 1 && 5 * missing > active;
-        if is_many && revoking != Some(missing) || revoking.is_some_and(|agreed| agreed < missing) {
+        let is_many = missing > FEW_MAX || missing > 1 && 5 * missing > active;
+        if is_many && revoking != Some(missing) || revoking.unwrap_or(0) < missing {
             return Err(InputError::from(StaffError::ManyMissing { missing, of: active }).into());
         }
         staff.become_registrar()?;
