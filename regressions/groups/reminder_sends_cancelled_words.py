@@ -24,4 +24,6 @@ listed = caller("roll-call", "board").must().lines("board")[0]["call"]
 caller("roll-call", "remind", "--wait")
 member("sync").must()
 orders = [call["text"] for call in member("roll-call", "list").must().lines("roll_call") if call["open"]]
-verdict(orders == [RIGHT], f"the member's open orders: {orders}; the board was of {listed['text']!r}, {listed['state']}")
+verdict(
+    orders == [RIGHT], f"the member's open orders: {orders}; the board was of {listed['text']!r}, {listed['state']}"
+)

@@ -153,7 +153,7 @@ fn importing_again_shows_the_differences_and_applies_them() {
     };
     let expected = json!([["changed", "E1"], ["changed", "E2"], ["added", "E5"], ["revoked", "E3"]]);
     assert_eq!(
-        (json!(differences(&["--dry-run"])), json!(differences(&["--wait"]))),
+        (json!(differences(&["--dry-run"])), json!(differences(&["--revoke", "1", "--wait"]))),
         (expected.clone(), expected)
     );
     zoe.ok(&["sync"]);
@@ -171,7 +171,7 @@ fn importing_again_shows_the_differences_and_applies_them() {
     // An old file lets nobody back in.
     assert!(
         office
-            .import(SHEET, &["--wait"])
+            .import(SHEET, &["--revoke", "1", "--wait"])
             .lines()
             .iter()
             .any(|line| line["change"] == "still_revoked" && line["id"] == "E3")
