@@ -13,6 +13,9 @@ use crate::record::SignedRecord;
 
 const VERSION: u8 = 1;
 
+/// The ticket of an empty answer that nobody asked for: the operator has added deposits, so the shard should ask again.
+pub const NEWS: u64 = 0;
+
 /// The same lock always makes the same one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Deposit {

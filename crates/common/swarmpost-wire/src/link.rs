@@ -99,6 +99,9 @@ pub enum Obstacle {
     /// With the variable that names the proxy, and what went wrong.
     #[error("the proxy cannot be used, and nothing is sent round it ({0})")]
     Proxy(String),
+    /// The link works, and this is what the swarm answers.
+    #[error("{}. If that lasts, tell the operator", crate::mail::Refusal::AwaitsLocks)]
+    AwaitsLocks,
 }
 
 /// One of a process's worker links. The number means nothing outside that process.

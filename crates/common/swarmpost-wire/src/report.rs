@@ -106,6 +106,8 @@ pub enum Control {
         /// By the fleet's median clock, when that came.
         fleet: WallTime,
     },
+    /// From a storage node, ahead of a report: the shards that it leads whose readers wait for locks, if there are any.
+    AwaitingLocks(Vec<ShardId>),
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

@@ -526,7 +526,8 @@ impl<R: Role> Agent<R> {
         }
         let RoleReport { ready, shards, metrics } = self.role_report(now);
         let is_overloaded = self.overload.look(now.moment, &metrics);
-        let to = self.liaison.look(now.moment, ready, &shards, &mut self.random);
+        let awaiting = self.role.as_ref().map(|role| role.awaiting_locks(&self.network)).unwrap_or_default();
+        let to = self.liaison.look(now.moment, [ready, awaiting.is_empty()], &shards, &mut self.random);
         self.tell_progress(to.is_some(), out);
         if let Some(to) = to {
             let report = NodeReport {
@@ -554,6 +555,9 @@ impl<R: Role> Agent<R> {
             let claimed = self.role.as_ref().map(|role| role.claimed_losses(now)).unwrap_or_default();
             if !claimed.is_empty() {
                 send(out, to, &Control::ClaimedLosses(claimed));
+            }
+            if !awaiting.is_empty() {
+                send(out, to, &Control::AwaitingLocks(awaiting));
             }
             send(out, to, &Control::Report(Box::new(report)));
             let round_trips = self.soundings.report(now.moment);

@@ -1,6 +1,7 @@
 //! What the operator asks of the directory. Only the operator's key is answered. Every request is safe to repeat.
 
-use std::{collections::BTreeMap, io, iter, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, iter, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -118,8 +119,10 @@ pub enum Request {
     },
     /// Answered by [`Response::Deposits`], by any directory node. The caller has seen the deposits with these digests.
     Deposits(BTreeMap<ShardId, u64>),
-    /// Adds to one directory node's deposits.
+    /// Adds to one directory node's deposits, and has it tell the shard.
     Deposit(ShardId, Vec<Deposit>),
+    /// Answered by [`Response::AwaitingLocks`].
+    AwaitingLocks,
 }
 
 /// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
@@ -191,6 +194,8 @@ pub enum Response {
     Endorsed(Endorsement),
     /// The sealed locks of some shards that have news. If there are none, that was all.
     Deposits(BTreeMap<ShardId, Deposits>),
+    /// The shards whose readers have been waiting for locks to come back after a loss.
+    AwaitingLocks(BTreeSet<ShardId>),
 }
 
 /// Why there was no good answer.
@@ -304,6 +309,7 @@ impl Request {
                 | Self::RollCall
                 | Self::Survey
                 | Self::Overloaded
+                | Self::AwaitingLocks
                 | Self::Committed
                 | Self::Compare(_)
                 | Self::Network { .. }

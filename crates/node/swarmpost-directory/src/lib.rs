@@ -12,6 +12,7 @@ mod departures;
 mod epochs;
 mod fleet;
 mod founding;
+mod lock_waits;
 mod lookout;
 mod losses;
 mod moves;

@@ -14,6 +14,7 @@ use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response,
 use crate::comparison::Comparisons;
 use crate::epochs::EpochNews;
 use crate::fleet::Fleet;
+use crate::lock_waits::LockWaits;
 use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
@@ -57,6 +58,7 @@ pub(crate) struct Office {
     given_up: BTreeSet<NodeId>,
     /// When nodes last said that they were overloaded.
     overloaded: BTreeMap<NodeId, Moment>,
+    pub lock_waits: LockWaits,
 }
 
 /// One of the operator's calls.
@@ -115,6 +117,7 @@ impl Office {
             began: None,
             given_up: BTreeSet::new(),
             overloaded: BTreeMap::new(),
+            lock_waits: LockWaits::default(),
         }
     }
 
@@ -135,6 +138,7 @@ impl Office {
         updates: &mut Updates,
     ) {
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
+        self.lock_waits.note_report(cx.now.moment, node);
         let reported = report.wall;
         let sighting = self.fleet.hear(cx.now, node, report);
         updates.push(cx, node, &mut sighting.version_sent);
@@ -250,6 +254,11 @@ impl Office {
                 let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
+            Request::AwaitingLocks => answer(
+                cx,
+                asked.call,
+                &Answer::Good(Response::AwaitingLocks(self.lock_waits.lasting(&self.fleet))),
+            ),
             // The fleet may yet bring it a later map.
             Request::Committed if !self.is_sure(cx, state) => {
                 answer(cx, asked.call, &Answer::Good(Response::Done))
@@ -307,6 +316,7 @@ impl Office {
             status.awaited = recall::awaited(&state.network, &self.fleet, &self.given_up);
             status.settled = false;
         }
+        status.settled &= !self.lock_waits.is_any(&self.fleet);
         status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
         status
     }

@@ -172,6 +172,9 @@ impl Seat {
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
             Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
+            Control::AwaitingLocks(shards) if role == Some(NodeRole::Storage) => {
+                office.lock_waits.announce(from, shards)
+            }
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),
@@ -244,7 +247,7 @@ impl Seat {
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
             (Request::HasLog, _) => Answer::Good(Response::HasLog(self.replicas.history(GROUP).is_some())),
             (Request::Deposits(seen), _) => return self.vault.show(call, seen),
-            (Request::Deposit(shard, add), _) => return self.vault.add(call, shard, add),
+            (Request::Deposit(shard, add), _) => return self.vault.add(cx, call, shard, add),
             (Request::Shun(nodes), _) => {
                 self.shunned = (nodes, cx.now.moment + SHUN_TIME);
                 Answer::Good(Response::Done)

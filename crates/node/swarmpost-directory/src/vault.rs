@@ -1,11 +1,12 @@
 //! The sealed locks that shards deposit here, in a file for each shard. Every directory node has its own, outside the log.
 
-use std::{collections::BTreeMap, io, mem, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, mem, sync::Arc};
 
 use swarmpost_base::{NetworkId, NodeId, ShardId, codec};
 use swarmpost_disk::{Disk, is_unreadable};
 use swarmpost_service::{Action, CallId, Context, Running};
-use swarmpost_wire::deposits::{Change, Deposit, Deposits, Slip, Stock};
+use swarmpost_wire::deposits::{Change, Deposit, Deposits, NEWS, Slip, Stock};
 use swarmpost_wire::{peer::Channel, report::encode_call};
 
 use crate::admin::{Answer, Response};
@@ -14,59 +15,60 @@ const VERSION: u8 = 1;
 const FOLDER: &str = "deposits";
 /// About 4,000 locks. Those that are here may grow to twice this together.
 const SHARD_BYTES_MAX: usize = 2 << 20;
+/// While the disk hangs, further questions are dropped. Members repeat them.
+const TASKS_MAX: usize = 16 * 1024;
 const ANSWER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Vault {
     files: Arc<Files>,
-    /// A leader asks one question at a time, so only its last is awaited.
+    /// A question that is repeated is answered once.
     tasks: BTreeMap<Asker, Task>,
     job: Option<Running<Vec<Action>>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
-    Leader(ShardId, NodeId),
+    /// With its ticket.
+    Member(ShardId, NodeId, u64),
     Operator(CallId),
 }
 
-/// Returns the answer.
-type Task = Box<dyn FnOnce(&Files) -> Option<Action> + Send>;
+/// Returns what to send.
+type Task = Box<dyn FnOnce(&Files) -> Vec<Action> + Send>;
 
 impl Vault {
     pub fn new(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
         Self { files: Arc::new(Files { disk, network }), tasks: BTreeMap::new(), job: None }
     }
 
-    /// Takes a leader's question.
+    /// Takes a member's question.
     pub fn hear(&mut self, cx: &Context<'_>, from: NodeId, bytes: &[u8]) {
         let Some(Slip { shard, ticket, body }) = Slip::decode(bytes) else { return };
         let task = move |files: &Files| {
             let stock = files.change(shard, body);
-            let body =
-                stock.inspect_err(|error| tracing::debug!(%shard, %error, "could not keep locks")).ok()?;
-            Some(Action::Send(from, Channel::Live, Slip { shard, ticket, body }.frame()))
+            let stock = stock.inspect_err(|error| tracing::debug!(%shard, %error, "could not keep locks"));
+            let send = |body| Action::Send(from, Channel::Live, Slip { shard, ticket, body }.frame());
+            Vec::from_iter(stock.map(send))
         };
-        if cx.network.roster.shards.get(shard.0 as usize).is_some_and(|plan| plan.holders.contains(&from)) {
-            self.tasks.insert(Asker::Leader(shard, from), Box::new(task));
+        if holders(cx, shard).contains(&from) && self.tasks.len() < TASKS_MAX {
+            self.tasks.insert(Asker::Member(shard, from, ticket), Box::new(task));
         }
     }
 
     /// See [`crate::admin::Request::Deposits`].
     pub fn show(&mut self, call: CallId, seen: BTreeMap<ShardId, u64>) {
-        self.answer(call, move |files| files.news(&seen).map(Response::Deposits));
+        let task = move |files: &Files| vec![answer(call, files.news(&seen).map(Response::Deposits))];
+        self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
 
     /// See [`crate::admin::Request::Deposit`].
-    pub fn add(&mut self, call: CallId, shard: ShardId, add: Vec<Deposit>) {
-        self.answer(call, move |files| {
-            files.change(shard, Change { add, remove: Vec::new() }).map(|_| Response::Done)
-        });
-    }
-
-    fn answer(&mut self, call: CallId, work: impl FnOnce(&Files) -> io::Result<Response> + Send + 'static) {
+    pub fn add(&mut self, cx: &Context<'_>, call: CallId, shard: ShardId, add: Vec<Deposit>) {
+        let news = Slip { shard, ticket: NEWS, body: Stock::default() };
+        let holders = holders(cx, shard).to_vec();
         let task = move |files: &Files| {
-            let answer = work(files).map_or_else(|error| Answer::NotYet(error.to_string()), Answer::Good);
-            Some(Action::Answer(call, encode_call(&answer)))
+            let result = files.change(shard, Change { add, remove: Vec::new() }).map(|_| Response::Done);
+            let told = holders.into_iter().map(|holder| Action::Send(holder, Channel::Live, news.frame()));
+            told.chain([answer(call, result)]).collect()
         };
         self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
@@ -79,9 +81,18 @@ impl Vault {
         if self.job.is_none() && !self.tasks.is_empty() {
             let (files, tasks) = (self.files.clone(), mem::take(&mut self.tasks));
             self.job =
-                Some(cx.start_job(move || tasks.into_values().filter_map(|task| task(&files)).collect()));
+                Some(cx.start_job(move || tasks.into_values().flat_map(|task| task(&files)).collect()));
         }
     }
+}
+
+fn holders<'a>(cx: &Context<'a>, shard: ShardId) -> &'a [NodeId] {
+    cx.network.roster.shards.get(shard.0 as usize).map_or(&[], |plan| &plan.holders)
+}
+
+fn answer(call: CallId, result: io::Result<Response>) -> Action {
+    let answer = result.map_or_else(|error| Answer::NotYet(error.to_string()), Answer::Good);
+    Action::Answer(call, encode_call(&answer))
 }
 
 /// All of this blocks.
@@ -123,7 +134,8 @@ impl Files {
 
     fn news(&self, seen: &BTreeMap<ShardId, u64>) -> io::Result<BTreeMap<ShardId, Deposits>> {
         let (mut news, mut bytes) = (BTreeMap::new(), 0);
-        for shard in self.disk.list(FOLDER)?.iter().filter_map(|name| name.parse().map(ShardId).ok()) {
+        let filed = self.disk.list(FOLDER)?.into_iter().filter_map(|name| name.parse().map(ShardId).ok());
+        for shard in BTreeSet::from_iter(filed.chain(seen.keys().copied())) {
             let deposits = self.read(shard)?;
             if seen.get(&shard) != Some(&deposits.digest()) {
                 bytes += codec::encoded_len(&deposits);

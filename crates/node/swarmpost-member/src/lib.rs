@@ -27,6 +27,7 @@ mod isolation;
 mod keeper;
 mod leader;
 mod ledger;
+mod loan;
 mod locks;
 mod member;
 mod metrics;

@@ -35,8 +35,12 @@ pub fn is_unsettled(network: &Network, age: Age, ledger: &Ledger) -> bool {
         ledger.rules().map_or(0, |rules| rules.feature_level).max(network.roster.policy.feature_level);
     // This node's map may be behind its leader's.
     let maps = ledger.custody().map_or(0, |custody| custody.age.maps).max(age.maps);
-    let settled_in = ledger.recovery().settled_in;
-    level >= FEATURE_LEVEL_MIN && (settled_in.history != age.history || settled_in.maps < maps)
+    level >= FEATURE_LEVEL_MIN && (has_own_loss(age, ledger) || ledger.recovery().settled_in.maps < maps)
+}
+
+/// Whether that is for an accepted loss, and not only for a restore of every node.
+pub fn has_own_loss(age: Age, ledger: &Ledger) -> bool {
+    ledger.recovery().settled_in.history != age.history
 }
 
 /// Whether a mailbox with this record could have had a lock, or a later one.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId, limits::REPLY_FRAME_BYTES_MAX};
-use swarmpost_map::{Epochs, Founder, Map, NodeRole};
+use swarmpost_map::{Epochs, Founder, Map, Network, NodeRole};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
@@ -363,7 +363,7 @@ impl Role for Member {
                 self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
                 self.reads.peer_down(peer);
-                self.shards.node_down(peer);
+                self.shards.node_down(cx, peer);
             }
             Some(Event::Stop) if self.life == Life::Serving => {
                 self.life = Life::HandingOver;
@@ -464,6 +464,12 @@ impl Role for Member {
     fn claimed_losses(&self, now: Now) -> Vec<ShardId> {
         let leaders = self.shards.held.iter().filter_map(|(&id, shard)| Some((id, shard.leader.as_ref()?)));
         leaders.filter(|(_, leader)| leader.has_claim_of_loss(now.moment)).map(|(id, _)| id).collect()
+    }
+
+    fn awaiting_locks(&self, network: &Network) -> Vec<ShardId> {
+        let mut led = Vec::from_iter(self.shards.held.iter().filter(|(_, shard)| shard.leader.is_some()));
+        led.retain(|(id, shard)| shard.awaits_locks(**id, network, &self.shards.replicas));
+        led.into_iter().map(|(&id, _)| id).collect()
     }
 
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {

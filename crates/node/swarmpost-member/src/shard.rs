@@ -11,6 +11,7 @@ use crate::command::Command;
 use crate::keeper::Keeper;
 use crate::leader::Leader;
 use crate::ledger::{Fault, Ledger};
+use crate::loan::Loan;
 use crate::locks;
 
 /// The most log that one shard applies in one flush.
@@ -23,6 +24,7 @@ pub struct Shard {
     /// `None` until it is started from the log's snapshot.
     pub ledger: Option<Ledger>,
     pub leader: Option<Leader>,
+    pub loan: Option<Loan>,
     /// Runs from the last time that the ledger applied, so a change of leader loses none.
     pub clock: Clock,
     /// Who could take a proposal at the last step.
@@ -145,11 +147,20 @@ impl Shard {
         Ok(step)
     }
 
+    /// Whether this member's readers must wait, since some lock may still be missing.
+    pub fn awaits_locks(&self, id: ShardId, network: &Network, replicas: &Replicas) -> bool {
+        let age = locks::age(network, replicas, id);
+        let has_borrowed = self.loan.as_ref().is_some_and(|loan| loan.age == age && loan.is_complete);
+        self.ledger.as_ref().is_some_and(|ledger| {
+            let is_behind = ledger.custody().is_some_and(|custody| custody.age.maps > age.maps);
+            locks::is_unsettled(network, age, ledger)
+                && (!has_borrowed || is_behind || locks::has_own_loss(age, ledger))
+        })
+    }
+
     /// Lets time count only while this member could serve the shard's readers.
     pub fn keep_time(&mut self, id: ShardId, now: Now, network: &Network, replicas: &Replicas) {
-        let age = locks::age(network, replicas, id);
-        let awaits_locks =
-            self.ledger.as_ref().is_some_and(|ledger| locks::is_unsettled(network, age, ledger));
+        let awaits_locks = self.awaits_locks(id, network, replicas);
         let is_served = self.standing == Standing::InStep && !awaits_locks && replicas.is_in_service(now, id);
         self.clock.run_if(is_served, now);
         if let Some(leader) = &mut self.leader {

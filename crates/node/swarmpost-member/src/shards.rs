@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
@@ -19,6 +19,8 @@ use crate::leader::{
     Answer, Asker, Body, Chores, Desk, Leader, Letter, NodeBacklog, Ration, Survey, refused,
 };
 use crate::ledger::{Fault, Ledger, stamp_gap};
+use crate::loan::Loan;
+use crate::locks;
 use crate::peer::Outcome;
 use crate::shard::{Shard, Standing};
 
@@ -114,6 +116,7 @@ impl Shards {
                 self.due.insert(id);
             }
             bytes += step.bytes;
+            self.borrow_deposits(cx, id);
             self.settle_lead(cx, id);
             self.tend(cx, id);
             changed.push((id, step.recipients));
@@ -143,7 +146,9 @@ impl Shards {
     /// The rules may have changed, and with them how often chores are due. A move that begins needs the time logged.
     pub fn network_changed(&mut self, cx: &Context<'_>) {
         self.next_round = self.next_round.min(cx.now.moment + stamp_gap(&Rules::of(cx.network)));
-        self.due.extend(self.held.iter().filter(|(_, shard)| shard.leader.is_some()).map(|(&id, _)| id));
+        let is_concerned =
+            |id, shard: &Shard| shard.leader.is_some() || shard.awaits_locks(id, cx.network, &self.replicas);
+        self.due.extend(self.held.iter().filter(|(id, shard)| is_concerned(**id, shard)).map(|(&id, _)| id));
     }
 
     /// Keeps the time, releases committed replies, notices a lost lead, and does a leader's chores.
@@ -205,10 +210,29 @@ impl Shards {
         }
     }
 
+    fn borrow_deposits(&mut self, cx: &Context<'_>, id: ShardId) {
+        let Some(shard) = self.held.get_mut(&id).filter(|shard| shard.serving().is_some()) else { return };
+        let mut is_unfinished = shard.awaits_locks(id, cx.network, &self.replicas);
+        if self.replicas.is_short_of_room(cx.now, id)
+            && cx.network.roster.policy.feature_level >= locks::FEATURE_LEVEL_MIN
+        {
+            let age = locks::age(cx.network, &self.replicas, id);
+            shard.loan.take_if(|loan| loan.age != age);
+            let loan = shard.loan.get_or_insert_with(|| Loan::new(age, self.random.random()));
+            is_unfinished |= loan.ask(cx.now.moment, cx.network, id, &mut self.slips);
+        }
+        if is_unfinished {
+            self.unfinished.insert(id);
+            self.next_retry.get_or_insert(next_tick(cx.now.moment));
+        }
+    }
+
     /// Takes a directory node's answer.
     pub fn hear_stock(&mut self, from: NodeId, answer: Slip<Stock>) {
-        if let Some(leader) = self.held.get_mut(&answer.shard).and_then(|shard| shard.leader.as_mut()) {
-            self.due.insert(answer.shard);
+        let Some(shard) = self.held.get_mut(&answer.shard) else { return };
+        self.due.insert(answer.shard);
+        shard.loan.iter_mut().for_each(|loan| loan.hear(from, &answer));
+        if let Some(leader) = &mut shard.leader {
             leader.depositor.hear(from, answer);
         }
     }
@@ -236,11 +260,18 @@ impl Shards {
         }
     }
 
-    pub fn node_down(&mut self, node: NodeId) {
+    pub fn node_down(&mut self, cx: &Context<'_>, node: NodeId) {
         self.ration.forget(node);
-        for leader in self.held.values_mut().filter_map(|shard| shard.leader.as_mut()) {
-            leader.mirrors.node_down(node);
-            leader.depositor.node_down(node);
+        for shard in self.held.values_mut() {
+            shard.loan.iter_mut().for_each(|loan| loan.forget(node));
+            if let Some(leader) = &mut shard.leader {
+                leader.mirrors.node_down(node);
+                leader.depositor.forget(node);
+            }
+        }
+        // Word of new deposits may have been lost with the connection.
+        if cx.network.signing_nodes().any(|signer| signer == node) {
+            self.due.extend(self.held.keys());
         }
     }
 

@@ -50,6 +50,10 @@ pub trait Role {
     fn claimed_losses(&self, _now: Now) -> Vec<ShardId> {
         Vec::new()
     }
+    /// The shards that it leads whose readers wait for locks to come back after a loss.
+    fn awaiting_locks(&self, _network: &Network) -> Vec<ShardId> {
+        Vec::new()
+    }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.

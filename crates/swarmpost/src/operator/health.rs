@@ -51,7 +51,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     findings.add_evicted(evicted.map(|node| node.node).collect());
     going_back::add_findings(&mut session, &status, &mut findings).await;
     if !status.leaderless {
-        tokio::time::timeout(session.timeout / 4, super::deposits::collect(&mut session)).await.ok();
+        super::deposits::add_findings(&mut session, &mut findings).await;
     }
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);

@@ -82,8 +82,10 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
 
 async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
     if let Some(start) = unbroken_history(session).await? {
-        let text = "A new history of maps has begun already, and the directory has run ever since. Nothing was changed.";
+        let text = "A new history of maps has begun already, and the directory has run ever since. \
+                    It now has this folder's decisions and sign-outs too.";
         session.merge(Exit::Unreachable).await?;
+        super::deposits::put_back(session).await?;
         return output.result("new_history", &json!({ "start": start }), text);
     }
     let (keys, last_version) = history_keys_and_floor(session)?;

@@ -385,7 +385,8 @@ impl Network {
     }
 
     pub(crate) fn obstacle(&self) -> Option<&Obstacle> {
-        self.slots.obstacle.as_ref()
+        let awaits_locks = self.link().is_some() && self.obstacles.awaits_locks();
+        if awaits_locks { Some(&Obstacle::AwaitsLocks) } else { self.slots.obstacle.as_ref() }
     }
 
     pub(crate) fn map(&self) -> &WorkerMap {

@@ -89,7 +89,9 @@ impl<'a> Command<'a> {
             Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_) | Self::Served(_)) => {
                 false
             }
-            Ok(Self::Expire(_) | Self::Deposits(_) | Self::LocksSettled(_)) | Err(_) => true,
+            // A member that has not applied these refuses its readers, or has borrowed the deposits.
+            Ok(Self::Deposits(_) | Self::LocksSettled(_)) => false,
+            Ok(Self::Expire(_)) | Err(_) => true,
         }
     }
 

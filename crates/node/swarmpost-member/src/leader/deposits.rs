@@ -1,6 +1,4 @@
 //! Keeping a shard's locks with every directory node, and taking them back after a loss.
-//!
-//! A shard that has no lock, and has had no loss, says nothing.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment, NodeId};
 use swarmpost_map::NodeState;
-use swarmpost_wire::deposits::{Change, Deposit, Deposits, Slip, Stock};
+use swarmpost_wire::deposits::{Change, Deposit, Deposits, NEWS, Slip, Stock};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::Refusal;
 use swarmpost_wire::record::Put;
@@ -19,7 +17,7 @@ use crate::command::Command;
 use crate::locks::{self, FEATURE_LEVEL_MIN, with_deposits};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
-/// Readers are owed their five seconds even while one directory node is dead.
+/// After a restore of every node. The operator has just given a majority all that is known to be missing.
 const MINORITY_WAIT: Duration = Duration::from_secs(1);
 /// A directory node's file may have been damaged since.
 const SURVEY_INTERVAL: Duration = Duration::from_hours(1);
@@ -54,15 +52,17 @@ struct Vault {
 
 impl Depositor {
     pub fn hear(&mut self, from: NodeId, answer: Slip<Stock>) {
-        if let Some(vault) = self.vaults.get_mut(&from)
+        if answer.ticket == NEWS {
+            self.forget(from);
+        } else if let Some(vault) = self.vaults.get_mut(&from)
             && vault.open.take_if(|(ticket, _)| *ticket == answer.ticket).is_some()
         {
             (vault.stock, self.next_review) = (Some(answer.body), Moment::default());
         }
     }
 
-    /// It may come back with another disk.
-    pub fn node_down(&mut self, node: NodeId) {
+    /// That node may have other deposits by now.
+    pub fn forget(&mut self, node: NodeId) {
         if self.vaults.get_mut(&node).and_then(|vault| vault.stock.take()).is_some() {
             self.next_review = Moment::default();
         }
@@ -109,7 +109,7 @@ impl Desk<'_> {
         if applied < own.last_recovery {
             return Ok(Chores::Unfinished);
         } else if now >= own.next_review {
-            self.review_deposits(is_unsettled)?;
+            self.review_deposits()?;
         }
         if is_unsettled && self.has_heard_directory() && self.has_heard_mirrors() {
             let maps = self.custody().map_or(0, |custody| custody.age.maps).max(age.maps);
@@ -138,17 +138,18 @@ impl Desk<'_> {
         self.published.feature_level.max(self.rules().feature_level) >= FEATURE_LEVEL_MIN
     }
 
-    /// A majority has every lock that waited for it. The others get a little while, in case one of that has a new disk.
+    /// A lock may be on a bare majority, of which one may have an old or a new disk. So after the shard's own loss, no
+    /// wait for the others is too long.
     fn has_heard_directory(&self) -> bool {
         let own = &self.leader.depositor;
         let is_lost = |node| self.network.roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
         own.majority_since.is_some_and(|since| {
-            self.now.moment >= since + MINORITY_WAIT
+            self.now.moment >= since + MINORITY_WAIT && !locks::has_own_loss(own.age, self.ledger)
                 || own.vaults.iter().all(|(node, vault)| vault.stock.is_some() || is_lost(node))
         })
     }
 
-    fn review_deposits(&mut self, is_unsettled: bool) -> Result<(), Refusal> {
+    fn review_deposits(&mut self) -> Result<(), Refusal> {
         let (now, ledger) = (self.now.moment, self.ledger);
         let locks = ledger.leases().filter(|(mailbox, lease)| {
             lease.held.is_lock() && self.network.map.shard_of(mailbox) == self.shard
@@ -193,8 +194,7 @@ impl Desk<'_> {
                     }
                 }
             }
-            let is_due =
-                body != Change::default() || vault.stock.is_none() && (is_unsettled || !locks.is_empty());
+            let is_due = body != Change::default() || vault.stock.is_none();
             // A question that is repeated keeps its ticket, so that a slow disk's answer still counts.
             vault.open = is_due.then(|| {
                 (vault.open.map_or_else(|| random.random(), |(ticket, _)| ticket), now + ANSWER_WAIT_MAX)
@@ -223,8 +223,12 @@ impl Desk<'_> {
         self.propose_record(mailbox, held, copy).map(|()| self.note_change(mailbox))
     }
 
-    /// Reads wait for these few entries, so they may use a full disk's reserve.
+    /// An entry that full disks refused would hold up expiries. Readers have a [`crate::loan::Loan`] meanwhile, except
+    /// after the shard's own loss.
     fn propose_recovery(&mut self, command: &Command<'_>) -> Result<(), Refusal> {
+        if !self.replicas.has_room(self.now, self.shard) && !locks::has_own_loss(self.age(), self.ledger) {
+            return Err(Refusal::DiskFull);
+        }
         self.adopt_rules()?;
         self.leader.depositor.last_recovery = self.propose(command)?;
         Ok(())

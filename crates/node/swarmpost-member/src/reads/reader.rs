@@ -60,11 +60,12 @@ impl Reader {
             return Ok(next(Reply::Record(page.into())));
         }
         let held = source.ledger.held(source.mailbox);
-        if source.is_unsettled && may_lack_lock(held) {
+        if source.awaits_locks && may_lack_lock(held) {
             return source.once_certain(Next::Last(Reply::Declined(Refusal::AwaitsLocks)));
         }
-        let held =
-            &*with_deposits(source.mailbox, held, source.ledger.recovery().deposits.of(source.mailbox));
+        let borrowed = source.loan.into_iter().flat_map(|loan| loan.deposits.of(source.mailbox));
+        let deposits = source.ledger.recovery().deposits.of(source.mailbox).chain(borrowed);
+        let held = &*with_deposits(source.mailbox, held, deposits);
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
         if let Some(known) = record_wanted(&self.unchecked.request.op, held) {
             if !source.is_certain()? {

@@ -13,6 +13,7 @@ use super::task::{Failure, Next};
 use crate::clock::ShardTime;
 use crate::command::{Command, topic};
 use crate::ledger::{Fault, Ledger, Place, Slot};
+use crate::loan::Loan;
 
 /// How far before and after the calendar's time a tag's may lie. The calendar stands still while a swarm is down.
 const DATE_ERRORS: [Duration; 2] = [Duration::from_hours(14 * 24), Duration::from_hours(24)];
@@ -25,8 +26,9 @@ pub struct Source<'a> {
     pub asked_at: Moment,
     /// Whether the reader has waited as long as it should for a read index.
     pub overdue: bool,
-    /// See [`crate::locks::is_unsettled`].
-    pub is_unsettled: bool,
+    /// See [`crate::shard::Shard::awaits_locks`].
+    pub awaits_locks: bool,
+    pub loan: Option<&'a Loan>,
     pub shard: ShardId,
     pub mailbox: &'a MailboxId,
     pub ledger: &'a Ledger,

@@ -13,7 +13,6 @@ use super::reader::Reader;
 use super::source::Source;
 use super::task::{Failure, Next};
 use crate::circuit::{self, Circuit};
-use crate::locks;
 use crate::metrics::Totals;
 use crate::placement;
 use crate::shard::Shard;
@@ -60,11 +59,8 @@ impl Stream {
             overdue: self
                 .awaiting_freshness_since
                 .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
-            is_unsettled: locks::is_unsettled(
-                cx.network,
-                locks::age(cx.network, &shards.replicas, shard),
-                ledger,
-            ),
+            awaits_locks: shards.held[&shard].awaits_locks(shard, cx.network, &shards.replicas),
+            loan: shards.held[&shard].loan.as_ref(),
             shard,
             mailbox: &self.mailbox,
             ledger,

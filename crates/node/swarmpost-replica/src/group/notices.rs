@@ -104,7 +104,7 @@ impl ShardCopy {
     }
 
     /// The next leader may then be unable to commit, and mail whose notice died with this one would be unreadable.
-    pub(super) fn has_full_voter(&self, node: &Node) -> bool {
+    pub fn has_full_voter(&self, node: &Node) -> bool {
         let is_full = |voter| node.is_live(node.now, voter) && !node.has_room(node.now, voter);
         self.membership.all_voters().any(is_full)
     }

@@ -1,9 +1,11 @@
 //! No loss of swarms lets a device back in that was shut out, though nobody who knows its lock connects.
 
-use swarmpost_base::{NodeId, ShardId};
-use swarmpost_directory::admin::Request as Order;
+use swarmpost_base::{MailboxId, NodeId, ShardId};
+use swarmpost_directory::admin::{Request as Order, Response};
 use swarmpost_map::NodeRole;
+use swarmpost_wire::link::Obstacle;
 use swarmpost_wire::lock::Lock;
+use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::record::Known;
 
 use super::*;
@@ -11,6 +13,32 @@ use super::*;
 impl Org {
     fn shard_of(&self, worker: Worker) -> ShardId {
         self.world.network().map.shard_of(&self.world.address(worker).mailbox())
+    }
+
+    /// The requests with which an operator's folder would give back what its status sees now.
+    fn collect_deposits(&mut self) -> Vec<Order> {
+        self.world.run(Duration::from_secs(5));
+        let Ok(Response::Deposits(all)) = self.world.admin(Order::Deposits([].into())) else { panic!() };
+        all.into_iter().map(|(shard, all)| Order::Deposit(shard, Vec::from_iter(all.0))).collect()
+    }
+
+    fn give_back(&mut self, deposits: &[Order]) {
+        deposits.iter().for_each(|order| self.world.insist(order.clone()));
+        self.world.run(Duration::from_secs(1));
+    }
+
+    /// Fills most disks of a person's swarm, just as its leader takes a message that they have no room for.
+    fn jam(&mut self, person: Worker) {
+        let shard = self.shard_of(person);
+        let leader = self.world.leader(shard).unwrap();
+        let mut others = self.world.network().map.members(shard).to_vec();
+        others.retain(|node| *node != leader);
+        others[..3].iter().for_each(|node| self.world.set_free_space(*node, Some(0)));
+        let mut strangers = (0..).map(|byte| MailboxId(PublicKey([byte; 32])));
+        let mailbox = strangers.find(|one| self.world.network().map.shard_of(one) == shard).unwrap();
+        let op = Op::Send(vec![self.world.item(3000), self.world.item(3000)]);
+        let exchange = self.world.ask(leader, Request { mailbox, op }, None);
+        self.world.finish(exchange);
     }
 
     /// Empties the disks of `nodes`, and accepts the loss while those that are `away` stand still.
@@ -104,6 +132,70 @@ fn a_sign_out_outlives_its_swarm_though_the_mirror_had_no_room_for_it() {
     assert!(org.sign_out(owner, false));
     org.lose(&burnt, &[]);
     assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
+fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keeper_is() {
+    let (mut org, [owner]) = Org::of(75, 1);
+    let (thief, directory) = (org.seize(owner), org.world.nodes(NodeRole::Directory));
+    let [absent, emptied, late] = directory[..] else { panic!() };
+    let lose_slips_of =
+        |node| move |_, to, frame: &PeerFrame| to != node || !matches!(frame, PeerFrame::Deposits(_));
+    org.world.filter_frames(lose_slips_of(absent));
+    assert!(org.sign_out(owner, false));
+    let storage = org.world.nodes(NodeRole::Storage);
+    storage.iter().for_each(|node| org.world.kill(*node));
+    org.world.filter_frames(lose_slips_of(late));
+    org.world.wipe(emptied);
+    org.world.start(emptied);
+    org.lose(&storage, &[]);
+
+    org.world.set_online(owner, true);
+    org.world.with_engine(owner, |engine, now| engine.fetch(now.moment));
+    org.world.run(Duration::from_secs(60));
+    assert_eq!(org.world.engine(owner).obstacle(), Some(&Obstacle::AwaitsLocks));
+    let waiting = org.world.admin(Order::AwaitingLocks);
+    assert!(matches!(waiting, Ok(Response::AwaitingLocks(shards)) if shards.contains(&org.shard_of(owner))));
+    assert!(!org.world.status().settled);
+
+    org.world.set_online(owner, false);
+    org.world.heal_network();
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+    org.world.settle();
+}
+
+#[test]
+fn a_lost_shard_does_not_wait_for_a_directory_node_that_is_declared_lost() {
+    let (mut org, [owner]) = Org::of(76, 1);
+    let (thief, burnt) = (org.seize(owner), org.world.nodes(NodeRole::Directory)[0]);
+    assert!(org.sign_out(owner, false));
+    org.world.destroy(burnt);
+    org.lose(&org.world.nodes(NodeRole::Storage), &[]);
+    org.world.insist(Order::DeclareLost(vec![burnt]));
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
+fn a_shard_takes_deposits_that_come_late_though_it_has_no_lock_or_no_room() {
+    for (has_new_history, is_full) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut org, [_]) = Org::of(77, 1);
+        let (owner, backups) = (device(&mut org.world), org.world.back_up_swarms());
+        let thief = org.seize(owner);
+        assert!(org.sign_out(owner, false));
+        let deposits = org.collect_deposits();
+        org.world.restore_swarms(&backups);
+        org.world.settle();
+        if is_full {
+            org.jam(owner);
+        }
+        if has_new_history {
+            org.world.start_new_history();
+        }
+        org.world.run(Duration::from_secs(30));
+        assert!(org.can_fetch(thief));
+        org.give_back(&deposits);
+        assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+    }
 }
 
 #[test]

@@ -164,6 +164,12 @@ impl Obstacles {
             .then(|| tried_at + pace.longest_gap(cause))
     }
 
+    /// Whether some swarm's last word is that it awaits its locks.
+    pub(crate) fn awaits_locks(&self) -> bool {
+        let mut down = self.all.values().filter_map(|obstacle| obstacle.down());
+        down.any(|down| down.cause == Failure::Declined(Refusal::AwaitsLocks))
+    }
+
     /// Whether work that waits needs [`Obstacles::review`].
     pub(crate) fn has_news(&self) -> bool {
         self.has_changed

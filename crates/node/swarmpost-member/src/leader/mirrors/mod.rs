@@ -142,7 +142,7 @@ impl Desk<'_> {
     pub(super) fn has_heard_mirrors(&self) -> bool {
         let Mirrors { peers, wanted, age, .. } = &self.leader.mirrors;
         // A restore of every node takes the mirrors back too.
-        let is_own_loss = self.ledger.recovery().settled_in.history != age.history;
+        let is_own_loss = crate::locks::has_own_loss(*age, self.ledger);
         let is_needed =
             |shard| self.is_patient() || is_own_loss && wanted.iter().any(|mirror| mirror.shard == shard);
         *age == self.age()
