@@ -13,7 +13,7 @@ The leader logs that once it has heard its mirrors and [the directory](bug-N1803
 
 Waiting for the directory alone was weighed on paper. It lacks locks from before the upgrade until a leader has deposited them, and may itself be on a backup.
 
-**Cost.** While a mirror's swarm or most of the directory is down, a lost shard's mailboxes cannot be read, and its groups cannot put their records back. The refusal `AwaitsLocks` says why, but a tester saw `fetch` print only "no answer from the swarm".
+**Cost.** While a mirror's swarm or most of the directory is down, a lost shard's mailboxes cannot be read, and its groups cannot put their records back. The refusal `AwaitsLocks` says why, but at first `fetch` printed only "no answer from the swarm". It now gives the cause, and leaders tell the directory, so that the status names the shards.
 A shard with an earlier loss waits so once more when the network reaches feature level 5. Below that level the bug remains.
 There are two new entries, and version 5 of a snapshot. Mail for a revoked address is stored during the wait.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The others get 1 s after the majority. The script then passed ten runs of ten.
 
-**Cost.** A lock can be missed if its swarm and mirrors lost it, one of the majority also has a new disk, and the only other holder is over 1 s late. That allowance was 10 s.
+**Cost.** A lock can be missed if its swarm and mirrors lost it, one of the majority also has a new disk, and the only other holder is over 1 s late. That allowance was 10 s. It was [a bug](bug-N2320-late-directory-node-undoes-sign-out.md), and after `accept-loss` no timer now ends the wait.
 
 **Tests.** `regressions/operator/backups_of_different_ages`, unchanged.

@@ -5,7 +5,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 ## Seen once
 
 - At a load average near 480, a new network did not settle in 90 s, and the status said that a loss must be accepted. Starved on purpose, it said so for 5 s.
-- At 160, the first `sync` of a device that was linked just after a sign-out was refused as not the owner's. A member that is behind may judge the new key by the old lock.
 - At 88, the story `forked_record` failed: a held post was `unknown` and not `refused`, so `sync` exited with 4. The post did wait. It then passed 7 of 7.
 - A position still passed in about a dozen rarer wrappings, after [N1891](bug-N1891-position-in-wrappings.md).
 - A file that was saved ahead of a backlog was missing from a restored backup.
@@ -15,6 +14,5 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A race may shorten the retention without `--yes`. A stalled retirement may keep an evicted directory node's key signing.
 - `retire` may count an unreachable node that is in no swarm as a replacement.
 - `accept-loss directory` seats every directory node that answers, whatever the folder has evicted. Two reserves without deposits are then a majority.
-- Deposits are not handed to a new signer while their swarm is down.
 - A leader that restarts in mid-move forgets a damaged entry until it reads it again, and could drop the members that still serve readers.
 - Refused copies for other devices are uploaded again at every `sync`.

@@ -63,6 +63,8 @@ pub(crate) fn may_send(from: NodeRole, to: NodeRole, frame: &PeerFrame) -> bool 
         PeerFrame::Replica(_) => matches!((from, to), (Storage, Storage) | (Directory, Directory)),
         PeerFrame::Reach(_) => matches!((from, to), (Relay, Relay)),
         PeerFrame::Member(_) => matches!((from, to), (Storage, Storage | Relay)),
-        PeerFrame::Deposits(_) => matches!((from, to), (Storage, Directory) | (Directory, Storage)),
+        PeerFrame::Deposits(_) => {
+            matches!((from, to), (Storage, Directory) | (Directory, Storage | Directory))
+        }
     }
 }

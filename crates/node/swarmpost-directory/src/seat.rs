@@ -484,6 +484,9 @@ impl Role for Seat {
         if matches!(&event, Event::Peer(from, _) if self.presumed_lost.remove(from)) {
             self.name_the_lost(cx);
         }
+        if let Event::PeerUp(node) = event {
+            self.vault.meet(node);
+        }
         match self.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Control(bytes))) => {
                 if let Ok(control) = codec::decode(&bytes) {
@@ -505,7 +508,7 @@ impl Role for Seat {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         self.replicas.take_changed();
-        self.vault.flush(cx);
+        let vault_due = self.vault.flush(cx);
         if let Err(error) = self.apply_committed() {
             cx.out
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
@@ -523,7 +526,7 @@ impl Role for Seat {
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vigil_due];
+        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         // A new log may have taken its place by the next flush.
         self.forget_any_former_log();
@@ -565,6 +568,6 @@ impl Role for Seat {
         metrics.push(("directory_leader".to_owned(), self.office.is_some().into()));
         let led = matches!(self.replicas.lead(now, GROUP), Lead::Here { .. } | Lead::At(_));
         let is_current = self.replicas.reports(now).iter().any(|copy| copy.health == CopyHealth::Current);
-        RoleReport { ready: led && is_current, shards: Vec::new(), metrics }
+        RoleReport { ready: led && is_current && self.vault.is_filled(), shards: Vec::new(), metrics }
     }
 }

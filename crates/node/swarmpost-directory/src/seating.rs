@@ -23,7 +23,9 @@ pub(crate) fn reseat(draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters
         roster.with_role(NodeRole::Directory).map(|(node, _)| node).filter(is_member).collect();
 
     let chosen = choose(roster, ledger, signers);
-    let is_at_work = |node: &NodeId| voters.contains(node) && fleet.is_up(*node);
+    let has_deposits = |node| fleet.report(node).is_some_and(|report| report.ready);
+    let is_at_work =
+        |node: &NodeId| voters.contains(node) && fleet.is_up(*node) && (signs(node) || has_deposits(*node));
     // A signer gives way only once all who are to sign can.
     let is_complete = chosen.iter().all(is_at_work);
     let next = ledger.directory.iter().filter(|node| match chosen.contains(node) {

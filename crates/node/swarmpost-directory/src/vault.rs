@@ -1,14 +1,18 @@
 //! The sealed locks that shards deposit here, in a file for each shard. Every directory node has its own, outside the log.
 
+mod copying;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc};
 
-use swarmpost_base::{NetworkId, NodeId, ShardId, codec};
+use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, codec};
 use swarmpost_disk::{Disk, is_unreadable};
+use swarmpost_map::NodeRole;
 use swarmpost_service::{Action, CallId, Context, Running};
 use swarmpost_wire::deposits::{Change, Deposit, Deposits, NEWS, Slip, Stock};
 use swarmpost_wire::{peer::Channel, report::encode_call};
 
+use self::copying::Copying;
 use crate::admin::{Answer, Response};
 
 const VERSION: u8 = 1;
@@ -24,6 +28,7 @@ pub(crate) struct Vault {
     /// A question that is repeated is answered once.
     tasks: BTreeMap<Asker, Task>,
     job: Option<Running<Vec<Action>>>,
+    copying: Copying,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +36,10 @@ enum Asker {
     /// With its ticket.
     Member(ShardId, NodeId, u64),
     Operator(CallId),
+    /// Another directory node.
+    Fellow(NodeId),
+    /// To copy from that one.
+    Itself(NodeId),
 }
 
 /// Returns what to send.
@@ -38,11 +47,19 @@ type Task = Box<dyn FnOnce(&Files) -> Vec<Action> + Send>;
 
 impl Vault {
     pub fn new(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
-        Self { files: Arc::new(Files { disk, network }), tasks: BTreeMap::new(), job: None }
+        Self {
+            files: Arc::new(Files { disk, network }),
+            tasks: BTreeMap::new(),
+            job: None,
+            copying: Copying::default(),
+        }
     }
 
-    /// Takes a member's question.
+    /// Takes a frame from a member, or from another directory node.
     pub fn hear(&mut self, cx: &Context<'_>, from: NodeId, bytes: &[u8]) {
+        if cx.network.roster.nodes.get(&from).is_some_and(|node| node.role == NodeRole::Directory) {
+            return self.hear_fellow(cx.now.moment, from, bytes);
+        }
         let Some(Slip { shard, ticket, body }) = Slip::decode(bytes) else { return };
         let task = move |files: &Files| {
             let stock = files.change(shard, body);
@@ -57,7 +74,7 @@ impl Vault {
 
     /// See [`crate::admin::Request::Deposits`].
     pub fn show(&mut self, call: CallId, seen: BTreeMap<ShardId, u64>) {
-        let task = move |files: &Files| vec![answer(call, files.news(&seen).map(Response::Deposits))];
+        let task = move |files: &Files| vec![answer(call, files.news(&seen, None).map(Response::Deposits))];
         self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
 
@@ -73,7 +90,9 @@ impl Vault {
         self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
 
-    pub fn flush(&mut self, cx: &mut Context<'_>) {
+    /// Returns when there may be more to do.
+    pub fn flush(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let wake_at = self.copy(cx);
         if let Some(answers) = self.job.as_mut().and_then(Running::take) {
             cx.out.extend(answers);
             self.job = None;
@@ -83,6 +102,7 @@ impl Vault {
             self.job =
                 Some(cx.start_job(move || tasks.into_values().flat_map(|task| task(&files)).collect()));
         }
+        wake_at
     }
 }
 
@@ -132,10 +152,22 @@ impl Files {
         Ok(Stock { is_full: bytes >= SHARD_BYTES_MAX, deposits })
     }
 
-    fn news(&self, seen: &BTreeMap<ShardId, u64>) -> io::Result<BTreeMap<ShardId, Deposits>> {
-        let (mut news, mut bytes) = (BTreeMap::new(), 0);
-        let filed = self.disk.list(FOLDER)?.into_iter().filter_map(|name| name.parse().map(ShardId).ok());
-        for shard in BTreeSet::from_iter(filed.chain(seen.keys().copied())) {
+    fn shards(&self) -> io::Result<BTreeSet<ShardId>> {
+        Ok(self.disk.list(FOLDER)?.iter().filter_map(|name| name.parse().map(ShardId).ok()).collect())
+    }
+
+    fn digests(&self) -> io::Result<BTreeMap<ShardId, u64>> {
+        self.shards()?.into_iter().map(|shard| Ok((shard, self.read(shard)?.digest()))).collect()
+    }
+
+    fn news(
+        &self,
+        seen: &BTreeMap<ShardId, u64>,
+        after: Option<ShardId>,
+    ) -> io::Result<BTreeMap<ShardId, Deposits>> {
+        let (mut news, mut bytes, mut shards) = (BTreeMap::new(), 0, self.shards()?);
+        shards.extend(seen.keys());
+        for shard in shards.into_iter().filter(|&shard| Some(shard) > after) {
             let deposits = self.read(shard)?;
             if seen.get(&shard) != Some(&deposits.digest()) {
                 bytes += codec::encoded_len(&deposits);

@@ -49,7 +49,7 @@ async fn merge(session: &mut Session, is_restored: bool, is_owing: &mut bool) ->
         return Ok(());
     }
     let network = session.network().await?;
-    let start = network.map.about.history_start();
+    let start = network.map.about.last_restore();
     let mut seen: BTreeMap<ShardId, u64> = match going_back::read::<(u64, _)>(session, SEEN_FILE) {
         Some((then, seen)) if then == start && !is_restored => seen,
         _ => shards(&network).map(|shard| (shard, read(session, shard).digest())).collect(),

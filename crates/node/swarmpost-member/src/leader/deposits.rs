@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment, NodeId};
-use swarmpost_map::NodeState;
+use swarmpost_map::{NodeRole, NodeState};
 use swarmpost_wire::deposits::{Change, Deposit, Deposits, NEWS, Slip, Stock};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::Refusal;
@@ -45,6 +45,8 @@ pub struct Depositor {
 /// One directory node.
 #[derive(Default)]
 struct Vault {
+    /// A reserve is kept up to date too, since it may have to take a seat. Nothing waits for it.
+    is_signer: bool,
     stock: Option<Stock>,
     /// The open question's ticket, and when to give it up.
     open: Option<(u64, Moment)>,
@@ -72,8 +74,9 @@ impl Depositor {
         (self.last_lock, self.next_review) = (index, Moment::default());
     }
 
+    /// The signers'.
     fn stocks(&self) -> impl Iterator<Item = &Stock> {
-        self.vaults.values().filter_map(|vault| vault.stock.as_ref())
+        self.vaults.values().filter(|vault| vault.is_signer).filter_map(|vault| vault.stock.as_ref())
     }
 }
 
@@ -98,9 +101,10 @@ impl Desk<'_> {
                 (own.vaults, own.age, own.next_survey) = (BTreeMap::new(), age, now + SURVEY_INTERVAL);
             }
             let mut old = std::mem::take(&mut own.vaults);
-            own.vaults.extend(
-                self.network.signing_nodes().map(|node| (node, old.remove(&node).unwrap_or_default())),
-            );
+            for (node, _) in self.network.roster.with_role(NodeRole::Directory) {
+                let is_signer = self.network.signing_nodes().any(|signer| signer == node);
+                own.vaults.insert(node, Vault { is_signer, ..old.remove(&node).unwrap_or_default() });
+            }
             own.next_review = now;
         }
         let has_majority = own.stocks().count() >= self.network.signers().majority();
@@ -145,7 +149,10 @@ impl Desk<'_> {
         let is_lost = |node| self.network.roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
         own.majority_since.is_some_and(|since| {
             self.now.moment >= since + MINORITY_WAIT && !locks::has_own_loss(own.age, self.ledger)
-                || own.vaults.iter().all(|(node, vault)| vault.stock.is_some() || is_lost(node))
+                || own
+                    .vaults
+                    .iter()
+                    .all(|(node, vault)| vault.stock.is_some() || !vault.is_signer || is_lost(node))
         })
     }
 
@@ -159,7 +166,8 @@ impl Desk<'_> {
                 Some((mailbox, Deposit::new(&mailbox, lease.held.record()?)))
             }));
 
-        let all = self.leader.depositor.stocks().flat_map(|stock| &stock.deposits.0);
+        let stocks = self.leader.depositor.vaults.values().flat_map(|vault| &vault.stock);
+        let all = stocks.flat_map(|stock| &stock.deposits.0);
         let mut unknown = Deposits(BTreeSet::from_iter(all.cloned()));
         for (mailbox, latest) in &locks {
             self.take_in(
@@ -193,6 +201,11 @@ impl Desk<'_> {
                         break;
                     }
                 }
+                let is_lacking = |one: &&Deposit| !stock.is_full && !stock.deposits.has_mailbox_of(one);
+                let unopened = ledger.recovery().deposits.0.iter().filter(is_lacking);
+                // All of a mailbox's go together, since nobody knows which is the latest.
+                let some = Deposits(unopened.clone().take(DEPOSITS_AT_ONCE).cloned().collect());
+                body.add.extend(unopened.take_while(|one| some.has_mailbox_of(one)).cloned());
             }
             let is_due = body != Change::default() || vault.stock.is_none();
             // A question that is repeated keeps its ticket, so that a slow disk's answer still counts.

@@ -42,6 +42,8 @@ pub struct Pages {
     skip_through: u64,
     /// Whether this copy has been shown to hold all that was committed when the reader asked.
     is_proven: bool,
+    /// The same but for the last mail, which full disks can leave in doubt. The rest is sent, and no page claims the end.
+    is_start_proven: bool,
     /// How many more items are wanted.
     left: u32,
     /// Whether the last page claimed the end.
@@ -61,6 +63,7 @@ impl Pages {
             marking: None,
             skip_through: extras.get(SKIP_THROUGH).unwrap_or(0),
             is_proven: false,
+            is_start_proven: false,
             left,
             at_end: false,
             subscribed: false,
@@ -69,7 +72,13 @@ impl Pages {
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
         // Asked first, so that the disk is read meanwhile.
-        self.is_proven = self.is_proven || source.is_certain()?;
+        if !self.is_proven {
+            match source.is_certain() {
+                Ok(is_certain) => self.is_proven = is_certain,
+                Err(_) if self.is_start_proven || source.lacks_at_most_mail() => self.is_start_proven = true,
+                Err(failure) => return Err(failure),
+            }
+        }
         let mailbox = source.ledger.mailbox(source.mailbox);
         let sequence = mailbox.as_ref().map(|mailbox| &mailbox.lanes.main);
         let (dropped, gone, last) = sequence.map_or((0, 0, 0), |lane| (lane.dropped, lane.gone, lane.last));
@@ -85,7 +94,7 @@ impl Pages {
         }
         if let Some(marking) = self.marking.as_mut().filter(|_| self.runs.len() <= 1) {
             let marks = Reply::Marks(marking.gather(source)?);
-            if !self.is_proven {
+            if !self.is_proven && !self.is_start_proven {
                 return Ok(Next::AwaitFreshness);
             }
             self.marking = None;
@@ -121,12 +130,14 @@ impl Pages {
         let items = items.collect::<Result<_, _>>()?;
         let next = gone_through + slots.len() as u64;
         // A copy that is behind may lack mail that has been saved, and hold mail that is gone.
-        if !self.is_proven {
+        if !self.is_proven && !self.is_start_proven {
             return Ok(Next::AwaitFreshness);
+        } else if !self.is_proven && (next == after || self.left == 0) {
+            return Err(Failure::Refused(Refusal::NoQuorum));
         }
 
         let mut end = false;
-        if next == last && !is_in_run {
+        if next == last && !is_in_run && self.is_proven {
             let freshness = source.freshness();
             end = freshness == Freshness::Fresh;
             // A poll's last page waits to claim the end. Mail is not held back from a subscriber, or for long.

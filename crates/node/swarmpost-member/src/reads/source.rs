@@ -88,6 +88,17 @@ impl Source<'_> {
         }
     }
 
+    /// Whether nothing is in doubt but further mail. All that this copy holds is then in its place for good.
+    pub fn lacks_at_most_mail(&mut self) -> bool {
+        let is_wanted = |entry: &[u8]| {
+            !matches!(Command::decode(entry), Ok(Command::Mail(_)))
+                && Command::concerns(entry, |mailbox| mailbox == *self.mailbox)
+        };
+        let applied = self.ledger.applied();
+        self.replicas.freshness_since(self.now, self.shard, applied, self.asked_at, is_wanted)
+            == Freshness::Fresh
+    }
+
     pub fn once_certain(&mut self, next: Next) -> Result<Next, Failure> {
         Ok(if self.is_certain()? { next } else { Next::AwaitFreshness })
     }

@@ -261,9 +261,8 @@ fn with_full_disks(full: [NodeId; 2]) -> Fleet {
     fleet
 }
 
-#[test]
-#[should_panic(expected = "saved mail cannot be read")]
-fn open_n1808_mail_is_read_though_two_disks_are_full_and_the_leader_is_gone() {
+/// Fifty texts are saved. The leader dies with one more on its way, and no third disk can settle that.
+fn with_a_text_in_doubt() -> (Fleet, Owner) {
     let (mut fleet, ada) = (with_full_disks(nodes([4, 5])), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=50));
     fleet.run_for(5 * SECOND);
@@ -272,6 +271,24 @@ fn open_n1808_mail_is_read_though_two_disks_are_full_and_the_leader_is_gone() {
     fleet.run_for(SECOND / 10);
     fleet.kill(LEADER);
     fleet.run_for(30 * SECOND);
+    (fleet, ada)
+}
+
+#[test]
+fn a_text_that_full_disks_leave_in_doubt_holds_up_no_earlier_mail() {
+    let (mut fleet, ada) = with_a_text_in_doubt();
+    let circuit = fleet.begin(NodeId(2), &ada, Op::Fetch(ada.fetch()));
+    let mut replies = fleet.replies(circuit);
+    assert_eq!(replies.pop(), Some(Reply::Declined(Refusal::NoQuorum)));
+    let pages = crate::worker::pages(&replies, 0).unwrap();
+    assert!(pages.iter().all(|page| !page.end));
+    assert_eq!(Vec::from_iter(pages.into_iter().flat_map(|page| page.items)), texts(1..=50));
+}
+
+#[test]
+#[should_panic(expected = "saved mail cannot be read")]
+fn open_n1808_mail_is_read_though_two_disks_are_full_and_the_leader_is_gone() {
+    let (mut fleet, ada) = with_a_text_in_doubt();
     assert!(nodes([2, 3]).iter().any(|&id| fleet.read(id, &ada, 0).is_ok()), "saved mail cannot be read");
 }
 

@@ -77,7 +77,7 @@ impl ShardCopy {
         };
         self.headcounts.last_id = self.headcounts.last_id.wrapping_add(1);
         let (id, overdue_at) = (self.headcounts.last_id | URGENT, now + self.round_trip(node) + PATIENCE);
-        let answers = [(self.me, (self.standing, self.position(self.last_index())))].into();
+        let answers = [(self.me, (self.standing, self.last_storable()))].into();
         self.headcounts.open.push_back(Headcount {
             id,
             asked_at: now,

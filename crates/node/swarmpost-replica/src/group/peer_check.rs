@@ -67,7 +67,7 @@ impl ShardCopy {
             return;
         }
         let (id, followed) = (self.peer_checks.last_id.wrapping_add(1) & !URGENT, self.renew_following(node));
-        let answers = [(self.me, (self.standing, self.position(self.last_index())))].into();
+        let answers = [(self.me, (self.standing, self.last_storable()))].into();
         self.peer_checks.last_id = id;
         self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
         for voter in self.membership.all_voters().filter(|voter| *voter != self.me) {
@@ -75,8 +75,14 @@ impl ShardCopy {
         }
     }
 
+    /// Its last entry, without any that a full disk has refused. Those have counted towards no commit.
+    pub(super) fn last_storable(&self) -> Position {
+        let last_written = self.raft.raft_log.unstable.offset - 1;
+        self.position(if self.disk.is_refusing { last_written } else { self.last_index() })
+    }
+
     pub(super) fn on_ask_last(&self, node: &mut Node, from: NodeId, id: u64) {
-        let last = self.position(self.last_index());
+        let last = self.last_storable();
         if id & URGENT != 0 {
             return self.send(node, from, Body::LastAt { id, last });
         }

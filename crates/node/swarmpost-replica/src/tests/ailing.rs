@@ -325,6 +325,19 @@ fn beside_two_full_disks_the_last_mail_of_a_leader_that_crashes_can_be_read() {
 }
 
 #[test]
+fn an_entry_that_three_full_disks_have_refused_holds_up_no_reader_under_the_next_leader() {
+    let mut cluster = Cluster::with_reserve_file();
+    cluster.save();
+    cluster.run(secs(2));
+    (3..=5).for_each(|id| fill(&mut cluster, id));
+    cluster.propose_at(1, GROUP, 30_000).unwrap();
+    cluster.run(secs(1));
+    cluster.kill([1]);
+    cluster.run(secs(3));
+    cluster.until("its reader's proof", secs(3), |cluster| freshness(cluster, 2) == crate::Freshness::Fresh);
+}
+
+#[test]
 fn a_full_member_that_is_behind_sends_its_readers_on_at_once() {
     let mut cluster = Cluster::with_reserve_file();
     fill(&mut cluster, 4);

@@ -165,6 +165,37 @@ fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keep
 }
 
 #[test]
+fn a_sign_out_outlives_its_swarm_though_every_directory_node_is_replaced_meanwhile() {
+    let (mut org, [owner]) = Org::of(79, 1);
+    let (thief, storage) = (org.seize(owner), org.world.nodes(NodeRole::Storage));
+    assert!(org.sign_out(owner, false));
+    storage.iter().for_each(|node| org.world.wipe(*node));
+    for old in org.world.nodes(NodeRole::Directory) {
+        let new = org.world.join(NodeRole::Directory);
+        org.world.wait_for("a seat", PATIENCE, |world| world.network().signing_nodes().any(|it| it == new));
+        org.world.retire(old);
+        org.world.wait_for("it to leave", PATIENCE, |world| !world.network().roster.nodes.contains_key(&old));
+    }
+    org.lose(&storage, &[]);
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
+fn a_shard_gives_back_deposits_that_no_request_has_had_it_open() {
+    let (mut org, [owner]) = Org::of(80, 1);
+    let (thief, storage) = (org.seize(owner), org.world.nodes(NodeRole::Storage));
+    assert!(org.sign_out(owner, false));
+    org.lose(&storage, &[]);
+    let directory = org.world.nodes(NodeRole::Directory);
+    directory.iter().for_each(|node| org.world.kill(*node));
+    directory.iter().for_each(|node| org.world.delete_files(*node, "deposits"));
+    directory.iter().for_each(|node| org.world.start(*node));
+    org.world.run(Duration::from_secs(20));
+    org.lose(&storage, &[]);
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
 fn a_lost_shard_does_not_wait_for_a_directory_node_that_is_declared_lost() {
     let (mut org, [owner]) = Org::of(76, 1);
     let (thief, burnt) = (org.seize(owner), org.world.nodes(NodeRole::Directory)[0]);
