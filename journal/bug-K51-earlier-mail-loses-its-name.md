@@ -1,5 +1,7 @@
 # K51: mail from before a sign-out or a revocation lost its name
 
+Status: partly fixed
+
 **Problem.** A reader judged a letter by when it was fetched. So a worker who came back after a colleague had left saw all that colleague's mail as a stranger's, and so did one who scrolled back.
 An [outside check](staff-check.md) found it. [Claims](signing-out.md#what-was-saved-before-a-move) mended only direct mail from a device that stayed.
 
@@ -40,7 +42,7 @@ Coarser times would bring the wrong answer back for as long as their step.
 
 ## Left
 
-- Mail that a swarm loses, and that is stored again after the revocation, counts as later.
+- Mail that a swarm loses, and that is stored again after the revocation, counts as later (`open_k51_…`). Its sender has only the stub to show, which says where a log stood and nothing of the message. A thief could put any stub of theirs on new words. A fix needs a receipt for each head's content that outlives its swarm, and that a reader can check. That was not built.
 - A node's clock that jumps is believed until its next report is answered, which is 5 s while the directory runs.
 - A ruling that waits over 30 s for a link goes by the registrar's clock, though never later than its arrival.
 - Between reading the book and reading the lock, a device cannot know which side a message is on. It used to say `revoked`, or `signed_out`, and now says `unchecked`. Keeping the name meanwhile would lend it to a thief for as long as the lock's swarm is down.

@@ -1,13 +1,17 @@
-# N1898: a batch calls saved mail unsaved once it has disappeared
+# N1898: a batch called saved mail unsaved once it had disappeared
 
-Status: open
+Status: fixed
 
 **Found by** the tester of field use (a model).
 
-**How it shows.** `send --json-lines --wait` outlasts a timer, and exits with 4 though all has arrived.
+**How it showed.** `send --json-lines --wait` outlasted a timer, and exited with 4 though all had arrived.
 
-**Cause.** `Outcomes` counts a row that is gone as unsaved.
+**Cause.** `Outcomes` counted a row that was gone as unsaved. So did `sync`'s count, `wait_saved`, and a `send` of several files.
 
-**A fix to try.** Count each row when it leaves the outbox. Counting every missing row as saved would be wrong, since one may have been cancelled and deleted.
+**Fix.** Erasing an outgoing message that is not saved keeps how it ended. Any other row that is gone was saved.
 
-**Test.** `regressions/field/batch_calls_disappeared_mail_unsaved`, expected to fail.
+**Rejected.** Counting each row as it leaves the outbox, since the owner may die and lose the count. Keeping a note of each saved one would leave a trace of all that has disappeared.
+
+**Cost.** One small row for each message that is deleted unsent.
+
+**Tests.** `a_message_that_is_gone_counts_as_saved_only_if_it_was`, and `regressions/field/batch_calls_disappeared_mail_unsaved`.

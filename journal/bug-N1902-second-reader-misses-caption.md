@@ -1,13 +1,15 @@
-# N1902: after `delete --file`, a second reader never gets the caption
+# N1902: after `delete --file`, a second reader never got the caption
 
-Status: open
+Status: fixed
 
 **Found by** the tester of field use (a model).
 
-**How it shows.** One reader was shown the preview, the file is deleted, and another reader from `start` gets nothing of that message.
+**How it showed.** One reader was shown the preview, the file was deleted, and another reader from `start` got nothing of that message.
 
-**Cause.** `deliver_text_alone` makes no delivery if any reader has noted the row.
+**Cause.** `deliver_text_alone` made no delivery if any reader had noted the row.
 
-**A fix to try.** Always make the delivery, and skip it for the reader that has had the text.
+**Fix.** It always delivers. If the preview has been printed, the delivery is not new, so a plain `fetch` does not repeat it.
 
-**Test.** `regressions/field/second_reader_misses_caption`, expected to fail.
+**Cost.** A reader with a token who had the `preview` now gets the `message` too, as when a file comes.
+
+**Tests.** `regressions/field/second_reader_misses_caption`.

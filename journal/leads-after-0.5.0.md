@@ -7,7 +7,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - At a load average near 480, a new network did not settle in 90 s, and the status said that a loss must be accepted. Starved on purpose, it said so for 5 s.
 - At 88, the story `forked_record` failed: a held post was `unknown` and not `refused`, so `sync` exited with 4. The post did wait. It then passed 7 of 7.
 - A position still passed in about a dozen rarer wrappings, after [N1891](bug-N1891-position-in-wrappings.md).
-- A file that was saved ahead of a backlog was missing from a restored backup.
 
 ## Read in the code
 
@@ -15,4 +14,3 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - `retire` may count an unreachable node that is in no swarm as a replacement.
 - `accept-loss directory` seats every directory node that answers, whatever the folder has evicted. Two reserves without deposits are then a majority.
 - A leader that restarts in mid-move forgets a damaged entry until it reads it again, and could drop the members that still serve readers.
-- Refused copies for other devices are uploaded again at every `sync`.

@@ -4,28 +4,16 @@ Only then is a text written and saved. When the link returns, that text must sta
 --control: no `drop`. --plain: no timer.
 """
 
-import socket
 import subprocess
 import sys
 import time
 
 from linked_kit import linked, settle
 from local_network import CONTROL, ROOT, Worker, need, spawn, up, verdict, within
-from slow_link import SlowLink
-
-
-class Link(SlowLink):
-    is_up, ends = True, []
-
-    def _serve(self, near):
-        if not self.is_up:
-            return near.close()
-        self.ends.append(near)
-        super()._serve(near)
-
+from slow_link import CuttableLink
 
 up()
-laptop, sender, other, link = Worker(), Worker(), Worker(), Link()
+laptop, sender, other, link = Worker(), Worker(), Worker(), CuttableLink()
 phone = linked(laptop)
 need(sender.send(laptop.address, "before") and laptop.fetch() and phone.fetch(), "mail does not flow")
 settle(laptop, phone)
@@ -34,12 +22,7 @@ shown = ROOT / "shown"
 spawn("--home", laptop.home, "fetch", "--follow", env=link.env, stdout=shown.open("w"), stderr=subprocess.DEVNULL)
 sender.send(laptop.address, "pushed")
 need(within(20, lambda: "pushed" in shown.read_text()) and "pushed" in phone.fetch(), "the laptop does not follow")
-link.is_up = False
-for end in link.ends:
-    try:
-        end.shutdown(socket.SHUT_RDWR)
-    except OSError:
-        pass
+link.cut()
 
 
 def there(*words):

@@ -181,7 +181,7 @@ impl Writer {
         if let Some(cursor) = after.as_deref_mut()
             && let Cursor::After(taken) = *cursor
         {
-            *cursor = Cursor::Ahead { taken, read: taken };
+            *cursor = Cursor::Ahead { taken, read: taken.for_reader_of(&page) };
         }
         let lasts_until = (Instant::now() + PAGE_LASTS).min(asked_at + TURN_RENEWAL);
         for (token, news) in &page.news {

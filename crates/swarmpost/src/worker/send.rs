@@ -9,7 +9,7 @@ use serde_json::json;
 use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, Line, LineState, NAME_MOVED, Unqueued};
-use swarmpost_client::{Error, Handle, Loss, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
+use swarmpost_client::{Error, Handle, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
 use swarmpost_envelope::{is_container, location_warning, without_metadata};
 use tokio::time::Instant;
 
@@ -98,7 +98,8 @@ impl Delivery {
 
 /// A message that has been queued, and tried for as long as was asked.
 struct Tried {
-    row: Row,
+    /// As it was when it had just been queued.
+    line: Line,
     group: Option<PublicKey>,
     is_turned_away: bool,
 }
@@ -167,9 +168,12 @@ async fn queue_and_report(
     let posts = messages.iter().enumerate().map(post).collect::<Result<_, _>>()?;
     let client = session.offline()?;
     let mut tried = try_to_send(&client, send.delivery, posts, rows).await;
-    let taken = tried.as_ref().ok().map(|tried| tried[0].row);
+    let taken = tried.as_ref().ok().map(|tried| tried[0].line.row);
     let is_refused = match &tried {
-        Ok(tried) => client.call(ask::GetEntry { row: tried[0].row })?.loss == Some(Loss::IdTaken),
+        Ok(tried) => {
+            client.call(ask::IsIdTaken { row: tried[0].line.row })?
+                && client.call(ask::GetOutcome { row: tried[0].line.row })? == State::Failed
+        }
         Err(error) => matches!(
             error.downcast_ref(),
             Some(Error::Input(InputError::IdReused(_) | InputError::IdRetired))
@@ -203,11 +207,15 @@ async fn try_to_send(
     let group = queued[0].1;
     *rows = queued.into_iter().map(|(row, _)| row).collect();
     let owed = || group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }));
-    let mut is_unsent = false;
+    let mut lines = Vec::new();
     client.each_line(rows, |line| {
-        is_unsent |= line.latest_state().is_unsent();
+        lines.push(line);
         Ok::<_, Error>(())
     })?;
+    if lines.len() < rows.len() {
+        return Err(Error::NoMessage.into());
+    }
+    let is_unsent = lines.iter().any(|line| line.latest_state().is_unsent());
     let mut is_turned_away = false;
     if is_unsent || owed()?.iter().any(|one| !one.held) {
         let wait = async |limit: Duration| {
@@ -229,7 +237,7 @@ async fn try_to_send(
         };
         delivery.attempt(client, wait).await?;
     }
-    Ok(rows.iter().map(|&row| Tried { row, group, is_turned_away }).collect())
+    Ok(lines.into_iter().map(|line| Tried { line, group, is_turned_away }).collect())
 }
 
 /// An owner may have committed just before it was lost.
@@ -243,8 +251,14 @@ pub fn doubt_queueing(error: Error) -> anyhow::Error {
 }
 
 fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyhow::Result<()> {
-    let Tried { row, group, is_turned_away } = tried;
-    let line = client.call(ask::GetLine { row })?;
+    let Tried { line: queued @ Line { row, .. }, group, is_turned_away } = tried;
+    let line = match client.call(ask::GetLine { row }) {
+        // Its timer has run out while the others went.
+        Err(Error::NoMessage) if client.call(ask::GetOutcome { row })? == State::Saved => {
+            Line { state: LineState::Saved, resend: None, reason: None, ..queued }
+        }
+        line => line?,
+    };
     let outcome = words::state(&line);
     let later = if line.latest_state().is_unsent() {
         ". It stays in the outbox, and is tried whenever you connect"

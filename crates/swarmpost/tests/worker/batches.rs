@@ -120,3 +120,13 @@ fn a_file_may_come_before_the_address_and_have_its_own_path_as_its_text() {
     ann.ok(&["send", &bob.address, "--file", &file, &file, "--wait"]);
     assert_eq!(texts(&bob.json(&["fetch"])), ["", "first", &ann.address, &file]);
 }
+
+#[test]
+#[should_panic(expected = "N1831")]
+fn open_n1831_a_batch_that_exits_with_2_has_changed_nothing() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    let input = format!("{{\"to\": \"{}\", \"text\": \"good\"}}\nbad\n", ann.address);
+    let ran = ann.run_with_input(&["send", "--json-lines", "--timeout", "0"], input);
+    assert!(ran.code != 2 || ann.json(&["outbox"]).is_empty(), "N1831");
+}

@@ -1,6 +1,6 @@
 //! A device that has not synced since another changed something.
 
-use crate::devices::{linked, pair};
+use crate::devices::{history, linked, pair};
 use crate::harness::{Worker, World};
 
 fn give_name(device: &Worker, name: &str, to: &Worker) {
@@ -90,4 +90,61 @@ fn an_urgent_answer_takes_no_thiefs_timer_to_the_owner() {
 #[should_panic(expected = "N1825")]
 fn open_n1825_a_timer_that_a_thief_set_before_the_sign_out_is_undone() {
     assert!(timer_on_answer(false).is_null(), "N1825");
+}
+
+#[test]
+fn a_block_on_a_device_that_is_behind_hides_no_post_or_letter_that_another_had_shown() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    bob.ok(&["group", "create", "old", &laptop.address, "--wait"]);
+    laptop.ok(&["sync"]);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    bob.ok(&["group", "create", "new", &laptop.address, "--wait"]);
+    let write = |text| ["old", "new", &laptop.address].map(|to| bob.send(to, text));
+    write("before");
+    laptop.fetch();
+    // A follower hears of a block late.
+    let following = laptop.start(&["fetch", "--follow"]);
+    bob.send("old", "pushed");
+    following.next_line();
+    laptop.ok(&["sync"]);
+    phone.ok(&["contact", "block", "Bob"]);
+    write("after");
+    [(); 3].iter().for_each(|()| drop(following.next_line()));
+    drop(following);
+    [&phone, &laptop, &phone].iter().for_each(|device| drop(device.ok(&["sync"])));
+    let shown = ["old", "new", "Bob"].map(|name| history(&phone, name).join(" "));
+    assert_eq!(shown, ["before pushed", "before", "one two before"]);
+}
+
+#[test]
+fn a_block_that_is_lifted_before_another_device_hears_of_it_hides_nothing_that_this_had_shown() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    bob.send(&laptop.address, "before");
+    laptop.ok(&["sync"]);
+    phone.ok(&["contact", "block", "Bob"]);
+    bob.send(&laptop.address, "during");
+    (0..2).for_each(|_| drop(phone.ok(&["sync"])));
+    phone.ok(&["contact", "unblock", "Bob"]);
+    [&phone, &laptop, &phone].iter().for_each(|device| drop(device.ok(&["sync"])));
+    assert_eq!([history(&laptop, "Bob"), history(&phone, "Bob")], [["one", "two", "before"]; 2]);
+}
+
+#[test]
+fn a_long_text_that_was_sent_with_a_large_file_reaches_the_senders_other_devices() {
+    let world = World::running();
+    let [laptop, _bob] = pair(&world);
+    let (phone, (file, _)) = (linked(&world, &laptop, "phone"), world.file("survey", 200_000));
+    let text = String::from_iter((0..2000).map(|_| format!("{:x} ", rand::random::<u32>()))) + "bridge";
+    laptop.ok(&["send", "Bob", &text, "--file", &file, "--wait"]);
+    let tablet = linked(&world, &laptop, "tablet");
+    [&laptop, &phone, &tablet].iter().for_each(|device| drop(device.ok(&["sync"])));
+    assert!(history(&phone, "Bob")[2] == text && history(&tablet, "Bob")[2] == text);
+    let found = phone.json(&["search", "bridge"]).remove(0);
+    phone.ok(&["delete", &found["row"].to_string(), "--file"]);
+    assert!(history(&phone, "Bob")[2] == text);
 }

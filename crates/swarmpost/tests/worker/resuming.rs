@@ -74,3 +74,26 @@ fn a_timer_waits_until_each_reader_has_come_back_with_a_later_token() {
     let late = bob.run(&["fetch", "--after", slow[0]["token"].as_str().unwrap()]);
     assert!(late.stderr.contains("has disappeared"), "{late:?}");
 }
+
+#[test]
+fn readers_that_begin_at_one_token_are_each_waited_for_and_no_longer() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    ann.send(&bob.address, "old");
+    let old = bob.json(&["fetch"]).remove(0);
+    assert!(after(&bob, &old).is_empty());
+    ann.ok(&["timer", &bob.address, "1s"]);
+    ann.send(&bob.address, "timed");
+    assert!(after(&bob, &after(&bob, &old)[0]).is_empty());
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    assert_eq!(texts(&after(&bob, &old)), ["timed"]);
+
+    bob.send(&ann.address, "one");
+    let mut readers = [(); 2].map(|()| ann.json(&["fetch", "--after", "start"]).remove(0));
+    bob.send(&ann.address, "two");
+    for last in &mut readers {
+        *last = after(&ann, last).remove(0);
+        assert!(after(&ann, last).is_empty());
+    }
+    eventually(|| texts(&ann.json(&["history", &bob.address])) == ["old"]);
+}

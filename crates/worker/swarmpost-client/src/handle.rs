@@ -246,7 +246,7 @@ impl Handle {
     ///
     /// Refusals are retried meanwhile. An attempt that is still unanswered a second later makes the state unknown.
     pub async fn wait_saved(&self, row: Row, limit: Duration) -> Result<State> {
-        let state = || self.call(requests::GetEntry { row }).map(|entry| entry.latest_state().clone());
+        let state = || self.call(requests::GetOutcome { row });
         let ended = || {
             Ok(Some(state()?).filter(|state| {
                 matches!(state, State::Saved | State::Cancelled | State::Abandoned | State::Failed)

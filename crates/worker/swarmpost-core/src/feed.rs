@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::{fmt, str::FromStr};
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MessageId;
 use swarmpost_mail::social::{GroupEvent, InputError, Line, Membership, parse_key};
@@ -18,11 +19,14 @@ use crate::requests::ANSWER_TEXT_BYTES;
 const NEW: &str = "new";
 
 /// Names one entry of one device's feed, for good. As text it is short, and safe in a file name.
+///
+/// One that was read [after another](Cursor::After) also names its reader, so two readers' tokens for one entry differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Token {
     place: i64,
     tag: u32,
+    reader: Option<u32>,
 }
 
 /// What news is about.
@@ -98,21 +102,34 @@ pub struct Mark {
 
 impl Token {
     /// Before the first entry.
-    pub const START: Self = Self { place: 0, tag: 0 };
+    pub const START: Self = Self { place: 0, tag: 0, reader: None };
+
+    /// The same entry, for the reader of a `page`.
+    pub fn for_reader_of(self, page: &Page) -> Self {
+        Self { reader: page.end.reader, ..self }
+    }
 
     /// Fails unless this feed gave it out.
     pub(crate) fn place(self, tx: &Tx) -> Result<i64> {
-        if Self::at(tx, self.place)? == self { Ok(self.place) } else { Err(InputError::ForeignToken.into()) }
+        if Self::at(tx, self.place)? == (Self { reader: None, ..self }) {
+            Ok(self.place)
+        } else {
+            Err(InputError::ForeignToken.into())
+        }
     }
 
     fn at(tx: &Tx, place: i64) -> Result<Self> {
-        Ok(tx.tables().feed().tag(place)?.map_or(Self::START, |tag| Self { place, tag }))
+        Ok(tx.tables().feed().tag(place)?.map_or(Self::START, |tag| Self { place, tag, reader: None }))
     }
 }
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if *self == Self::START { f.write_str("start") } else { write!(f, "{}-{:08x}", self.place, self.tag) }
+        if *self == Self::START {
+            return f.write_str("start");
+        }
+        write!(f, "{}-{:08x}", self.place, self.tag)?;
+        self.reader.map_or(Ok(()), |reader| write!(f, "-{reader:08x}"))
     }
 }
 
@@ -120,8 +137,10 @@ impl FromStr for Token {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(place, tag): (&str, _)| {
-            Some(Self { place: place.parse().ok()?, tag: u32::from_str_radix(tag, 16).ok()? })
+        let parse = |(place, rest): (&str, &str)| {
+            let mut numbers = rest.splitn(2, '-').map(|digits| u32::from_str_radix(digits, 16));
+            let (tag, reader) = (numbers.next()?.ok()?, numbers.next().transpose().ok()?);
+            Some(Self { place: place.parse().ok()?, tag, reader })
         };
         match text.trim() {
             "start" => Ok(Self::START),
@@ -194,12 +213,20 @@ pub(crate) fn reader(name: &str) -> String {
     format!("reader {name}")
 }
 
-/// Has timers wait for the reader of mail who is at this cursor.
-pub(crate) fn note_reader(tx: &Tx, cursor: &Cursor) -> Result<()> {
+/// Has timers wait for the reader of mail who is at this cursor. A new one is given a name there.
+pub(crate) fn note_reader(tx: &Tx, cursor: &mut Cursor) -> Result<()> {
+    let name_in = |token: &Token| format!("token {:08x}", token.reader.unwrap_or_default());
     match cursor {
-        Cursor::After(token) => tx.note_reader(None, token.place(tx)?, *token == Token::START),
-        Cursor::Ahead { taken, .. } => tx.note_reader(None, taken.place(tx)?, false),
-        Cursor::Reader(name) => tx.note_reader(Some(name), tx.tables().feed().cursor(&reader(name))?, false),
+        Cursor::After(token) => {
+            let place = token.place(tx)?;
+            // Whoever is behind the reader of their token has borrowed it.
+            if token.reader.is_none() || tx.place_of_reader(&name_in(token))? > Some(place) {
+                token.reader = Some(tx.random(RngExt::random));
+            }
+            tx.note_reader(&name_in(token), place)
+        }
+        Cursor::Ahead { taken, read } => tx.note_reader(&name_in(read), taken.place(tx)?),
+        Cursor::Reader(name) => tx.note_reader(name, tx.tables().feed().cursor(&reader(name))?),
         Cursor::New => Ok(()),
     }
 }
@@ -252,10 +279,10 @@ fn gather_mail(tx: &Tx) -> Result<()> {
 
 pub(crate) fn read(tx: &Tx, topic: Topic, cursor: &Cursor, limit: u32) -> Result<Page> {
     let (feed, only_new) = (tx.tables().feed(), matches!(cursor, Cursor::New));
-    let mut place = match cursor {
-        Cursor::After(token) | Cursor::Ahead { read: token, .. } => token.place(tx)?,
-        Cursor::Reader(name) => feed.cursor(&reader(name))?,
-        Cursor::New => feed.cursor(NEW)?,
+    let (mut place, reader) = match cursor {
+        Cursor::After(token) | Cursor::Ahead { read: token, .. } => (token.place(tx)?, token.reader),
+        Cursor::Reader(name) => (feed.cursor(&reader(name))?, None),
+        Cursor::New => (feed.cursor(NEW)?, None),
     };
     let (mut news, mut bytes) = (Vec::new(), 0);
     while news.is_empty() {
@@ -267,14 +294,14 @@ pub(crate) fn read(tx: &Tx, topic: Topic, cursor: &Cursor, limit: u32) -> Result
         for fed in entries {
             let one = describe(tx, fed, only_new)?;
             bytes += if let Some(News::Message(line, _)) = &one { line.text.len() } else { 0 };
-            news.extend(one.map(|one| (Token { place: fed.place, tag: fed.tag }, one)));
+            news.extend(one.map(|one| (Token { place: fed.place, tag: fed.tag, reader }, one)));
             place = fed.place;
             if bytes >= ANSWER_TEXT_BYTES {
                 break;
             }
         }
     }
-    Ok(Page { news, end: Token::at(tx, place)? })
+    Ok(Page { news, end: Token { reader, ..Token::at(tx, place)? } })
 }
 
 /// One entry, as [`read`] would give it now.

@@ -89,7 +89,7 @@ impl Custodian {
     pub(crate) fn follow_map(&mut self, tx: &Tx, network: &Network) -> Result<()> {
         self.link = network.link().map(|link| (link, self.link != Some((link, false))));
         if let Some(map) = network.map().map().filter(|map| !map.shards.is_empty())
-            && self.followed != Some(map.version)
+            && (self.followed != Some(map.version) || tx.has_unchecked_stubs()?)
         {
             if self.followed.replace(map.version).is_some() {
                 self.take_new_link();

@@ -7,7 +7,7 @@ use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::social::TaskName;
 use swarmpost_mail::{DropPoint, Error, Result, Tx};
 use swarmpost_wire::link::Priority;
-use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::keeper::Keeper;
@@ -23,8 +23,9 @@ const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 pub(crate) struct Dropper {
     stage: Stage,
     exchange: Exchange,
-    /// The last item that had been fetched when the drop was asked for. A drop may outlast its caller, and must take no later mail.
-    last: Option<u64>,
+    /// The cursor when the drop was asked for. A drop may outlast its caller, and must take no later mail. By the tag the
+    /// swarm turns it down once a loss has given those numbers to other mail.
+    last: Option<Cursor>,
     pub awaits_list: bool,
 }
 
@@ -88,7 +89,7 @@ impl Dropper {
         let last = match (self.last, &self.stage) {
             (Some(last), _) => last,
             (None, Stage::Dropping { .. }) => {
-                *self.last.insert(tx.incoming().drop_point(&mailbox, 0)?.cursor.number)
+                *self.last.insert(tx.incoming().drop_point(&mailbox, 0)?.cursor)
             }
             (None, _) => return Ok(()),
         };
@@ -114,8 +115,8 @@ impl Dropper {
             self.stage = Stage::Looking;
             (Op::Fetch(what_is_gone()), Priority::Newest)
         } else {
-            self.stage = Stage::Dropping { gone, point: Some(point) };
-            (Op::Drop { through: point.through.min(last), cursor: point.cursor }, Priority::Text)
+            self.stage = Stage::Dropping { gone, point: Some(DropPoint { cursor: last, ..point }) };
+            (Op::Drop { through: point.through.min(last.number), cursor: last }, Priority::Text)
         };
         let signer = tx.drop_key()?;
         let (request, key) = (Request { mailbox, op }, Some(&signer));

@@ -179,30 +179,49 @@ impl Tx<'_> {
     /// Hears where a person's blocks began in a mailbox, and reads it again if mail from before one was passed over.
     pub(crate) fn recall_spared_mail(&self, person: &PublicKey, name: &MailboxId) -> Result<()> {
         let (mut passed, decisions) = (self.passed(name)?, self.decisions(person, name)?);
-        let Some(runs) = passed.get_mut(person).filter(|runs| !runs.open.is_empty()) else {
-            return self.spare_shown_mail(*person, *name, decisions);
-        };
-        let wanted = runs.open.extract_if(.., |run| decisions.spares_any(run.heads.first..=run.heads.last));
-        let Some(heads) = wanted.map(|run| run.heads).reduce(joined) else { return Ok(()) };
+        let Some(runs) = passed.get_mut(person) else { return Ok(()) };
+        let open = runs.open.extract_if(.., |run| decisions.spares_any(run.heads.first..=run.heads.last));
+        let closed =
+            runs.closed.extract_if(.., |heads| decisions.has_moved_past_any(heads.first..=heads.last));
+        let Some(heads) = open.map(|run| run.heads).chain(closed).reduce(joined) else { return Ok(()) };
         self.set_setting(passed_in(name), &passed)?;
         self.recall(&mut self.db.mailboxes().get(name)?, heads)
     }
 
     /// A device that was behind may have blocked from before mail which this one had shown by then. That block starts later.
-    fn spare_shown_mail(
-        &self,
-        person: PublicKey,
-        mailbox: MailboxId,
-        mut decisions: Decisions,
-    ) -> Result<()> {
-        let Some(&block) = decisions.0.last().filter(|it| it.is_blocked) else { return Ok(()) };
-        let own = self.db.mailboxes().find(&mailbox)?.filter(|_| mailbox == self.identity().mailbox());
-        let after = own.map_or(0, |own| own.cursor.number);
-        if after <= block.after || self.last_sync()?.is_none_or(|at| at.0 >= block.version) {
-            return Ok(());
+    pub(crate) fn spare_shown_mail(&self, person: PublicKey) -> Result<()> {
+        let in_force = match self.fact(&Subject::Block(person))? {
+            Some(Fact::Block { version, is_blocked: true, .. }) => Some(version),
+            _ => None,
+        };
+        for mailbox @ Mailbox { name, loss, .. } in self.db.mailboxes().reading()? {
+            let (is_own, decisions) = (name == self.identity().mailbox(), self.decisions(&person, &name)?);
+            // The later place of each comes last.
+            let mut blocks = BTreeMap::from_iter(
+                decisions.0.iter().filter(|it| it.is_blocked).map(|it| (it.version, *it)),
+            );
+            if let (Some(version), Keys::Group(group)) = (in_force, &mailbox.keys)
+                && self.groups().may_have_posted(group, &Address(person))?
+            {
+                // That device had not heard of the group, or of their being in it.
+                blocks.entry(version).or_insert(Decision {
+                    version,
+                    is_blocked: true,
+                    loss,
+                    ..Decision::default()
+                });
+            }
+            for block in blocks.into_values() {
+                let made_at = WallTime(block.version);
+                let after = match is_own && self.last_sync()?.is_some_and(|at| at < made_at) {
+                    true => Some(mailbox.cursor.number).filter(|number| *number > block.after),
+                    false => self.devices().last_shown(&person, &mailbox, block.after, made_at)?,
+                };
+                let moved = after.map(|after| Decisions([Decision { after, ..block }].into()));
+                self.share(moved.map(|decisions| Fact::Blocks { person, mailbox: name, decisions }))?;
+            }
         }
-        decisions.0.insert(Decision { after, ..block });
-        self.share([Fact::Blocks { person, mailbox, decisions }])
+        Ok(())
     }
 
     fn recall(&self, mailbox: &mut Mailbox, heads: Left) -> Result<()> {

@@ -41,6 +41,9 @@ impl Tx<'_> {
 
     /// The one way in which a message leaves the store.
     pub(crate) fn erase(&self, row: Row) -> Result<()> {
+        self.keep_outcome(row)?;
+        self.devices().forget_long_text(row)?;
+        self.devices().forget_number(row)?;
         self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;
         self.timers().forget(row)?;
@@ -106,8 +109,10 @@ impl Tx<'_> {
                 Err(Error::Incomplete) if self.db.files().download(row)?.is_some() => {
                     return Err(InputError::TextInFile(row).into());
                 }
-                // The text is lost already.
-                Err(Error::Incomplete | Error::Damaged(_) | Error::Unpack) => String::new(),
+                // The text is lost already, unless it has come by itself.
+                Err(Error::Incomplete | Error::Damaged(_) | Error::Unpack) => {
+                    self.devices().long_text(row, entry.id)?.unwrap_or_default()
+                }
                 whole => whole?.text,
             },
         };
@@ -126,6 +131,7 @@ impl Tx<'_> {
         let body =
             Body::FileDeleted { bytes: entry.bytes - text.len() as u64, label, text, file_name, packed };
         self.changes.borrow_mut().deleted = true;
+        self.devices().forget_long_text(row)?;
         self.drop_parts(row)?;
         if !entry.outgoing {
             self.deliver_text_alone(row)?;
@@ -136,13 +142,15 @@ impl Tx<'_> {
     /// A message that waited for its file has nothing more to wait for, and its text is still owed to its reader.
     fn deliver_text_alone(&self, row: Row) -> Result<()> {
         let (messages, listed) = (self.db.messages(), self.listed(row)?);
-        if listed.phase == Phase::Done || self.db.files().is_noted(row)? {
+        let is_stand_in = self.devices().stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
+        if listed.phase == Phase::Done || is_stand_in {
             messages.set_phase(row, Phase::Done)?;
         } else if self.db.ahead().is_early(row)? {
             // The cursor delivers it, in its turn.
             messages.set_phase(row, Phase::UnderWay)?;
-        } else {
-            messages.deliver(row)?;
+        } else if messages.deliver(row)? && self.db.files().is_noted(row)? {
+            // Its preview has been printed, and is now gone from the feed. Readers with tokens may not have had it.
+            messages.mark_shown(row)?;
         }
         Ok(())
     }

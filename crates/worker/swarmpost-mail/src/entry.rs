@@ -12,7 +12,7 @@ use crate::{Delivery, Error, MessageRef, Result, Row, Tx, stored};
 /// Stands in for a text that only its recipient can still read.
 const LOST_TEXT: &str = "(This device lost the text. The recipient gets it as it was written.)";
 
-/// How far a message has come.
+/// How far a message has come. It is stored, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     /// In the outbox, and certainly not stored by the swarm.

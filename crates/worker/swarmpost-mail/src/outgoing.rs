@@ -1,6 +1,6 @@
 //! What the engine takes from the outbox, and what it learns of each attempt. A head is sealed here, as it leaves.
 
-mod custody;
+pub(crate) mod custody;
 
 use std::collections::BTreeSet;
 

@@ -231,6 +231,7 @@ impl Tx<'_> {
         let (time, has_parts) =
             (self.time_for(arrival, row, conversation, follows.time)?, stored::parts(record) > 0);
         self.db.messages().add(row, time, conversation, record)?;
+        self.devices().note_number(row, &arrival.mailbox, record.id, arrival.number)?;
         if arrival.mailbox != self.identity().mailbox() {
             self.db.display().sort_events(conversation, follows.record, row, time)?;
             // The worker wrote it, on another device.

@@ -61,6 +61,15 @@ impl Stubs<'_> {
         self.0.unseal_first("SELECT sealed FROM stubs WHERE place = ?", [id.0])
     }
 
+    /// A message's, with its shard.
+    pub fn of<T: DeserializeOwned>(&self, row: Row) -> Result<Option<(ShardId, T)>> {
+        let sql = "SELECT shard, sealed FROM stubs WHERE row = ?";
+        Ok(self
+            .0
+            .rows(sql, [row], |found| Ok((ShardId(found.get(0)?), self.0.unseal(found.get(1)?)?)))?
+            .pop())
+    }
+
     /// A shard's stubs that have not been found lost, each with its message.
     pub fn in_shard<T: DeserializeOwned>(&self, shard: ShardId) -> Result<Vec<(StubId, Option<Row>, T)>> {
         self.0.rows(

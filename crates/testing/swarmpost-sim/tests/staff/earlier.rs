@@ -259,3 +259,16 @@ fn a_thiefs_timer_erases_no_answer_though_no_word_of_the_sign_out_comes() {
         assert_eq!(org.line(device, key, "honest").map(|it| it.disappears_after), Some(None));
     }
 }
+
+#[test]
+#[should_panic(expected = "K51")]
+fn open_k51_lost_mail_that_is_stored_again_after_a_revocation_keeps_its_name() {
+    let (mut org, [amina, zoe]) = Org::of(39, 2);
+    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker));
+    org.write(amina, to.0, "before");
+    org.order(|tx| tx.revoke_staff("0"));
+    org.world.burn_swarm(org.world.network().map.shard_of(&to.mailbox()));
+    org.world.run(Duration::from_secs(30));
+    [amina, amina, zoe].into_iter().for_each(|worker| org.try_sync(worker));
+    assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, None, "K51");
+}

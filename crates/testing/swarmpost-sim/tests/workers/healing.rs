@@ -127,6 +127,26 @@ fn a_sender_who_returns_after_20_days_heals_a_burnt_swarm_for_two_devices_and_re
 }
 
 #[test]
+fn a_device_that_is_restored_from_a_backup_sends_lost_mail_again() {
+    use swarmpost_client::social::testing::{backup_of, take_backup};
+
+    for (seed, is_lost_first) in [(71, false), (72, true)] {
+        let (mut world, sender, reader) = pair(seed, 5);
+        let sent = [text(&mut world, sender, reader), file(&mut world, sender, reader, 100_000).0];
+        finish(&mut world, sender);
+        let backup = world.look(sender, backup_of);
+        is_lost_first.then(|| burn(&mut world, reader));
+        let new = world.restore_from_phrase(sender);
+        finish(&mut world, new);
+        world.command(new, |tx| take_backup(tx, &backup)).unwrap();
+        finish(&mut world, new);
+        (!is_lost_first).then(|| burn(&mut world, reader));
+        [new, reader].into_iter().for_each(|worker| finish(&mut world, worker));
+        assert_eq!(delivered(&world, reader), sent);
+    }
+}
+
+#[test]
 fn seventy_reboots_cause_no_resend_and_hide_no_loss_whether_a_sender_is_away_or_not() {
     let (mut world, away, reader) = pair(30, 5);
     let daily = writer(&mut world);

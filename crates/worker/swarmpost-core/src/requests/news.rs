@@ -19,14 +19,16 @@ pub struct Intake {
 controls!(
     /// Up to `limit` pieces of news on a topic. Reading moves no cursor.
     fn ReadFeed((core, now): (&mut Core, Now), topic: Topic, cursor: Cursor, limit: u32) -> Result<Page> {
-        let read = |tx: &Tx| feed::gather(tx, topic).and_then(|()| feed::read(tx, topic, &cursor, limit));
+        let read =
+            |tx: &Tx, at: &Cursor| feed::gather(tx, topic).and_then(|()| feed::read(tx, topic, at, limit));
         if topic != Topic::Mail {
-            return core.commit(now.wall, read);
+            return core.commit(now.wall, |tx| read(tx, &cursor));
         }
+        let mut cursor = cursor;
         // A full disk must not keep mail from a reader.
-        core.commit(now.wall, |tx| feed::note_reader(tx, &cursor)).ok();
+        core.commit(now.wall, |tx| feed::note_reader(tx, &mut cursor)).ok();
         // No more mail is handed out while the marks of the last cannot be stored.
-        core.write(now.wall, read)
+        core.write(now.wall, |tx| read(tx, &cursor))
     }
 );
 
@@ -62,11 +64,16 @@ queries!(
         tx.unreported_failures()
     }
 
+    /// How far an outgoing message's latest delivery has come, or had when the message was erased.
+    fn GetOutcome(tx: &Tx, row: Row) -> Result<State> {
+        tx.outcome(row)
+    }
+
     /// How many of these messages are saved, and which have failed.
     fn Outcomes(tx: &Tx, rows: Vec<Row>) -> Result<(u64, Vec<Row>)> {
         let (mut saved, mut failed) = (0, Vec::new());
         for row in rows {
-            match tx.entry(row).map(|entry| entry.latest_state().clone()) {
+            match tx.outcome(row) {
                 Ok(State::Saved) => saved += 1,
                 Ok(State::Failed) => failed.push(row),
                 _ => {}
@@ -85,7 +92,7 @@ commands!(
     /// Moves the cursor of a [`Cursor::Reader`] on to a token.
     fn Advance(tx: &Tx, reader: String, to: Token) -> Result<()> {
         tx.tables().feed().advance(&feed::reader(&reader), to.place(tx)?)?;
-        if tx.knows_reader(&reader)? { feed::note_reader(tx, &Cursor::Reader(reader)) } else { Ok(()) }
+        tx.place_of_reader(&reader)?.map_or(Ok(()), |_| feed::note_reader(tx, &mut Cursor::Reader(reader)))
     }
 
     /// Notes that a person has been shown these messages as they are now, which starts their timers.

@@ -68,6 +68,16 @@ impl Decisions {
         }
     }
 
+    /// Whether another device has moved the start of a block past any of `numbers`.
+    pub fn has_moved_past_any(&self, numbers: RangeInclusive<u64>) -> bool {
+        self.0.iter().zip(self.0.iter().skip(1)).any(|(first, moved)| {
+            first.is_blocked
+                && first.version == moved.version
+                && first.after < *numbers.end()
+                && *numbers.start() <= moved.after
+        })
+    }
+
     /// Whether any of `numbers` came [before a block](Came::BeforeBlock).
     pub fn spares_any(&self, numbers: RangeInclusive<u64>) -> bool {
         // Each stretch of those ends at one of these.

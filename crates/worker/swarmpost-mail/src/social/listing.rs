@@ -265,12 +265,15 @@ impl Tx<'_> {
     /// A message with its names filled in, and all of its text if that is on the device.
     pub fn line(&self, entry: Entry) -> Result<Line> {
         let (long_text, has_file) = (entry.text_bytes > 0, entry.message.file_name.is_some());
+        let alone = if long_text { self.devices().long_text(entry.row, entry.id)? } else { None };
         let mut line = self.line_of_head(entry)?;
         if long_text && line.file.as_ref().is_some_and(|file| file.state == FileState::Here) {
             if line.text.is_empty() {
                 line.text = self.content(line.row)?.text;
             }
             line.file = line.file.filter(|_| has_file);
+        } else if let Some(text) = alone {
+            (line.text, line.file) = (text, line.file.filter(|_| has_file));
         }
         Ok(line)
     }

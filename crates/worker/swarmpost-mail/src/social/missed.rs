@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use swarmpost_store::Setting;
 
+use super::table::{Kind, Table};
 use crate::sent::echoes_of;
-use crate::{Loss, Result, Row, Tx};
+use crate::{Error, Loss, Result, Row, State, Tx};
 
 const TOLD: Setting<Totals> = Setting::new("missed mail told");
+/// How each outgoing message ended that was erased without having been saved. Few are, so the others leave nothing.
+const ERASED_UNSAVED: Table<State> = Table::new(Kind::ErasedUnsaved);
 
 /// What has been missed since the last [`Tx::take_missed`]. The counts are those of [`crate::Summary`].
 #[derive(Clone, Debug, Default)]
@@ -71,6 +74,33 @@ impl Tx<'_> {
         let rows = self.db.messages().unnoted_failures(false)?;
         rows.iter().try_for_each(|row| self.db.messages().note(*row, false))?;
         Ok(rows)
+    }
+
+    /// How far an outgoing message's latest delivery has come, or had when the message was erased.
+    pub fn outcome(&self, row: Row) -> Result<State> {
+        match self.entry(row) {
+            Err(Error::NoMessage) if (Row(1)..self.db.messages().next_row()?).contains(&row) => {
+                Ok(ERASED_UNSAVED.get(self, &row.0.to_le_bytes())?.unwrap_or(State::Saved))
+            }
+            entry => Ok(entry?.latest_state().clone()),
+        }
+    }
+
+    /// Keeps that of a message that is about to be erased, for whoever still waits to hear.
+    pub(crate) fn keep_outcome(&self, row: Row) -> Result<()> {
+        let state = match self.entry(row) {
+            Ok(entry) if entry.outgoing => entry.latest_state().clone(),
+            Ok(_) | Err(Error::NoMessage) => return Ok(()),
+            Err(Error::Damaged(_)) => State::Abandoned,
+            Err(error) => return Err(error),
+        };
+        let end = match state {
+            State::Saved => return Ok(()),
+            State::Queued | State::Refused(_) => State::Cancelled,
+            State::Sending | State::Unknown => State::Abandoned,
+            ended => ended,
+        };
+        ERASED_UNSAVED.put(self, &row.0.to_le_bytes(), &end)
     }
 
     /// Whether a message failed because its ID is taken, and not by damage. Unlike [`Tx::entry`], it opens nothing.

@@ -47,6 +47,9 @@ pub(super) enum Kind {
     UnqueuedTimer,
     TimerAnnounced,
     NameCheck,
+    ErasedUnsaved,
+    LongText,
+    ShownAs,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

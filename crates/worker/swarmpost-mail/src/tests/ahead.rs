@@ -298,3 +298,19 @@ fn a_backup_holds_what_is_ahead_of_a_backlog_and_programs_still_get_that_in_its_
     assert_eq!([third.thread_texts(), third.shown()], [["1", "2", "3", "4"]; 2]);
     assert_eq!(Vec::from_iter(third.thread().iter().map(|it| it.unread)), [true, true, false, true]);
 }
+
+#[test]
+fn a_backup_holds_a_file_that_was_saved_ahead_of_a_backlog() {
+    use crate::social::testing::{backup_of, take_backup};
+
+    let [old, new] = [(); 2].map(|()| Device::new());
+    let mut parts = old.letter(3, &photo());
+    old.keep(2, vec![parts.pop().unwrap()]);
+    let row = old.thread()[0].row;
+    old.with(|tx| tx.request_attachment(row));
+    old.download(row, &parts);
+    let file = old.with(backup_of);
+    assert_eq!(new.with(|tx| take_backup(tx, &file)).tally.files, 1);
+    let row = new.thread()[0].row;
+    assert!(new.with(|tx| tx.content(row)).data == photo().data && new.shown().is_empty());
+}

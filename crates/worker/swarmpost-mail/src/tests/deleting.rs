@@ -95,3 +95,13 @@ fn a_note_whose_file_is_deleted_comes_back_as_text_unless_all_of_it_is_deleted()
         assert_eq!(device.wanted(), None);
     }
 }
+
+#[test]
+fn a_message_that_is_gone_counts_as_saved_only_if_it_was() {
+    let device = Device::new();
+    let rows = ["saved", "unsent"].map(|text| device.queue(Message::text(text)));
+    let head = device.ready().remove(0);
+    device.with(|tx| tx.outgoing().mark_saved(&head));
+    let outcomes = rows.map(|row| device.with(|tx| tx.delete(row).and_then(|()| tx.outcome(row))));
+    assert_eq!(outcomes, [State::Saved, State::Cancelled]);
+}

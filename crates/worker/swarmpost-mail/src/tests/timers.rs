@@ -32,7 +32,7 @@ fn a_reader_holds_a_message_for_two_weeks_at_most() {
     device.receive_timed(&Message::text("report"));
     device.with(|tx| tx.mark_shown(Row(1)));
     for (days, count) in [(13, 1), (2, 0)] {
-        device.with(|tx| tx.note_reader(None, 0, false));
+        device.with(|tx| tx.note_reader("slow", 0));
         assert_eq!(device.count_after(days), count);
     }
 }

@@ -19,7 +19,7 @@ use crate::{Outgoing, Parcel, Result};
 /// For each shard that has had a loss.
 const DECOYS: usize = 9;
 /// The setting that holds the epochs whose losses have been covered, oldest first.
-const COVERED: Setting<Vec<EpochName>> = Setting::new("losses covered");
+pub(super) const COVERED: Setting<Vec<EpochName>> = Setting::new("losses covered");
 /// Shards that start within this time of each other have been restored together.
 const RESTORE_TIME: Duration = Duration::from_hours(1);
 

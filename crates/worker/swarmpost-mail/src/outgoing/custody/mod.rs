@@ -5,6 +5,7 @@
 
 mod allowance;
 mod captions;
+mod carried;
 mod decoys;
 mod requeue;
 
@@ -18,6 +19,7 @@ use swarmpost_store::{Setting, StubId};
 use swarmpost_wire::custody::{LOST, Stub, requiring};
 use swarmpost_wire::mail::{Item, ItemKind};
 
+pub(crate) use self::carried::{Checked, Kept};
 use self::requeue::Repeats;
 use crate::{Parcel, Result, Tx, stored};
 
@@ -117,6 +119,8 @@ impl Custody<'_> {
     /// Checks the stubs against the map, and covers each loss that it makes public.
     pub fn follow_map(self) -> Result<()> {
         let (stubs, mut repeats) = (self.tx.db.stubs(), Repeats::default());
+        let has_unchecked = self.tx.has_unchecked_stubs()?;
+        self.tx.db.remove_setting(carried::UNCHECKED)?;
         for shard in stubs.shards()? {
             let published = self.published(shard);
             let known = match stubs.shard::<Known>(shard)? {
@@ -130,7 +134,7 @@ impl Custody<'_> {
                     {
                         stubs.set_doubted(shard, true)?;
                     }
-                    continue;
+                    if has_unchecked { known } else { continue }
                 }
                 Some(known) if known.epochs.is_later_than(&published.epochs) => {
                     Known { published: published.published, ..known }

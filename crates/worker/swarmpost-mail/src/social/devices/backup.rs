@@ -129,6 +129,11 @@ fn owners_mark(me: &DeviceKeys, sealed_header: &[u8]) -> [u8; MARK_BYTES] {
     me.derive_secret("swarmpost 6 backup's owner", sealed_header)
 }
 
+/// For what a backup is better without than not made.
+fn unless_damaged<T>(found: Result<Option<T>>) -> Result<Option<T>> {
+    if let Err(Error::Damaged(_)) = found { Ok(None) } else { found }
+}
+
 impl BackupPlace {
     /// Whether the file is whole.
     pub fn is_done(&self) -> bool {
@@ -270,6 +275,9 @@ impl Devices<'_> {
         for person in tx.locks().latest_keys()?.into_keys() {
             self.carry_moves(person, changes)?;
         }
+        unless_damaged(tx.checked_epochs().map(Some))?
+            .into_iter()
+            .for_each(|it| changes.push(&Change::Custody(it)));
         tx.safety_calls().share_all()?.into_iter().for_each(|it| changes.push(&Change::SafetyCall(it)));
         tx.timers().subjects()?.into_iter().try_for_each(|key| {
             tx.timers()
@@ -290,7 +298,11 @@ impl Devices<'_> {
         let is_ahead = self.0.db.ahead().is_early(row)?
             || self.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
         let kind = if is_ahead { Change::Ahead } else { Change::Message };
+        let (conversation, id) = (listed.conversation, listed.record.id);
         tally.files += u64::from(self.carry(listed, kind, true, changes)?);
+        if let Some(stub) = unless_damaged(self.0.stub_of(row))? {
+            changes.push(&Change::Stub(conversation, id, stub));
+        }
         tally.messages += 1;
         tally.unsent += u64::from(is_unsent);
         Ok(())

@@ -10,6 +10,7 @@ use swarmpost_store::{Meaning, Record};
 use swarmpost_wire::lock::Lock;
 
 use super::{Devices, Tally};
+use crate::outgoing::custody::{Checked, Kept};
 use crate::social::contacts::About;
 use crate::social::safety_calls::Shared;
 use crate::social::staff::Dated;
@@ -51,6 +52,12 @@ pub(super) enum Change {
     Ahead(Box<Carried>),
     /// So that a thief's timer can still be undone.
     TimerSetters(PublicKey, Setters),
+    /// It follows its message, in place of the parts that hold it.
+    LongText(PublicKey, MessageRef, String),
+    /// What the stubs that follow have been checked against.
+    Custody(Checked),
+    /// It follows a sent message, so that this can go again if it is lost.
+    Stub(PublicKey, MessageId, Kept),
 }
 
 impl Change {
@@ -139,6 +146,11 @@ impl Devices<'_> {
             Change::TimerSetters(person, setters) => tx.timers().take_setters(&person, setters),
             Change::LateTimer(conversation, id, timer) => self.take_late_timer(&conversation, id, timer),
             Change::SafetyCall(shared) => tx.safety_calls().take(shared),
+            Change::LongText(conversation, of, text) => self.take_long_text(&conversation, of, text),
+            Change::Custody(checked) => tx.take_checked_epochs(checked),
+            Change::Stub(conversation, id, kept) => {
+                tx.find(&conversation, id, true)?.map_or(Ok(()), |row| tx.take_stub(row, kept))
+            }
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

@@ -14,6 +14,7 @@ use swarmpost_store::{Listed, Record, Setting, To};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, NotSaved, Op, Page, Refusal, Reply};
 
 use super::change::{self, Change, Changes};
+use super::long_texts::long_text_bytes;
 use super::pieces::{BATCH_BYTES_MAX, CopyKeys, Unfinished};
 use super::{Devices, Tally};
 use crate::social::safety_calls::{CallId, CallKey, Shared};
@@ -22,12 +23,14 @@ use crate::social::{Answered, Task, TaskName};
 use crate::{Error, Result, Row, stored};
 
 const STATE: Setting<State> = Setting::new("copies");
+/// Set while the last write was refused. The next is then an empty one, which shows cheaply whether there is room.
+const REFUSED: Setting<()> = Setting::new("copies refused");
 /// By place in [`State::queue`]. It names what to tell, so a message that is deleted meanwhile leaves nothing here.
 const QUEUE: Table<Owed> = Table::new(Kind::OwedCopy);
 /// A batch ends with the change that passes this.
 const BATCH_BYTES: usize = 24 * 1024;
 /// A longer text stays behind, as a file does.
-const LONG_TEXT_BYTES_MAX: usize = BATCH_BYTES_MAX - 2 * BATCH_BYTES;
+pub(super) const LONG_TEXT_BYTES_MAX: usize = BATCH_BYTES_MAX - 2 * BATCH_BYTES;
 /// After a write, an empty one is due in so many milliseconds. So a write does not show that there was news.
 const COVER_GAPS: Range<u64> = 0..30 * 60 * 1000;
 /// What is told again to a device that has missed some, and what a newly linked one gets of the history.
@@ -141,7 +144,7 @@ impl Devices<'_> {
         let (mut owed, mut bytes) = (Vec::new(), 0);
         for listed in self.latest()? {
             let Listed { row, phase, record, .. } = listed?;
-            bytes += codec::encoded_len(&record);
+            bytes += codec::encoded_len(&record) + long_text_bytes(&record).unwrap_or(0);
             if bytes > HISTORY_BYTES_MAX {
                 break;
             } else if record.to.is_none() || self.is_saved(row, phase)? {
@@ -170,7 +173,8 @@ impl Devices<'_> {
         if !self.has_peers()? || self.former_keys()?.is_some() || !self.owes_copies()? && !is_cover_due {
             return Ok(None);
         }
-        let (keys, (changes, end)) = (self.copy_keys()?, self.batch(state.queue.0..state.queue.1)?);
+        let last = if self.0.setting(REFUSED)?.is_some() { state.queue.0 } else { state.queue.1 };
+        let (keys, (changes, end)) = (self.copy_keys()?, self.batch(state.queue.0..last)?);
         let op = Op::Send(keys.cut(state.salt, &changes.0));
         self.0.set_setting(STATE, &state)?;
         Ok(Some(Task::unrepeatable(TaskName::WriteCopies, keys.mailbox(), op, end)))
@@ -249,10 +253,11 @@ impl Devices<'_> {
             _ if task.request.mailbox != self.mailbox()? => {}
             (Op::Send(items), Reply::Sent { rest: None, .. }) => self.note_written(items, task.doubts())?,
             // The rest would not fit next time either.
-            (Op::Send(_), Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. })
-                if crate::is_want_of_room(refusal) =>
-            {
-                return Ok(Some(Answered::Refused));
+            (
+                Op::Send(_),
+                Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } | Reply::Declined(refusal),
+            ) if crate::is_want_of_room(refusal) => {
+                return self.0.set_setting(REFUSED, &()).map(|()| Some(Answered::Refused));
             }
             (Op::Send(_), Reply::Sent { saved: 1.., .. }) => return Ok(Some(Answered::Again)),
             (Op::Fetch(_), Reply::Page(page)) => self.take_page(page, task.doubts())?,
@@ -267,6 +272,7 @@ impl Devices<'_> {
 
     fn note_written(self, items: &[Item], end: u32) -> Result<()> {
         let (tx, mut state) = (self.0, self.state()?);
+        tx.db.remove_setting(REFUSED)?;
         (state.queue.0..end).try_for_each(|place| QUEUE.remove(tx, &place.to_le_bytes()))?;
         (state.queue.0, state.writes) = (end.max(state.queue.0), state.writes + 1);
         state.unmet.extend(items.last().map(|item| (item.id, state.writes)));
@@ -323,6 +329,7 @@ impl Devices<'_> {
             | Change::SafetyCall(Shared::Call(_) | Shared::Heard(..))
             | Change::Missed => true,
             Change::Conversation(..) | Change::Moves(..) => is_history,
+            Change::LongText(_, of, _) => is_history || of.author == self.0.identity().address(),
             _ => false,
         });
         let untimed = Vec::from_iter(changes.iter().filter_map(|change| match change {

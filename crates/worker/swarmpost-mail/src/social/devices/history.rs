@@ -9,7 +9,7 @@ use super::{Devices, Tally};
 use crate::social::Membership;
 use crate::social::contacts::{About, Group};
 use crate::take::short_hash;
-use crate::{MessageRef, Result, Row, stored};
+use crate::{MessageRef, Result, Row, State, stored};
 
 impl Devices<'_> {
     /// Writes a message, and its parts if they are here and `with_parts`. Returns whether they were written.
@@ -20,12 +20,14 @@ impl Devices<'_> {
         with_parts: bool,
         to: &mut Changes,
     ) -> Result<bool> {
-        let (tx, Listed { row, conversation, phase, new, unread, record, .. }) = (self.0, listed);
-        let (is_sent, of, parts) = (record.to.is_some(), reference(&record), stored::parts(&record));
+        let (tx, &Listed { row, conversation, phase, new, unread, ref record, .. }) = (self.0, &listed);
+        let (is_sent, of, parts) = (record.to.is_some(), reference(record), stored::parts(record));
+        // One that is ahead of a backlog is whole before it is done.
         let has_parts = with_parts
-            && stored::manifest(&record).is_some()
-            && (is_sent || phase == Phase::Done)
-            && !tx.lacks_parts(row, &record)?;
+            && stored::manifest(record).is_some()
+            && (is_sent || phase == Phase::Done || tx.entry(row)?.state == State::Delivered)
+            && !tx.lacks_parts(row, record)?;
+        let long_text = if has_parts { None } else { self.long_text_to_carry(&listed)? };
         let countdown = |(timer, ends_at): (swarmpost_envelope::Timer, Option<WallTime>)| Countdown {
             timer,
             is_running: ends_at.is_some(),
@@ -39,9 +41,10 @@ impl Devices<'_> {
             is_unread: unread,
             is_new,
             timer: tx.timers().countdown(row, record.id)?.map(countdown),
-            endorser: if is_sent { None } else { tx.staff().endorser_of(&record)? },
-            record,
+            endorser: if is_sent { None } else { tx.staff().endorser_of(record)? },
+            record: listed.record,
         })));
+        long_text.into_iter().for_each(|text| to.push(&Change::LongText(conversation, of, text)));
         for index in (0..parts).filter(|_| has_parts) {
             to.push(&Change::Part { conversation, of, is_new, index, body: tx.db.files().part(row, index)? });
         }
@@ -230,7 +233,7 @@ impl Devices<'_> {
     }
 
     /// What a backup has brought of a message that was ahead of its backlog. It is in its conversation, but no program is handed it.
-    pub(super) fn stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<Option<Row>> {
+    pub(crate) fn stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<Option<Row>> {
         let Some(row) = self.0.db.seen().row_of(&name("stand-in", &mailbox.0, id))? else { return Ok(None) };
         Ok((self.0.db.messages().id(row)? == Some(id)).then_some(row))
     }

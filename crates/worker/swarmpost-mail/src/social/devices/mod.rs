@@ -8,6 +8,8 @@ mod copies;
 mod history;
 mod late_timers;
 mod link;
+mod long_texts;
+mod numbers;
 mod pieces;
 mod presence;
 #[cfg(test)]

@@ -210,3 +210,32 @@ fn a_damaged_message_costs_a_backup_no_other() {
     });
     assert_eq!(at(&store(1), 1, |tx| take_backup(tx, &file).and_then(|_| texts(tx))), ["one", "three"]);
 }
+
+#[test]
+fn copies_that_were_refused_go_again_only_once_an_empty_batch_has_fitted() {
+    use swarmpost_group::account::{Fact, Presence};
+    use swarmpost_wire::mail::{Op, Refusal, Reply};
+
+    at(&store(1), 0, |tx| {
+        let (devices, key) = (tx.devices(), tx.devices().key()?);
+        tx.merge_facts([Fact::Presence(Presence {
+            key,
+            id: [1; 8],
+            seen_at: tx.wall(),
+            added_at: tx.wall(),
+        })])?;
+        devices.review()?;
+        (2..100).try_for_each(|seed| tx.set_timer(&person(seed).address().0, 60))?;
+        let sizes = [true, true, false, false].map(|is_full| {
+            let task = devices.write_task().unwrap().unwrap();
+            let Op::Send(items) = &task.request.op else { panic!("it is no write") };
+            let saved = Reply::Sent { saved: items.len() as _, rest: None };
+            devices
+                .take_reply(&task, &if is_full { Reply::Declined(Refusal::MailboxFull) } else { saved })
+                .unwrap();
+            items.len()
+        });
+        assert_eq!(sizes, [4, 1, 1, 4]);
+        Ok(())
+    });
+}

@@ -29,8 +29,11 @@ type Names<'a> = BTreeMap<PublicKey, Vec<(&'a Claim, &'a str)>>;
 impl Groups<'_> {
     /// Acts on what has changed in the account's state.
     pub(super) fn follow_account(self, news: &AccountState) -> Result<()> {
-        let mut owners = BTreeSet::new();
+        let (mut owners, mut blocked) = (BTreeSet::new(), BTreeSet::new());
         for fact in news.facts() {
+            if let Fact::Block { person, .. } | Fact::Blocks { person, .. } = fact {
+                blocked.insert(*person);
+            }
             match fact {
                 Fact::Block { .. } => self.follow_block(fact)?,
                 Fact::Blocks { person, mailbox, .. } => self.0.recall_spared_mail(person, mailbox)?,
@@ -39,6 +42,7 @@ impl Groups<'_> {
                 _ => {}
             }
         }
+        blocked.into_iter().try_for_each(|person| self.0.spare_shown_mail(person))?;
         let changed = BTreeSet::from_iter(news.claims().map(|claim| claim.name));
         if changed.is_empty() && owners.is_empty() { Ok(()) } else { self.follow_names(&changed, owners) }
     }

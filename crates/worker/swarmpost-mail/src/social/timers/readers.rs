@@ -35,25 +35,26 @@ pub(super) struct Untaken {
 }
 
 impl Tx<'_> {
-    /// Hears that a reader has taken the feed's mail as far as `place`. Unless it `is_new`, it has been here before.
-    pub fn note_reader(&self, name: Option<&str>, place: i64, is_new: bool) -> Result<()> {
+    /// Hears that a reader has taken the feed's mail as far as `place`.
+    pub fn note_reader(&self, name: &str, place: i64) -> Result<()> {
         let (mut readers, now) = (self.timers().readers()?, self.wall());
-        // Those without a name cannot be told apart. Moving the nearest one on leaves each of the others a place behind its own.
-        let earlier =
-            readers.iter_mut().filter(|it| !is_new && it.name.as_deref() == name && it.place <= place);
-        match earlier.max_by_key(|it| (it.place, std::cmp::Reverse(it.heard_at))) {
-            Some(known) if known.place == place && now - known.heard_at < RENEWAL_GAP => return Ok(()),
-            Some(known) => (known.place, known.heard_at) = (place, now),
-            None => readers.push(Reader { name: name.map(str::to_owned), place, heard_at: now }),
+        match readers.iter_mut().find(|it| it.name.as_deref() == Some(name)) {
+            Some(known) if known.place >= place && now - known.heard_at < RENEWAL_GAP => return Ok(()),
+            Some(known) => (known.place, known.heard_at) = (known.place.max(place), now),
+            None => readers.push(Reader { name: Some(name.to_owned()), place, heard_at: now }),
         }
-        readers.sort_by_key(|it| std::cmp::Reverse(it.heard_at));
-        readers.truncate(READERS_MAX);
+        readers.sort_by_key(|it| (it.place, std::cmp::Reverse(it.heard_at)));
+        if readers.len() > READERS_MAX {
+            // A program that polls and has had no mail yet is a new reader each time. The slowest always stays.
+            let twin = (1..readers.len()).rfind(|at| readers[*at].place == readers[at - 1].place);
+            readers.remove(twin.unwrap_or(READERS_MAX));
+        }
         self.set_setting(READERS, &readers).and_then(|()| self.timers().review_overdue())
     }
 
-    /// Whether a reader of this name has read mail lately.
-    pub fn knows_reader(&self, name: &str) -> Result<bool> {
-        Ok(self.timers().readers()?.iter().any(|it| it.name.as_deref() == Some(name)))
+    /// That place, if a reader of this name has read mail lately.
+    pub fn place_of_reader(&self, name: &str) -> Result<Option<i64>> {
+        Ok(self.timers().readers()?.iter().find(|it| it.name.as_deref() == Some(name)).map(|it| it.place))
     }
 
     /// Whether a timer has erased any message that follows this place in the feed.
