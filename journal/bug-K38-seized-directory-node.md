@@ -24,9 +24,21 @@ A committed version that fails is never signed, and its operator's key is not an
 
 **Cost.** Two kinds of fact, and one more request in `replace-key` and in admitting a directory node. The rule begins at feature level 5. From then on 0.5.0's program can do neither.
 
-**Left.** The leader's own choices have no signature to check: where shards go, who is lost, and the onion keys and relays that workers see. So until it is evicted, a seized leader can still lose or misdirect mail.
-Signing storage nodes' admissions would not close that, and was not done. It would take signed reports, and each signer planning for itself.
+**Third fix.** A seized leader could still admit its own guard and storage node, swap onion keys, evict every member, or start a shard again empty. Signers now [check those too](../docs/protocol/facts.md#what-signers-check).
+The operator's signature goes with each admission, retirement and accepted loss, in the same request, so a refused one permits nothing later. Nodes sign their onion keys and configurations, and the leader quotes them in its entry.
+
+| Not chosen | Why |
+|---|---|
+| Each signer asks the node itself | A node may die between its report and the question. The committed version could then never be signed |
+| Each signer plans for itself | They hear different reports. And a move is safe anyway, since members let go only once the new ones have the log |
+| Judging only the last entry | A killed node's stored map may be 2 s behind its log, and it would undo versions that were signed. So testimonies are kept for a while, and a leader hears the fleet before it undoes anything |
+
+**Its cost.** A signature on each report, up to 1 MB of testimonies in the directory's snapshot, and one more download of the map in `admit`, `retire` and `accept-loss`.
+From feature level 6, 0.5.0's program can run none of those three, and a node of 0.5.0 cannot publish a new onion key. If 0.5.0 retired a lost node that has not yet left by then, the command must be repeated.
+
+**Left.** Nobody can sign that a node is silent, and the time, the epochs and the sites are not checked. So a seized leader can call nodes lost, hide relays and members from workers, crowd a shard into one site, and invent or hide a loss.
+That stops mail, or leaves it less safe from real faults. The operator's command also cannot check the status that advises `accept-loss`.
 By reasoning, it can also stop the directory through Raft or with an unreadable entry, or have two maps signed under one number.
 
 **Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix. In the simulator, `seized::a_directory_leader_that_is_shunned_…`, and `seized::a_seized_directory_leader_that_names_another_operator_…`, which was the open test.
-`seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `seized::open_k38_a_seized_directory_leader_admits_…` is expected to fail.
+`seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `tests::warrants` there has twelve more, and `seized::a_seized_directory_leader_admits_…` was the open test. `open_k38_…` in `tests::warrants` is expected to fail.

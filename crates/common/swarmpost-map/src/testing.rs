@@ -16,7 +16,8 @@ pub struct TestNetwork {
     pub network: Arc<Network>,
     /// Lets a worker in, with the keys and relays of the first version.
     pub invite: Invite,
-    directory: Vec<SigningKey>,
+    /// The signers' secret keys.
+    pub directory: Vec<SigningKey>,
 }
 
 impl TestNetwork {

@@ -21,6 +21,7 @@ pub mod overruled;
 pub mod peer;
 pub mod record;
 pub mod report;
+pub mod testimony;
 
 /// The version of these formats. Links negotiate it by ALPN, and each onion's payload starts with it.
 pub const VERSION: u8 = 2;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{NodeId, ShardId, WallTime};
+use swarmpost_base::{Extras, NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
@@ -108,6 +108,8 @@ pub enum Control {
     },
     /// From a storage node, ahead of a report: the shards that it leads whose readers wait for locks, if there are any.
     AwaitingLocks(Vec<ShardId>),
+    /// In place of `Report`, from [`crate::testimony::TESTIMONY_LEVEL`] on.
+    ReportWith(Box<NodeReport>, Extras),
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

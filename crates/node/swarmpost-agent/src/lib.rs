@@ -4,6 +4,7 @@
 //! its role wait for the directory once it has a map.
 
 mod addresses;
+mod adoption;
 mod cache;
 mod calls;
 mod clock;
@@ -15,15 +16,16 @@ mod overload;
 mod peers;
 mod progress;
 mod proofs;
+mod reporting;
 mod soundings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, SigningKey, codec};
 use swarmpost_disk::Disk;
-use swarmpost_map::{Duty, Genesis, Network, NodeRole, UpdateError, WebKey};
+use swarmpost_map::{Genesis, Network, NodeRole, UpdateError, WebKey};
 use swarmpost_onion::Keyring;
 use swarmpost_service::{
     Action, CallId, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
@@ -32,8 +34,7 @@ use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{
-    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, Progress, RoleReport, decode_call, disk_failure,
-    encode_call,
+    Control, Enrolment, Order, Progress, RoleReport, decode_call, disk_failure, encode_call,
 };
 
 pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
@@ -49,7 +50,7 @@ type Build<R> = Rc<dyn Fn(&mut Context<'_>) -> io::Result<R>>;
 
 /// One node. A directory node's role also gets calls, and the control frames that other roles never see.
 pub struct Agent<R> {
-    key: PublicKey,
+    key: SigningKey,
     web_key: Option<WebKey>,
     genesis: Genesis,
     disks: Disks,
@@ -99,7 +100,7 @@ impl<R: Role> Agent<R> {
     ///
     /// `build` makes the role once there is work for it, and again if the node's number changes. If it fails, the node exits.
     pub fn open(
-        key: PublicKey,
+        key: SigningKey,
         genesis: &Genesis,
         disks: Disks,
         mut random: Random,
@@ -108,7 +109,6 @@ impl<R: Role> Agent<R> {
         let (cache, network) = Cache::load(&disks, genesis);
         let operator = network.operator().unwrap_or(genesis.operator);
         Ok(Self {
-            key,
             web_key: None,
             genesis: genesis.clone(),
             addresses: Addresses::load(&disks, |list| list.is_by(operator, &genesis.salt)),
@@ -121,7 +121,8 @@ impl<R: Role> Agent<R> {
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
             overload: Overload::default(),
             clock: clock::FleetClock::default(),
-            liaison: Liaison::new(key, genesis.directory(), &mut random),
+            liaison: Liaison::new(key.public(), genesis.directory(), &mut random),
+            key,
             disks,
             random,
             last_job: JobId(0),
@@ -331,127 +332,6 @@ impl<R: Role> Agent<R> {
         report
     }
 
-    fn update(
-        &mut self,
-        now: Now,
-        update: &[u8],
-        from_directory: bool,
-        out: &mut Vec<Action>,
-    ) -> Result<(), UpdateError> {
-        let former = self.network.version;
-        let held = (!from_directory && !self.progress.is_empty()).then(|| self.network.clone());
-        let mut is_outlived = false;
-        let is_newer = self.genesis.advance(&mut self.network, update, |next| {
-            is_outlived = held.is_some_and(|held| self.progress.has_outlived(&held, next));
-            !is_outlived
-        })?;
-        if is_newer {
-            self.cache.note_change(former, &self.network, self.me);
-            self.network_is_new = true;
-            self.set_directory_has_map(from_directory);
-            self.adopt_network(now, out);
-        } else if is_outlived {
-            tracing::debug!("ignoring a map from a future that a restore gave up");
-        } else {
-            self.set_directory_has_map(self.directory_has_map || from_directory);
-        }
-        Ok(())
-    }
-
-    fn set_directory_has_map(&mut self, has_map: bool) {
-        self.directory_has_map = has_map;
-        self.role.iter_mut().for_each(|role| role.map_is_secondhand(!has_map));
-    }
-
-    fn adopt_network(&mut self, now: Now, out: &mut Vec<Action>) {
-        if !std::mem::take(&mut self.network_is_new) {
-            return;
-        }
-        let former = std::mem::replace(&mut self.adopted, self.network.version);
-        let is_as_it_was = |me: NodeId| {
-            let news = self.network.news_since(former);
-            news.is_some_and(|news| !news.is_lasting && !news.has_other_hops && !news.members.contains(&me))
-        };
-        if !self.me.is_some_and(is_as_it_was) && !self.find_place(now, out) {
-            self.adopted = 0;
-            return;
-        }
-        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
-        self.pass_confirmation_on();
-        self.start_role_if_due(now, out);
-    }
-
-    /// Works out who this node is and whom it talks to. It says whether the node is on the roster.
-    fn find_place(&mut self, now: Now, out: &mut Vec<Action>) -> bool {
-        let Some(me) = self.network.node_with(self.key) else {
-            if self.me.is_some() {
-                self.leave(now, Exit::Retired, out);
-            }
-            return false;
-        };
-        if self.me.is_some_and(|former| former != me) {
-            self.end_former_role(me, out);
-        }
-        (self.me, self.my_role) = (Some(me), self.role_of(me));
-        self.addresses.forget_spent(&self.network);
-        let peers = Arc::new(peers::table(&self.network, &self.addresses, me));
-        if self.peers.as_ref() != Some(&peers) {
-            out.push(Action::Peers(peers.clone()));
-            self.peers = Some(peers);
-        }
-        self.liaison.learn(now.moment, &self.network, &self.addresses);
-        self.soundings.learn(now.moment, &self.network, me);
-        true
-    }
-
-    /// A network that was restored gives numbers out again. A role votes under its number and writes it into its logs, so
-    /// it ends as if it were killed. A relay keeps no number, and keeps its workers' links.
-    fn end_former_role(&mut self, me: NodeId, out: &mut Vec<Action>) {
-        tracing::warn!(node = %me, "this node has been admitted again under another number");
-        if [self.my_role, self.role_of(me)] != [Some(NodeRole::Relay); 2] {
-            (self.role, self.renumbered_in) = (None, self.network.version);
-            out.extend(self.leaving.clone().map(Action::Exit));
-        }
-    }
-
-    /// Relays wait for the founding to end, so that no mail exists while shards can still be created.
-    fn has_work(&self, me: NodeId) -> bool {
-        match self.network.roster.nodes[&me].role {
-            NodeRole::Storage => !self.network.map.shards.is_empty(),
-            NodeRole::Relay => self.network.roster.founded,
-            NodeRole::Directory => true,
-        }
-    }
-
-    fn start_role_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
-        // A start from an older map would take the new role's logs for another node's.
-        let is_clear = self.role_jobs.is_empty() && self.cache.stored >= self.renumbered_in;
-        let is_on_roster = |me: &NodeId| self.network.roster.nodes.contains_key(me);
-        if self.role.is_some()
-            || self.leaving.is_some()
-            || !is_clear
-            || !self.me.filter(is_on_roster).is_some_and(|me| self.has_work(me))
-        {
-            return;
-        }
-        let build = self.build.clone();
-        let connected: Vec<_> = self.gossip.connected().collect();
-        let started = self.with_role(now, out, |slot, cx| {
-            let role = slot.insert(build(cx)?);
-            tracing::info!(node = %cx.me, version = cx.network.version, "on the roster");
-            role.network_changed(cx);
-            connected.into_iter().for_each(|peer| role.handle(cx, Event::PeerUp(peer)));
-            io::Result::Ok(())
-        });
-        if let Some(Err(error)) = started {
-            self.leave(now, Exit::Failed(error.to_string()), out);
-        }
-        self.set_directory_has_map(self.directory_has_map);
-        self.confirmations.forget_answers();
-        self.pass_confirmation_on();
-        self.liaison.report_now(now.moment);
-    }
-
     /// Only the directory dials everyone, so only it passes the operator's addresses on.
     fn pass_addresses_on(&self, peer: NodeId, out: &mut Vec<Action>) {
         for list in self.addresses.lists().iter().filter(|_| self.my_role == Some(NodeRole::Directory)) {
@@ -487,89 +367,6 @@ impl<R: Role> Agent<R> {
     fn offer_map(&mut self, out: &mut Vec<Action>) {
         if let Some((contact, have)) = self.liaison.last_called.zip(self.have()) {
             self.introductions.call(contact, &have, out);
-        }
-    }
-
-    /// It is far smaller than a report, so it goes whenever it has changed.
-    fn tell_progress(&mut self, even_if_unchanged: bool, out: &mut Vec<Action>) {
-        let (Some(role), Some(to)) = (&self.role, self.liaison.leader()) else { return };
-        let progress =
-            Progress { history_start: self.network.map.about.last_restore(), shards: role.progress() };
-        let epochs = role.unpublished_epochs(&self.network.map);
-        if !progress.shards.is_empty() && (even_if_unchanged || progress != self.progress_told) {
-            send(out, to, &Control::Progress(progress.clone()));
-            progress::reached_in(&progress, &epochs, &self.network)
-                .iter()
-                .for_each(|names| send(out, to, names));
-            self.progress_told = progress;
-        }
-        if !epochs.is_empty() {
-            send(out, to, &Control::Epochs(epochs));
-        }
-    }
-
-    /// Has `key` published, if this node is a guard.
-    pub fn with_web_key(self, key: WebKey) -> Self {
-        Self { web_key: Some(key), ..self }
-    }
-
-    fn unpublished_web_key(&self) -> Option<WebKey> {
-        let me =
-            self.me.filter(|&me| self.network.roster.duty(me).is_some_and(|duty| duty != Duty::Middle))?;
-        self.web_key
-            .filter(|&key| self.network.map.relays.get(&me).and_then(|relay| relay.web_key()) != Some(key))
-    }
-
-    fn report_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
-        if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
-            return;
-        }
-        let RoleReport { ready, shards, metrics } = self.role_report(now);
-        let is_overloaded = self.overload.look(now.moment, &metrics);
-        let awaiting = self.role.as_ref().map(|role| role.awaiting_locks(&self.network)).unwrap_or_default();
-        let to = self.liaison.look(now.moment, [ready, awaiting.is_empty()], &shards, &mut self.random);
-        self.tell_progress(to.is_some(), out);
-        if let Some(to) = to {
-            let report = NodeReport {
-                version: self.network.version,
-                release: env!("CARGO_PKG_VERSION").to_owned(),
-                feature_level: FEATURE_LEVEL,
-                wall: now.wall,
-                free_bytes: self.disks.data.free_bytes().unwrap_or(0),
-                onion_key: Some(self.keyring.newest()),
-                ready,
-                shards,
-                machine: self.machine.clone(),
-            };
-            if !self.directory_has_map
-                && self.my_role == Some(NodeRole::Storage)
-                && self.network.roster.names_a_loss()
-            {
-                // Only a node that has this version answers.
-                send(out, to, &Control::Want(self.network.version - 1));
-            }
-            if is_overloaded {
-                send(out, to, &Control::Overloaded);
-            }
-            self.unpublished_web_key().into_iter().for_each(|key| send(out, to, &Control::WebKey(key)));
-            let claimed = self.role.as_ref().map(|role| role.claimed_losses(now)).unwrap_or_default();
-            if !claimed.is_empty() {
-                send(out, to, &Control::ClaimedLosses(claimed));
-            }
-            if !awaiting.is_empty() {
-                send(out, to, &Control::AwaitingLocks(awaiting));
-            }
-            send(out, to, &Control::Report(Box::new(report)));
-            let round_trips = self.soundings.report(now.moment);
-            if !round_trips.is_empty() {
-                send(out, to, &Control::RoundTrips(round_trips));
-            }
-            let unlinked = self
-                .me
-                .map(|me| self.proofs.unlinked(now.moment, me, &self.network, self.gossip.connected()));
-            if let Some(hops) = unlinked.filter(|hops| !hops.is_empty()) {
-                send(out, to, &Control::Unlinked(hops));
-            }
         }
     }
 }

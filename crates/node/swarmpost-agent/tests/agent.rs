@@ -5,7 +5,7 @@ use std::{cell::RefCell, sync::Arc};
 
 use rand::SeedableRng;
 use swarmpost_agent::Agent;
-use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, WallTime, codec};
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SigningKey, WallTime, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_map::{
     Duty,
@@ -82,7 +82,7 @@ struct Rig {
     now: Moment,
 }
 
-fn open(test: &TestNetwork, key: PublicKey, keys: &MemoryDisk, data: &MemoryDisk) -> Agent<Recorder> {
+fn open(test: &TestNetwork, key: SigningKey, keys: &MemoryDisk, data: &MemoryDisk) -> Agent<Recorder> {
     let card = |(&key, number)| {
         let mut contact = node_record(NodeId(number), NodeRole::Directory).contact;
         contact.key = key;
@@ -106,14 +106,8 @@ impl Rig {
                 .extend((20..23).map(NodeId).map(|node| (node, node_record(node, NodeRole::Directory))));
         });
         let (keys, data) = (MemoryDisk::new(), MemoryDisk::new());
-        let mut rig = Self {
-            agent: open(&test, node_key(me).public(), &keys, &data),
-            test,
-            me,
-            keys,
-            data,
-            now: Moment(0),
-        };
+        let mut rig =
+            Self { agent: open(&test, node_key(me), &keys, &data), test, me, keys, data, now: Moment(0) };
         let [Action::Call(call, ..)] = rig.step(None)[..] else { panic!("a new node only calls") };
         let answer = encode_call(&Enrolment::Update(rig.test.network.update_for_node(0)));
         rig.step(Some(Event::Answered(call, Ok(answer))));
@@ -160,7 +154,7 @@ impl Rig {
     fn reboot(&mut self) {
         self.keys.power_cut();
         self.data.power_cut();
-        self.agent = open(&self.test, node_key(self.me).public(), &self.keys, &self.data);
+        self.agent = open(&self.test, node_key(self.me), &self.keys, &self.data);
         self.step(None);
     }
 }
@@ -298,7 +292,7 @@ fn a_node_that_has_yet_to_enrol_calls_past_silent_directory_nodes_and_never_call
     rig.keys.wipe();
     rig.data.wipe();
     let own_key = rig.test.invite.signers.keys[0];
-    rig.agent = open(&rig.test, own_key, &rig.keys, &rig.data);
+    rig.agent = open(&rig.test, rig.test.directory[0].clone(), &rig.keys, &rig.data);
     let mut called = Vec::new();
     for _ in 0..15 {
         for action in rig.step(None) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, SigningKey, codec};
 use swarmpost_facts::{Decision, Fact};
-use swarmpost_map::{Contact, Duty, Endorsement, History, NodeCard, NodeRole, PassRecord};
+use swarmpost_map::{Contact, Duty, Endorsement, History, Network, NodeCard, PassRecord, Roster};
 use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
@@ -26,6 +26,8 @@ const BATCH_BYTES: usize = 512 << 10;
 /// The refusal of any other key.
 pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
 
+/// How the refusal of a later release's request begins.
+pub const UNREADABLE: &str = "the request is unreadable";
 /// The refusal of a history that was made for an earlier map.
 pub const CHANGED_MEANWHILE: &str = "the network has changed meanwhile; ask again";
 /// In the refusal of a retirement, before the replacements that may only be starting.
@@ -123,6 +125,8 @@ pub enum Request {
     Deposit(ShardId, Vec<Deposit>),
     /// Answered by [`Response::AwaitingLocks`].
     AwaitingLocks,
+    /// An encoded request, with the operator's signature on what it does. See [`Request::warranted`].
+    Warranted(Fact, Bytes),
 }
 
 /// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
@@ -316,13 +320,41 @@ impl Request {
         )
     }
 
-    /// What must be asked first, if the directory's signers want the operator's signature on this request.
-    pub fn warrant(&self, key: &SigningKey, salt: &[u8; 32]) -> Option<Self> {
-        let (Self::Admit(cards) | Self::AdmitAs(_, cards)) = self else { return None };
-        let seated = cards.iter().filter(|card| card.role == NodeRole::Directory);
-        let facts =
-            Vec::from_iter(seated.map(|card| Fact::timeless(key, salt, &Decision::Seat(card.contact))));
-        (!facts.is_empty()).then_some(Self::Merge(facts))
+    /// Whether the directory's signers want the operator's signature on it.
+    pub fn needs_warrant(&self) -> bool {
+        matches!(self, Self::Admit(_) | Self::AdmitAs(..) | Self::Retire(_) | Self::AcceptLoss(_))
+    }
+
+    /// This request, with any signature that it needs. `network` says what its numbers mean.
+    pub fn warranted(&self, key: &SigningKey, salt: &[u8; 32], network: &Network) -> Self {
+        let Roster { nodes, shards: plans, .. } = &network.roster;
+        let decision = match self {
+            Self::Admit(cards) | Self::AdmitAs(_, cards) => {
+                let serials = BTreeMap::from_iter(nodes.values().map(|it| (it.contact.key, it.serial)));
+                let news = cards.iter().filter(|card| serials.get(&card.contact.key) < Some(&card.serial));
+                Decision::Admit(news.map(Into::into).collect())
+            }
+            Self::Retire(leavers) => Decision::Retire(
+                leavers.iter().filter_map(|it| Some(nodes.get(it)?.contact.key.into())).collect(),
+            ),
+            Self::AcceptLoss(shards) => Decision::GiveUp {
+                last_restore: network.map.about.last_restore(),
+                histories: shards
+                    .iter()
+                    .filter_map(|it| Some((*it, plans.get(it.0 as usize)?.history)))
+                    .collect(),
+            },
+            _ => return self.clone(),
+        };
+        Self::Warranted(Fact::timeless(key, salt, &decision), codec::encode(self).into())
+    }
+
+    /// Reads a request, and takes off its warrant.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<(Self, Option<Fact>), codec::DecodeError> {
+        Ok(match codec::decode(bytes)? {
+            Self::Warranted(warrant, request) => (codec::decode(&request)?, Some(warrant)),
+            request => (request, None),
+        })
     }
 
     /// The bytes of the call, for a driver that cannot use [`ask`].

@@ -140,6 +140,12 @@ impl Draft {
         self.bring_into_line(Outline::of(self), signers, fleet);
     }
 
+    pub fn take_warrant(&mut self, warrant: &Fact) -> Result<(), &'static str> {
+        self.check_signatures(std::slice::from_ref(warrant))?;
+        self.take_in(std::iter::once(warrant.clone()));
+        Ok(())
+    }
+
     fn check_signatures(&self, facts: &[Fact]) -> Result<(), &'static str> {
         let all_hold = Fact::genuine(facts.to_vec(), &self.map.salt).len() == facts.len();
         all_hold.then_some(()).ok_or("a decision is not signed for this network")

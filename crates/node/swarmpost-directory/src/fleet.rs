@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now, ShardId, WallTime};
+use swarmpost_base::{Extras, Moment, NodeId, Now, ShardId, WallTime};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId, WebKey};
 use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
@@ -48,6 +48,8 @@ pub(crate) type LogEnd = ((u64, u64), u64);
 pub(crate) struct Sighting {
     /// Its shards are in order.
     pub report: NodeReport,
+    /// What came with it.
+    pub extras: Extras,
     /// Its clock less the leader's.
     pub clock_offset_ms: i64,
     /// The newest version that it holds or has been sent.
@@ -121,6 +123,7 @@ impl Fleet {
             if report.disk_failure().is_some() { self.last_heard_sound(node) } else { now.moment };
         let sighting = Sighting {
             report,
+            extras: Extras::default(),
             clock_offset_ms,
             version_sent,
             stranded_since,

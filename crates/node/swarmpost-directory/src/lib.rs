@@ -33,6 +33,7 @@ mod state;
 mod status;
 mod steward;
 mod survey;
+mod testimonies;
 #[cfg(test)]
 mod tests;
 mod updates;
@@ -67,7 +68,7 @@ impl Directory {
     ) -> io::Result<Self> {
         let state = State::genesis(genesis);
         let (public, operator, first) = (key.public(), genesis.operator, state.network.clone());
-        let mut agent = Agent::open(public, genesis, disks.clone(), random, move |cx| {
+        let mut agent = Agent::open(key.clone(), genesis, disks.clone(), random, move |cx| {
             expect_role(cx, NodeRole::Directory)?;
             Seat::open(cx, key, operator, state, disks)
         })?;

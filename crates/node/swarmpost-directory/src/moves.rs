@@ -6,6 +6,7 @@ use std::time::Duration;
 use swarmpost_base::limits::{ACK_COPIES_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId, SwarmId};
 use swarmpost_map::{NodeState, Placement, ShardPlan};
+use swarmpost_wire::testimony::Holding;
 
 use crate::fleet::{Fleet, ShardView};
 use crate::state::Draft;
@@ -110,20 +111,27 @@ impl Draft {
     ///
     /// Only then may the members that it leaves out be switched off.
     pub fn confirm_holders(&mut self, fleet: &Fleet) {
-        for (shard, plan) in (0..).map(ShardId).zip(&mut self.roster.shards) {
-            let Some(config) = fleet.view(shard, plan).config.filter(|config| !config.joint) else {
-                continue;
-            };
+        for shard in (0..self.roster.shards.len() as u32).map(ShardId) {
+            let plan = &self.roster.shards[shard.0 as usize];
+            let Some(config) = fleet.view(shard, plan).config else { continue };
+            let Some(holding) = Holding::of(config) else { continue };
             let applied = |voter: &&NodeId| {
                 fleet.last_copy(**voter, shard).is_some_and(|copy| {
                     (copy.history, copy.config_index) >= (config.history, config.config_index)
                 })
             };
-            if config.voters.iter().filter(applied).count() > config.voters.len() / 2 {
-                plan.holders = config.voters.iter().chain(&config.learners).copied().collect();
-                plan.holders.sort_unstable();
-                plan.holders.dedup();
-                (plan.history, plan.config_index, plan.founder) = (config.history, config.config_index, None);
+            let testifies = |node| {
+                fleet.last_copy(node, shard).and_then(Holding::of).as_ref() == Some(&holding)
+                    && self.testimonies.call(node, fleet, &self.roster, &self.map.salt)
+            };
+            let Holding { history, config_index, holders, .. } = holding.clone();
+            let next =
+                ShardPlan { target: plan.target.clone(), holders, config_index, history, founder: None };
+            if next != *plan
+                && config.voters.iter().filter(applied).count() > config.voters.len() / 2
+                && (self.takes_hearsay || plan.members().any(testifies))
+            {
+                self.roster.shards[shard.0 as usize] = next;
             }
         }
     }

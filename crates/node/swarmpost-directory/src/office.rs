@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
+use swarmpost_base::{Extras, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
 use swarmpost_map::{Epochs, Founder};
 use swarmpost_service::{Action, CallId, Context};
@@ -22,7 +22,7 @@ use crate::state::{GENESIS_VERSION, State};
 use crate::status::some;
 use crate::steward::Steward;
 use crate::updates::Updates;
-use crate::{decisions, founding, losses, survey};
+use crate::{decisions, founding, losses, survey, warrant};
 
 /// Every node hashes the whole map for each version, so the gap between versions grows with the fleet.
 const GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -66,6 +66,7 @@ pub(crate) struct Asked {
     pub call: CallId,
     pub caller: PublicKey,
     pub request: Request,
+    pub warrant: Option<Fact>,
 }
 
 struct Waiting {
@@ -133,7 +134,7 @@ impl Office {
         &mut self,
         cx: &mut Context<'_>,
         node: NodeId,
-        report: NodeReport,
+        (report, extras): (NodeReport, Extras),
         state: &State,
         updates: &mut Updates,
     ) {
@@ -141,6 +142,7 @@ impl Office {
         self.lock_waits.note_report(cx.now.moment, node);
         let reported = report.wall;
         let sighting = self.fleet.hear(cx.now, node, report);
+        sighting.extras = extras;
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
         let mut orders = founding::orders(&state.network.roster, &self.fleet, node);
@@ -161,6 +163,12 @@ impl Office {
         self.sure_from.is_some_and(|version| version <= cx.network.version)
             && cx.network.version <= state.network.version
             && !state.is_taken_over()
+    }
+
+    /// Whether the fleet has shown no later map. Judged by an old one, a version that was signed may seem to lack a warrant.
+    pub fn has_newest_map(&mut self, cx: &mut Context<'_>) -> bool {
+        self.fleet.advance(cx.now.moment, cx.network);
+        !self.recall.fleet_is_ahead(cx, &self.fleet) && self.fleet.has_listened(&cx.network.roster)
     }
 
     pub fn shun(&mut self, nodes: Vec<NodeId>) {
@@ -416,7 +424,12 @@ impl Office {
             let granted = match draft.map.about.operator {
                 // The key was replaced while this request waited.
                 Some(operator) if operator != waiting.asked.caller => Err(NOT_THE_OPERATOR.to_owned()),
-                _ => draft.grant(&waiting.asked.request, &self.fleet, &state.network),
+                _ => draft.grant_with(
+                    &waiting.asked.request,
+                    waiting.asked.warrant.as_ref(),
+                    &self.fleet,
+                    &state.network,
+                ),
             };
             match granted {
                 Ok(response) => responses.push((waiting.asked.call, response)),
@@ -434,6 +447,7 @@ impl Office {
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         self.epochs.publish(cx.now, &mut draft, &self.fleet);
+        debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;
         if draft.map.about.history != state.network.map.about.history {
             let start = *self.began.insert(draft.map.about.history_start());

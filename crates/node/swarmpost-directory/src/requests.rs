@@ -1,6 +1,7 @@
 //! The operator's changes, and the rules that refuse one.
 
 use swarmpost_base::{NodeId, WallTime};
+use swarmpost_facts::Fact;
 use swarmpost_map::{History, Network, NodeRecord, NodeState, Roster};
 
 use crate::admin::{CARDS_MAX, CHANGED_MEANWHILE, Request, Response};
@@ -16,6 +17,17 @@ pub(crate) const ANNEX_LEVEL: u32 = 2;
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
     pub fn grant(&mut self, request: &Request, fleet: &Fleet, base: &Network) -> Result<Response, String> {
+        self.grant_with(request, None, fleet, base)
+    }
+
+    /// As [`Draft::grant`]. The warrant is kept only if it is used, so that a refused request permits nothing later.
+    pub fn grant_with(
+        &mut self,
+        request: &Request,
+        warrant: Option<&Fact>,
+        fleet: &Fleet,
+        base: &Network,
+    ) -> Result<Response, String> {
         let mut draft = self.clone();
         let mut response = Response::Done;
         match request {
@@ -41,9 +53,19 @@ impl Draft {
         }
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
+            warrant.into_iter().try_for_each(|warrant| draft.take_warrant(warrant))?;
         }
-        if let Some(what) = warrant::lacking(base, &draft.map, &draft.roster, &draft.decided.rulings) {
+        if let Some(what) = warrant::lacking_in_draft(&draft, base) {
             return Err(decisions::unsigned(what));
+        }
+        // The roster does not show that a lost node is retiring.
+        if !draft
+            .ledger
+            .leaving
+            .difference(&self.ledger.leaving)
+            .all(|&it| warrant::may_retire(it, base, &draft.decided.rulings))
+        {
+            return Err(decisions::unsigned("the nodes"));
         }
         // Once the level has risen, no node can hold a setting up by claiming to be old.
         let is_first_annex = self.roster.policy.feature_level < ANNEX_LEVEL

@@ -7,7 +7,7 @@ mod tests;
 use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
-use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
+use swarmpost_base::{Extras, Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
 use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, UpdateError};
 use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
@@ -16,7 +16,7 @@ use swarmpost_wire::report::{
     Call, Control, CopyHealth, Enrolment, Order, RoleReport, decode_call, encode_call,
 };
 
-use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
+use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, UNREADABLE};
 use crate::lookout::Lookout;
 use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
@@ -142,6 +142,10 @@ impl Seat {
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
         let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
+        let (control, extras) = match control {
+            Control::ReportWith(report, extras) => (Control::Report(report), extras),
+            control => (control, Extras::default()),
+        };
         if role == Some(NodeRole::Directory) && from != cx.me {
             match control {
                 Control::Vouch(version) => self.take_vouch(cx, version),
@@ -168,7 +172,7 @@ impl Seat {
             Control::Report(mut report) => {
                 // Made-up loads from a seized relay would move shards.
                 report.shards.retain(|_| role == Some(NodeRole::Storage));
-                office.hear(cx, from, *report, &self.state, &mut self.updates);
+                office.hear(cx, from, (*report, extras), &self.state, &mut self.updates);
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
             Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
@@ -211,17 +215,17 @@ impl Seat {
                 let enrolment = self.enrol(cx, caller, version);
                 return cx.out.push(Action::Answer(call, encode_call(&enrolment)));
             }
-            Ok(Call::Admin(request)) => match codec::decode(&request) {
-                Ok(request) if self.may_ask(cx, caller, &request) => {
-                    return self.administer(cx, call, caller, request);
+            Ok(Call::Admin(request)) => match Request::decode(&request) {
+                Ok((request, warrant)) if self.may_ask(cx, caller, &request) => {
+                    return self.administer(cx, Asked { call, caller, request, warrant });
                 }
                 // Only the leader can be sure that this is not a new key.
                 Ok(_) if self.office.is_none() => return answer(cx, call, &Answer::Elsewhere(None)),
                 Ok(_) => NOT_THE_OPERATOR.to_owned(),
-                Err(error) => format!("the request is unreadable: {error}"),
+                Err(error) => format!("{UNREADABLE}: {error}"),
             },
             Ok(_) => "that is not a request for the directory".to_owned(),
-            Err(error) => format!("the request is unreadable: {error}"),
+            Err(error) => format!("{UNREADABLE}: {error}"),
         };
         answer(cx, call, &Answer::Refused(refusal));
     }
@@ -236,7 +240,7 @@ impl Seat {
         }
     }
 
-    fn administer(&mut self, cx: &mut Context<'_>, call: CallId, caller: PublicKey, request: Request) {
+    fn administer(&mut self, cx: &mut Context<'_>, Asked { call, caller, request, warrant }: Asked) {
         let leader = self.leader(cx.now, cx.me);
         let names_a_fellow = matches!(&request, Request::DeclareLost(nodes)
             if nodes.iter().any(|node| self.is_fellow(cx, *node) && !self.told_lost.contains(node)));
@@ -256,12 +260,12 @@ impl Seat {
                 self.reseat(cx, base, &history, endorsements)
             }
             (request, Some(office)) => {
-                return office.request(cx, Asked { call, caller, request }, &self.state);
+                return office.request(cx, Asked { call, caller, request, warrant }, &self.state);
             }
             // After a power cut, the directory's own election may be waiting for the very node that is named. But it may have
             // left in a map that this node has missed, so the fleet is asked first.
             (request, None) if leader.is_none() && names_a_fellow => {
-                let asked = Asked { call, caller, request };
+                let asked = Asked { call, caller, request, warrant };
                 return self.lookout.start(cx, asked, self.genesis.ledger.shard_count);
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
@@ -276,7 +280,7 @@ impl Seat {
             (request @ Request::Survey, None) => {
                 return self.lookout.start(
                     cx,
-                    Asked { call, caller, request },
+                    Asked { call, caller, request, warrant },
                     self.genesis.ledger.shard_count,
                 );
             }
@@ -429,7 +433,10 @@ impl Seat {
             if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
                 tracing::error!(%error, "could not record the signed map");
             }
-        } else if applied_all && let Some(what) = self.unwarranted {
+        } else if applied_all
+            && let Some(what) = self.unwarranted
+            && office.has_newest_map(cx)
+        {
             tracing::warn!(what, "undoing a change that the operator has not signed");
             office.withdraw(cx.network.version);
             let entry = self.state.entry_to_undo(cx.network, cx.now.wall, what);

@@ -10,15 +10,19 @@ use swarmpost_map::{
     Extras, Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError,
     decode_with_tail, encode_with_tail,
 };
+use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use crate::changes::{Change, ChangeLog};
 use crate::decisions::Decided;
 use crate::planner::Layout;
-use crate::released;
+use crate::testimonies::Testimonies;
+use crate::{released, warrant};
 
 const VERSION: u8 = 2;
 /// In a [`Tail`]: the record's signed network takes the place of one that may have a later number.
 const UNDOES: Extra<()> = Extra::new(0);
+/// In a [`Tail`]: what nodes have signed of its changes. A snapshot has those of the last few entries.
+const TESTIMONIES: Extra<Testimonies> = Extra::new(1);
 
 /// The version that every directory node works out from the network file. It is never signed.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -31,6 +35,7 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub log: ChangeLog,
     pub decided: Arc<Decided>,
+    pub testimonies: Testimonies,
     /// From the network file, which no entry can change.
     salt: [u8; 32],
     /// What the log's entries of format 1 come to, until one of this format follows them.
@@ -62,8 +67,11 @@ pub(crate) struct Draft {
     /// What the operator has changed in it.
     pub changes: Vec<String>,
     pub decided: Arc<Decided>,
+    pub testimonies: Testimonies,
     /// Those of them that the log is to gain.
     pub new_facts: Vec<Fact>,
+    /// Whether the version before it takes reports that are not signed.
+    pub takes_hearsay: bool,
 }
 
 /// An entry or a snapshot. The leader has decided everything, so applying one decides nothing.
@@ -84,8 +92,12 @@ struct Tail {
 }
 
 impl Tail {
-    fn with<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> Self {
-        Self { facts: facts.into_iter().map(Fact::to_bytes).collect(), ..Self::default() }
+    fn with<'a>(facts: impl IntoIterator<Item = &'a Fact>, testimonies: &Testimonies) -> Self {
+        let mut extras = Extras::default();
+        if !testimonies.is_empty() {
+            extras.set(TESTIMONIES, testimonies);
+        }
+        Self { facts: facts.into_iter().map(Fact::to_bytes).collect(), extras }
     }
 }
 
@@ -104,6 +116,7 @@ impl State {
             ledger: Ledger { shard_count: genesis.shard_count, directory, ..Ledger::default() },
             log: ChangeLog::default(),
             decided: Arc::default(),
+            testimonies: Testimonies::default(),
             salt: genesis.salt,
             released: released::State::default(),
         }
@@ -117,12 +130,16 @@ impl State {
 
     pub fn draft(&self, now: WallTime) -> Draft {
         let Network { version, map, roster, .. } = &self.network;
-        let ledger = self.ledger.clone();
+        let mut ledger = self.ledger.clone();
+        // Nobody signs the ledger, so a seized leader may have left anything in it.
+        ledger.leaving.retain(|&node| warrant::may_retire(node, &self.network, &self.decided.rulings));
         Draft {
             now,
             changes: Vec::new(),
             decided: self.decided.clone(),
             new_facts: Vec::new(),
+            testimonies: Testimonies::default(),
+            takes_hearsay: roster.policy.feature_level < TESTIMONY_LEVEL,
             version: version + 1,
             map: map.clone(),
             roster: roster.clone(),
@@ -133,7 +150,8 @@ impl State {
 
     /// The entry that turns this state into `draft`, unless there is nothing to record.
     pub fn entry_for(&self, draft: Draft) -> Option<Bytes> {
-        let Draft { now, version, map, roster, ledger, handover, changes, new_facts, .. } = draft;
+        let Draft { now, version, map, roster, ledger, handover, changes, new_facts, testimonies, .. } =
+            draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
         let same = version == self.network.version + 1
             && ledger.is_none()
@@ -148,7 +166,8 @@ impl State {
                 self.network.next_at(version, map, roster, handover).update_for_node(self.network.version);
             let log =
                 Logged::More(changes.into_iter().map(|what| Change { at: now, version, what }).collect());
-            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::with(&new_facts)).into()
+            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::with(&new_facts, &testimonies))
+                .into()
         })
     }
 
@@ -195,7 +214,8 @@ impl State {
                 ledger: Some(self.ledger.clone()),
                 log: Logged::Whole(self.log.clone()),
             };
-            encode_with_tail(VERSION, &record, &Tail::with(self.decided.facts.iter())).into()
+            encode_with_tail(VERSION, &record, &Tail::with(self.decided.facts.iter(), &self.testimonies))
+                .into()
         })
     }
 
@@ -223,6 +243,7 @@ impl State {
             let facts = facts.chain(swarmpost_facts::published_in(&network.roster));
             let news = facts.filter(|fact| !self.decided.facts.contains(fact)).collect();
             self.decided.add(Fact::genuine(news, &self.salt));
+            extras.get(TESTIMONIES).into_iter().for_each(|later| self.testimonies.extend(later));
             self.network = network;
             if let Some(ledger) = ledger {
                 self.ledger = ledger;

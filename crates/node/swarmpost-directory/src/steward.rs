@@ -216,10 +216,13 @@ fn would_be_third_bad_disk(roster: &Roster, fleet: &Fleet, node: NodeId) -> bool
 
 /// Publishes onion keys and relays. Being away changes neither; only being lost or retired does.
 fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
-    let Draft { map, roster, .. } = draft;
+    let Draft { map, roster, testimonies, takes_hearsay, .. } = draft;
     let listed: BTreeSet<_> = map.swarms.values().flatten().copied().collect();
     for (&node, record) in roster.nodes.iter().filter(|(_, record)| record.role != NodeRole::Directory) {
-        if let Some(key) = fleet.report(node).and_then(|report| report.onion_key) {
+        if let Some(key) = fleet.report(node).and_then(|report| report.onion_key)
+            && (*takes_hearsay
+                || map.onion_key(node) != Some(key) && testimonies.call(node, fleet, roster, &map.salt))
+        {
             map.onion_keys.insert(node, vec![key]);
         }
         let active = record.state == NodeState::Active;

@@ -6,6 +6,7 @@ use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_map::{Network, NodeState};
 use swarmpost_wire::report::{CopyHealth, Wait};
+use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use crate::fleet::Fleet;
 use crate::outlook::Prospects;
@@ -148,7 +149,12 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             swarm: swarms.get(&node).copied(),
             up: fleet.is_up(node),
             ready: fleet.report(node).is_some_and(|report| {
+                // An earlier release cannot sign for a new onion key.
+                let is_published = report.feature_level >= TESTIMONY_LEVEL
+                    || network.roster.policy.feature_level < TESTIMONY_LEVEL
+                    || report.onion_key == network.map.onion_key(node);
                 report.ready
+                    && is_published
                     && (report.feature_level >= ANNEX_LEVEL
                         || network.roster.annex.is_empty() && network.map.annex.is_empty())
             }),

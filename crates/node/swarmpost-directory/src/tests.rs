@@ -7,9 +7,10 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use swarmpost_base::{Moment, NodeId, Now, ShardId, SigningKey, WallTime, codec};
 use swarmpost_facts::{Decision, Setting};
-use swarmpost_map::testing::{node_record, onion_key};
+use swarmpost_map::testing::{node_key, node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport};
+use swarmpost_wire::testimony::{SIGNATURE, Testimony};
 
 use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
@@ -18,6 +19,7 @@ mod departures;
 mod losses;
 mod outlook;
 mod sites;
+mod warrants;
 
 const SECOND: Duration = Duration::from_secs(1);
 const FIRST_STORAGE: u32 = 10;
@@ -92,7 +94,8 @@ impl Bench {
             ready: true,
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
         };
-        self.fleet.hear(Now::new(self.now, WallTime(0)), node, report);
+        let signature = Testimony::of(&report).sign(&node_key(node), &[0; 32]);
+        self.fleet.hear(Now::new(self.now, WallTime(0)), node, report).extras.set(SIGNATURE, &signature);
     }
 
     fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {

@@ -1,7 +1,9 @@
 //! What no directory node signs on its leader's word alone.
 //!
 //! Only the leader sees who made a request, and it may be seized. So each signer compares what it is to sign with the last
-//! signed version, and wants the operator's own signature on whatever decides who controls the network.
+//! signed version. It wants the operator's own signature on the operator's decisions, and a node's on what that has reported.
+
+mod fleet;
 
 use std::collections::BTreeSet;
 
@@ -9,7 +11,8 @@ use swarmpost_base::PublicKey;
 use swarmpost_facts::{Rulings, Setting};
 use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Map, Network, NodeRole, Roster, Signers};
 
-use crate::state::State;
+pub(crate) use self::fleet::may_retire;
+use crate::state::{Draft, State};
 
 /// The feature level of the first release that asks for warrants.
 const WARRANT_LEVEL: u32 = 5;
@@ -32,27 +35,34 @@ pub(crate) fn lacking_in(state: &State, signed: &Network) -> Option<&'static str
     } else if !signers.all(|next| may_sign(next, signed, &network.roster, &decided.rulings)) {
         Some("the keys that sign maps")
     } else {
-        lacking(signed, &network.map, &network.roster, &decided.rulings)
+        let Network { map, roster, .. } = network;
+        lacking(signed, map, roster, &decided.rulings)
+            .or_else(|| fleet::lacking(signed, map, roster, &decided.rulings, &state.testimonies))
     }
 }
 
-/// As [`lacking_in`], for a map and roster alone.
-pub(crate) fn lacking(
-    signed: &Network,
-    map: &Map,
-    roster: &Roster,
-    rulings: &Rulings,
-) -> Option<&'static str> {
+/// As [`lacking_in`], for the map and roster of a draft.
+pub(crate) fn lacking_in_draft(draft: &Draft, signed: &Network) -> Option<&'static str> {
+    let Draft { map, roster, decided, testimonies, .. } = draft;
+    lacking(signed, map, roster, &decided.rulings)
+        .or_else(|| fleet::lacking(signed, map, roster, &decided.rulings, testimonies))
+}
+
+/// What decides who controls the network.
+fn lacking(signed: &Network, map: &Map, roster: &Roster, rulings: &Rulings) -> Option<&'static str> {
     let (operator, about, old) = (issuer(signed)?, &map.about, &signed.roster);
     let keeps_operator = rulings.line_from(operator).any(|key| Some(key) == about.operator);
-    let keeps_history = about.history == signed.map.about.history
+    let keeps_history = (&about.history, &about.extras)
+        == (&signed.map.about.history, &signed.map.about.extras)
         || about.history.as_ref().is_some_and(|history| {
             history.start > signed.version
+                && about.extras == signed.map.about.extras
                 && rulings.line_from(operator).any(|key| history.is_by(key, &map.salt))
         });
     let keeps_directory = roster.with_role(NodeRole::Directory).all(|(node, record)| {
         old.nodes.get(&node).is_some_and(|old| (old.role, old.contact) == (record.role, record.contact))
-            || rulings.seats(record.contact) && old.departure(record.contact.key).is_none()
+            || (rulings.seats(record.contact) || fleet::is_admitted(record, roster, rulings))
+                && old.departure(record.contact.key).is_none()
     });
     let settings = Setting::all(&signed.map.about, old);
     let passes = rulings.passes_after(&old.passes);

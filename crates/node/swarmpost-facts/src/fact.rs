@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, net::IpAddr};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, PublicKey, Signature, SigningKey, WallTime, codec};
-use swarmpost_map::{Contact, Duty, NodeRole, PassRecord};
+use swarmpost_base::{NodeId, PublicKey, ShardId, Signature, SigningKey, WallTime, codec};
+use swarmpost_map::{Contact, Duty, NodeCard, NodeRole, PassRecord};
 
 use crate::Setting;
 
@@ -76,8 +76,31 @@ pub enum Decision {
     },
     /// The signer lets this key succeed it. Anybody can sign [`Decision::Succeed`], so a directory wants both.
     Appoint(PublicKey),
-    /// The node with this key and address may be in the directory.
+    /// The node with this key and address may be in the directory. [`Decision::Admit`] has taken its place.
     Seat(Contact),
+    /// The roster may list the nodes with these cards.
+    Admit(Vec<CardId>),
+    /// The nodes with these keys may retire.
+    Retire(Vec<KeyStart>),
+    /// These shards may each give up the history with this number.
+    GiveUp {
+        /// See [`swarmpost_map::About::last_restore`]. A restore brings earlier numbers back.
+        last_restore: u64,
+        /// The shards and numbers.
+        histories: Vec<(ShardId, u64)>,
+    },
+}
+
+/// A hash of as much of a card as a roster keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CardId([u8; 32]);
+
+impl From<&NodeCard> for CardId {
+    fn from(card: &NodeCard) -> Self {
+        let NodeCard { role, host, contact, public_address, more_addresses, serial, .. } = card;
+        let kept = (role, host.to_ascii_lowercase(), contact, public_address, more_addresses, serial);
+        Self(blake3::hash(&codec::encode(&kept)).into())
+    }
 }
 
 /// The first bytes of a node's key, which are all that a roster keeps once it has left.

@@ -12,7 +12,7 @@ mod settings;
 mod sites;
 mod witness;
 
-pub use fact::{Decision, Fact, FactId, HostUse, KeyStart, Listing, Name};
+pub use fact::{CardId, Decision, Fact, FactId, HostUse, KeyStart, Listing, Name};
 pub use rulings::Rulings;
 pub use set::{FACTS_LEVEL, Facts, keeps_facts};
 pub use settings::{Setting, published_in};

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, PublicKey};
-use swarmpost_map::{About, Contact, Departure, Host, Network, NodeRecord, PassRecord, Roster};
+use swarmpost_base::{NodeId, PublicKey, ShardId};
+use swarmpost_map::{About, Contact, Departure, Host, Network, NodeCard, NodeRecord, PassRecord, Roster};
 
 use crate::settings::{self, Claim};
 use crate::sites::Sites;
-use crate::{Decision, Facts, HostUse, KeyStart, Listing, Name, Setting};
+use crate::{CardId, Decision, Facts, HostUse, KeyStart, Listing, Name, Setting};
 
 /// The evictions, passes, settings and operator's key that follow from some [`Facts`].
 #[derive(Clone, Debug, Default)]
@@ -29,6 +29,9 @@ pub struct Rulings {
     claims: Vec<Claim>,
     successors: BTreeMap<PublicKey, PublicKey>,
     seats: Vec<Contact>,
+    admitted: BTreeSet<CardId>,
+    retiring: BTreeSet<KeyStart>,
+    given_up: BTreeSet<(u64, (ShardId, u64))>,
 }
 
 impl Rulings {
@@ -48,6 +51,11 @@ impl Rulings {
                 Decision::Succeed(earlier) => _ = all.successors.insert(earlier, fact.signer),
                 Decision::Appoint(_) => {}
                 Decision::Seat(contact) => all.seats.push(contact),
+                Decision::Admit(cards) => all.admitted.extend(cards),
+                Decision::Retire(keys) => all.retiring.extend(keys),
+                Decision::GiveUp { last_restore, histories } => {
+                    all.given_up.extend(histories.into_iter().map(|history| (last_restore, history)))
+                }
                 Decision::SawNode(listing) => all.listings.entry(listing.key).or_default().push(listing),
                 Decision::SetSite { site, hosts } => all
                     .sites
@@ -121,6 +129,25 @@ impl Rulings {
     /// Whether the operator has let this node into the directory.
     pub fn seats(&self, contact: Contact) -> bool {
         self.seats.contains(&contact)
+    }
+
+    /// Whether the operator has admitted this card.
+    pub fn admits(&self, card: &NodeCard) -> bool {
+        self.admitted.contains(&card.into())
+    }
+
+    /// Whether the operator has let this node retire. The program of 0.5.0 only noted that it was doing so.
+    pub fn retires(&self, key: PublicKey) -> bool {
+        let last = self.listings.get(&key.into()).and_then(|listings| listings.last());
+        self.retiring.contains(&key.into()) || last.is_some_and(|listing| listing.is_retiring)
+    }
+
+    /// Whether the operator has accepted the loss of the history that `shard` has in `network`.
+    pub fn gives_up(&self, shard: ShardId, network: &Network) -> bool {
+        let plan = network.roster.shards.get(shard.0 as usize);
+        plan.is_some_and(|plan| {
+            self.given_up.contains(&(network.map.about.last_restore(), (shard, plan.history)))
+        })
     }
 
     /// Whether this is the value that counts.

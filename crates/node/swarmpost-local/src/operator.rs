@@ -6,7 +6,7 @@ use std::{net::SocketAddr, time::Duration};
 use anyhow::{Context, ensure};
 use swarmpost_agent::cached_network;
 use swarmpost_base::{SigningKey, system_random};
-use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status};
+use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status, UNREADABLE};
 use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, Renumbering};
 use swarmpost_node::Config;
@@ -188,8 +188,13 @@ impl Operator {
 
     /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.
     pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
-        if let Some(warrant) = request.warrant(&self.key, &self.genesis.salt) {
-            self.inquire(&warrant).await?;
+        if request.needs_warrant() {
+            let network = self.network().await?;
+            match self.inquire(&request.warranted(&self.key, &self.genesis.salt, &network)).await {
+                // A directory that awaits its upgrade wants none.
+                Err(AdminError::Refused(reason)) if reason.starts_with(UNREADABLE) => {}
+                answer => return answer,
+            }
         }
         self.inquire(request).await
     }
@@ -246,8 +251,9 @@ impl Operator {
     /// The newest signed network, verified from the first keys.
     pub async fn network(&mut self) -> Result<Network, AdminError> {
         // Other nodes may lag, so find the leader first, if there is one.
-        self.status().await.ok();
-        let Response::Network(Some(update)) = self.ask(&Request::Network { from_version: 0 }).await? else {
+        self.inquire(&Request::Status).await.ok();
+        let Response::Network(Some(update)) = self.inquire(&Request::Network { from_version: 0 }).await?
+        else {
             return Err(AdminError::Unavailable("no map has been signed yet".to_owned()));
         };
         let blank = self.genesis.blank();

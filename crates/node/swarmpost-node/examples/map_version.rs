@@ -26,12 +26,12 @@ fn main() {
     let mut versions = vec![test.network.clone()];
     versions.extend((0..VERSIONS).map(|step| move_two_shards(&mut test, step)));
     let genesis = genesis(&test);
-    let (key, random) = (|node| node_key(node).public(), || Random::seed_from_u64(1));
+    let random = || Random::seed_from_u64(1);
 
-    let relay = Agent::open(key(MIDDLE), &genesis, disks(), random(), |cx| Ok(Relay::new(cx.random)));
+    let relay = Agent::open(node_key(MIDDLE), &genesis, disks(), random(), |cx| Ok(Relay::new(cx.random)));
     let relay = cost(relay.unwrap(), &versions);
     let (disks, index) = (disks(), Arc::new(MemoryIndex::default()));
-    let member = Agent::open(key(MEMBER), &genesis, disks.clone(), random(), move |cx| {
+    let member = Agent::open(node_key(MEMBER), &genesis, disks.clone(), random(), move |cx| {
         Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
     });
     let member = cost(member.unwrap(), &versions);

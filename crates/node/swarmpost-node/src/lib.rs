@@ -119,14 +119,14 @@ fn open_service(
             answering::join(directory, Directory::network, calls)
         }
         NodeRole::Relay => {
-            let agent = Agent::open(key.public(), genesis, disks, random, |cx| {
+            let agent = Agent::open(key.clone(), genesis, disks, random, |cx| {
                 expect_role(cx, NodeRole::Relay).map(|()| Relay::new(cx.random))
             })?;
             answering::join(agent.with_web_key(WebIdentity::new(key).public()), Agent::network, calls)
         }
         NodeRole::Storage => {
             let index = Arc::new(FjallIndex::open(&config.data_folder().join(owner::INDEX_FOLDER))?);
-            let agent = Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
+            let agent = Agent::open(key.clone(), genesis, disks.clone(), random, move |cx| {
                 expect_role(cx, NodeRole::Storage)?;
                 Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
             })?;

@@ -9,6 +9,7 @@ use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
 use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
+use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use super::{swarms, words};
 
@@ -330,8 +331,10 @@ impl Findings {
                 .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
         });
         list(Degraded, "too_old", "too old to read the map, so upgrade it", &|node| {
-            let is_old =
-                |release: &&str| ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|old| release.starts_with(old));
+            let is_old = |release: &&str| {
+                ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|old| release.starts_with(old))
+                    || release.starts_with("0.5.") && status.policy.feature_level >= TESTIMONY_LEVEL
+            };
             let has_moved_on = status.policy.feature_level > 1 || !status.sites.is_empty();
             let release = node.release.as_deref().filter(is_old).filter(|_| node.up && has_moved_on)?;
             Some(format!("{} ({release})", node.node))

@@ -58,12 +58,12 @@ impl Nodes {
                 Box::new(Directory::open(key, &genesis, disks, random, now).unwrap())
             } else if card.role == NodeRole::Relay {
                 Box::new(
-                    Agent::open(key.public(), &genesis, disks, random, |cx| Ok(Relay::new(cx.random)))
+                    Agent::open(key.clone(), &genesis, disks, random, |cx| Ok(Relay::new(cx.random)))
                         .unwrap(),
                 )
             } else {
                 let index = Arc::new(FjallIndex::open(&config.data_folder().join("index")).unwrap());
-                let agent = Agent::open(key.public(), &genesis, disks.clone(), random, move |cx| {
+                let agent = Agent::open(key.clone(), &genesis, disks.clone(), random, move |cx| {
                     Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
                 });
                 Box::new(agent.unwrap())

@@ -188,6 +188,14 @@ impl World {
         self.node(node).process.as_ref()?.logic.network()
     }
 
+    /// The map that a directory node would give the operator.
+    pub(crate) fn network_in_directory(&self, node: NodeId) -> Option<&Arc<Network>> {
+        match &self.node(node).process.as_ref()?.logic {
+            Logic::Directory(directory) => Some(directory.network()),
+            _ => None,
+        }
+    }
+
     /// The disk that holds the node's logs, to look at. Use the world's own faults to break it.
     pub fn disk(&self, node: NodeId) -> &MemoryDisk {
         &self.node(node).data
@@ -231,7 +239,7 @@ impl World {
         let (node, genesis) = (self.node(id), &self.genesis);
         let disks =
             Disks { keys: node.keys.shared(), data: node.data.shared(), runtime: node.runtime.shared() };
-        let key = node.key.public();
+        let key = node.key.clone();
         Ok(match node.card.role {
             NodeRole::Relay => {
                 Logic::Relay(Agent::open(key, genesis, disks, random, |cx| Ok(Relay::new(cx.random)))?.into())

@@ -90,7 +90,6 @@ impl World {
             }
         }
         let was_idle = self.operator.waiting.is_empty();
-        self.operator.waiting.extend(request.warrant(&self.operator.key, &self.genesis.salt));
         self.operator.waiting.push_back(request);
         if was_idle {
             self.call_directory();
@@ -210,12 +209,14 @@ impl World {
     }
 
     fn call_directory(&mut self) {
-        let Some(request) = self.operator.waiting.front().map(Request::to_call) else { return };
+        let Some(request) = self.operator.waiting.front() else { return };
         let awake: Vec<_> =
             self.nodes(NodeRole::Directory).into_iter().filter(|node| self.is_awake(*node)).collect();
         let Some(&to) = awake.get(self.operator.turn % awake.len().max(1)) else {
             return self.after(STATUS_GAP, Self::call_directory);
         };
+        let network = self.network_in_directory(to).unwrap_or(&self.network);
+        let request = request.warranted(&self.operator.key, &self.genesis.salt, network).to_call();
         self.call(self.operator.key.public(), to, Some(request), |world, answer| {
             let answer = match answer.map(|answer| Response::from_answer(&answer)) {
                 Ok(Ok(response)) => Ok(response),

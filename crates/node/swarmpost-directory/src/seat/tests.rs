@@ -95,12 +95,11 @@ impl Three {
             let (disks, state, forgery) =
                 (Disks { keys, data, runtime }, State::genesis(&genesis), forgery.clone());
             let (first, random) = (state.network.clone(), Random::seed_from_u64(node.0.into()));
-            let mut agent =
-                Agent::open(node_key(node).public(), &genesis, disks.clone(), random, move |cx| {
-                    let seat = Seat::open(cx, node_key(node), operator().public(), state, disks)?;
-                    Ok(Seizable { seat, forgery, is_seized: false })
-                })
-                .unwrap();
+            let mut agent = Agent::open(node_key(node), &genesis, disks.clone(), random, move |cx| {
+                let seat = Seat::open(cx, node_key(node), operator().public(), state, disks)?;
+                Ok(Seizable { seat, forgery, is_seized: false })
+            })
+            .unwrap();
             agent.start_from(first);
             agent
         });

@@ -120,7 +120,9 @@ impl Operator {
 
     async fn ask(&self, request: &Request) -> Result<Response, AdminError> {
         let mut directory = self.directory.borrow().clone();
-        let answer = admin::ask(&mut directory, request, |contact, bytes| {
+        let network = self.network();
+        let request = request.warranted(&self.key, &network.map.salt, &network);
+        let answer = admin::ask(&mut directory, &request, |contact, bytes| {
             swarmpost_net::call(&self.key, contact, bytes)
         })
         .await;

@@ -3,7 +3,7 @@
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_facts::{Decision, Setting};
-use swarmpost_map::{Contact, NodeCard, NodeRole};
+use swarmpost_map::{Contact, NodeCard, NodeRole, NodeState};
 use swarmpost_service::{CallId, Event};
 
 use crate::*;
@@ -82,14 +82,21 @@ fn a_seized_directory_leader_that_names_another_operator_is_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "a seized leader has admitted a node")]
-fn open_k38_a_seized_directory_leader_admits_no_storage_node() {
+fn a_seized_directory_leader_admits_no_storage_node() {
     let mut world = World::new(1, Layout::default());
     let (key, address) =
         (SigningKey::from_seed([2; 32]).public(), world.network().roster.nodes[&NodeId(1)].contact.address);
     let card = NodeCard::new(NodeRole::Storage, "thief", Contact { key, address });
     ask_as_seized_leader(&mut world, &Request::Admit(vec![card]));
     assert!(world.network().node_with(key).is_none(), "a seized leader has admitted a node");
+}
+
+#[test]
+fn a_seized_directory_leader_retires_no_node() {
+    let mut world = World::new(1, Layout { storage: 6, ..Layout::default() });
+    let node = world.nodes(NodeRole::Storage)[0];
+    ask_as_seized_leader(&mut world, &Request::Retire(vec![node]));
+    assert_eq!(world.network().roster.nodes[&node].state, NodeState::Active);
 }
 
 #[test]

@@ -1,0 +1,77 @@
+//! What a signer makes of a leader's changes to relays, storage nodes and shards.
+
+use swarmpost_map::{Departure, Duty, Founder, Host};
+use swarmpost_wire::report::FEATURE_LEVEL;
+
+use super::*;
+use crate::{state::Draft, warrant};
+
+const RELAY: NodeId = NodeId(4);
+const MEMBER: NodeId = NodeId(FIRST_STORAGE);
+
+fn upgraded() -> Bench {
+    let mut bench = Bench::new(6, 2);
+    bench.feature_level = |_| FEATURE_LEVEL;
+    bench.run(1);
+    bench
+}
+
+#[test]
+fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
+    type Forgery = fn(&mut Draft);
+    let forgeries: [(&str, Forgery); 12] = [
+        ("the nodes", |draft| draft.record(MEMBER).unwrap().contact.key = node_key(NodeId(99)).public()),
+        ("the nodes", |draft| draft.record(RELAY).unwrap().contact.address.set_port(1)),
+        ("the nodes", |draft| draft.record(MEMBER).unwrap().state = NodeState::Retiring),
+        ("the nodes", |draft| draft.remove(MEMBER, Departure::Evicted)),
+        ("the hosts", |draft| draft.roster.hosts.values_mut().for_each(|it| it.duty = Some(Duty::Read))),
+        ("the hosts", |draft| _ = draft.roster.hosts.insert(draft.roster.next_host_id(), Host::named("H4"))),
+        ("the relays", |draft| draft.map.relays.get_mut(&RELAY).unwrap().contact.address.set_port(1)),
+        ("the onion keys", |draft| {
+            draft.map.onion_keys.get_mut(&MEMBER).unwrap()[0].key = onion_key(NodeId(99)).public()
+        }),
+        ("the shards", |draft| draft.roster.shards[0].holders = vec![MEMBER]),
+        ("the shards", |draft| draft.roster.shards[0].history = 1),
+        ("the shards", |draft| draft.roster.shards[0].founder = Some(Founder::Empty(MEMBER))),
+        ("the shards", |draft| draft.roster.founded = false),
+    ];
+    let bench = upgraded();
+    for (place, (what, forge)) in forgeries.into_iter().enumerate() {
+        let (mut state, mut draft) = (bench.state.clone(), bench.state.draft(WallTime(0)));
+        // What the member has really said is no cover.
+        assert!(draft.testimonies.call(MEMBER, &bench.fleet, &draft.roster, &draft.map.salt));
+        forge(&mut draft);
+        state.apply(&bench.state.entry_for(draft).unwrap()).unwrap();
+        assert_eq!(warrant::lacking_in(&state, &bench.state.network), Some(what), "{place}");
+    }
+}
+
+#[test]
+fn a_signer_with_only_a_snapshot_and_an_earlier_map_finds_a_retirement_warranted() {
+    let mut bench = upgraded();
+    let first = bench.state.clone();
+    let request =
+        Request::Retire(vec![MEMBER]).warranted(&SigningKey::from_seed([1; 32]), &[0; 32], &first.network);
+    let (request, warrant) = Request::decode(&codec::encode(&request)).unwrap();
+    let mut draft = first.draft(WallTime(0));
+    draft.grant_with(&request, warrant.as_ref(), &bench.fleet, &first.network).unwrap();
+    bench.state.apply(&first.entry_for(draft).unwrap()).unwrap();
+    bench.run(5);
+    bench.finish_moves();
+    bench.run(10);
+    assert!(!bench.state.network.roster.nodes.contains_key(&MEMBER));
+
+    let mut state = first.clone();
+    state.apply_snapshot(&bench.state.snapshot().unwrap(), &first).unwrap();
+    assert_eq!(warrant::lacking_in(&state, &first.network), None);
+}
+
+#[test]
+#[should_panic(expected = "a running node is called lost")]
+fn open_k38_no_signer_takes_the_leaders_word_that_a_node_is_lost() {
+    let bench = upgraded();
+    let mut draft = bench.state.draft(WallTime(0));
+    draft.record(MEMBER).unwrap().state = NodeState::Lost;
+    let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
+    assert!(lacking.is_some(), "a running node is called lost");
+}
