@@ -65,3 +65,23 @@ And 0.4.0 passes over a note that it does not know, so it would count the later 
 Its members and admins then read nothing until an admin of this release connects.
 
 `standing::open_k40_…` shows the wait, and is expected to fail.
+
+## Records that take no note
+This was the last way for an unaltered leaver to keep the key with nobody told. Nothing can be added to such a record without stopping its own release, but the group's mailbox takes any post.
+
+| option | verdict |
+|---|---|
+| Hold all posts under such a record | An upgrade would stop every old group whose admin is away |
+| Send each member a notice | A large group's members have no addresses |
+| **Post the leave to the group** | Earlier releases pass over it. A member's device reads the group before it posts, and then waits as for a bare note |
+
+A sign-out goes the same way. An admin's device replaced such a record without reading the leaver's notice, and posted meanwhile. It now reads its mailbox first, and its posts wait.
+**Cost:** in such a group only, a fetch before each batch of posts. That has the [same bounds](bug-N1854-admin-who-only-posts.md) as the read of the book.
+**Test.** `groups/leaver_of_old_group_reads_on`, with a group that 0.3.0 makes. It was wrong without the fix, for a leave and for a sign-out.
+
+## What cannot be fixed
+**An altered program.** A leave is only its author's word. A program that wants to keep the key, or an admin's powers, need not say it: it shows "left", sends nothing, and stays a member.
+No node or member can tell that from a member who is quiet. So no design takes anything from an altered leaver, and only an admin's removal does.
+
+**The wait in a large group** stays on purpose. Any key that members derive without an admin comes from what each was given earlier, so in each design above a leaver and one former member have it together.
+Members on 0.5.0 would also lose the posts under that key. That would trade a delay for a leak and a loss, so the threshold design is still not built.

@@ -109,6 +109,16 @@ impl Reader {
         reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
     }
 
+    /// Has one mailbox read to its end from now, unless its mail is pushed.
+    pub(crate) fn want(&mut self, now: Moment, mailbox: &MailboxId) {
+        self.readings.get_mut(mailbox).into_iter().for_each(|reading| reading.want(now));
+    }
+
+    /// Whether that is still under way.
+    pub(crate) fn is_unread(&self, mailbox: &MailboxId) -> bool {
+        self.readings.get(mailbox).is_some_and(|reading| reading.is_wanted() && reading.stuck.is_none())
+    }
+
     pub(crate) fn is_following(&self, mailbox: &MailboxId) -> bool {
         self.readings.get(mailbox).is_some_and(Reading::is_following)
     }

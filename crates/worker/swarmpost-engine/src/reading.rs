@@ -102,6 +102,16 @@ impl Reading {
         self.retries().for_each(|retry| *retry = Retry::default());
     }
 
+    /// Has it read to its end, with no retry hurried.
+    pub(crate) fn want(&mut self, now: Moment) {
+        let since = match &self.front.open {
+            // A subscription need not be opened again for that.
+            Some(open) if open.fetch.follow => open.resting_since.is_none().then_some(open.started),
+            _ => Some(now),
+        };
+        self.wanted_since = self.wanted_since.max(since);
+    }
+
     /// Whether new mail is pushed, and all before it has been read.
     pub(crate) fn is_following(&self) -> bool {
         !self.is_ahead && self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some())

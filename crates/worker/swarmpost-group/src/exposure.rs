@@ -3,7 +3,7 @@
 //! A member who signs devices out says so by a **sign-out note** on the record. It travels as a leave note does, so the
 //! swarm refuses every post whose author has not seen it. Earlier releases pass over it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, Signature, codec};
@@ -27,6 +27,18 @@ pub trait Revoked {
     /// Those who may still be in a group that has these `admins`. Listing them is slow.
     fn left_to(&self, admins: &[crate::Admin]) -> Vec<Address>;
 }
+
+/// What a member posts in place of a note, if the record takes none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostedNote {
+    /// The record that made the key of posts which is no longer safe.
+    pub epoch: u32,
+    /// The key that they have moved to, unless they have left.
+    pub moved_to: Option<PublicKey>,
+}
+
+/// The last of each author.
+pub type PostedNotes = BTreeMap<Address, PostedNote>;
 
 #[derive(Serialize)]
 enum Reason {
@@ -57,6 +69,12 @@ impl Group {
         self.with_note(self.key.1.seal(&(PURPOSE, parent), &SignOut { member, moved_to, signature }))
     }
 
+    /// What a member must post instead of a note, if anything. An admin replaces such a record before posting.
+    pub(crate) fn note_to_post(&self, moved_to: Option<PublicKey>) -> Option<PostedNote> {
+        (!self.takes_notes() && !self.is_admin() && self.post_key().is_some())
+            .then_some(PostedNote { epoch: self.key.0, moved_to })
+    }
+
     pub(crate) fn open_sign_out(&self, parent: RecordId, note: &[u8]) -> Option<(Address, PublicKey)> {
         let SignOut { member, moved_to, signature } = self.key.1.open(&(PURPOSE, parent), note)?;
         member.0.verify(PURPOSE, &codec::encode(&(self.mailbox, parent, moved_to)), &signature).ok()?;
@@ -75,6 +93,7 @@ impl Group {
         me: &DeviceKeys,
         keys: &LatestKeys,
         revoked: &dyn Revoked,
+        posted: &PostedNotes,
     ) -> BTreeSet<Exposure> {
         let mut reasons = Vec::from_iter(self.leavers_with_key().copied().map(Reason::Left));
         // No new key will come to a device that is shut out itself.
@@ -85,6 +104,11 @@ impl Group {
             if !self.is_admin() {
                 moves.extend(self.unfollowed_moves(keys).chain(self.own_unfollowed_move(me, keys)));
                 reasons.extend(self.revoked_members(revoked).into_iter().map(Reason::Revoked));
+                let current =
+                    posted.iter().filter(|(_, note)| note.epoch == self.key.0 && !self.takes_notes());
+                reasons.extend(current.map(|(&by, note)| {
+                    note.moved_to.map_or(Reason::Left(by), |key| Reason::MovedTo(by, key))
+                }));
             }
             reasons.extend(moves.into_iter().map(|(member, key)| Reason::MovedTo(member, key)));
         }
@@ -93,7 +117,11 @@ impl Group {
     }
 
     /// The last move of `me`, if it is in force and a device from before it opens their leaf.
-    fn own_unfollowed_move(&self, me: &DeviceKeys, keys: &LatestKeys) -> Option<(Address, PublicKey)> {
+    pub(crate) fn own_unfollowed_move(
+        &self,
+        me: &DeviceKeys,
+        keys: &LatestKeys,
+    ) -> Option<(Address, PublicKey)> {
         let (_, key) = keys.get(&me.address()).filter(|(_, key)| *key == me.latest().address().0)?;
         open_leaf(self.held.slots(), &self.mailbox, &me.before_last_move()?, self.membership.leaf)?;
         Some((me.address(), *key))

@@ -67,9 +67,12 @@ impl Group {
 
     /// Whether an admin should make a record though nobody has asked for a change.
     pub(crate) fn needs_record(&self) -> bool {
-        let takes_notes = self.held.record().is_none_or(|record| record.has_extra(TAKES_LEAVE_NOTES));
         let has_notes = self.has_leavers() || self.sign_outs().next().is_some();
-        self.state.needs_renewal || self.lacks_roll() || has_notes || !takes_notes
+        self.state.needs_renewal || self.lacks_roll() || has_notes || !self.takes_notes()
+    }
+
+    pub(crate) fn takes_notes(&self) -> bool {
+        takes_notes(&self.held)
     }
 
     /// Whether somebody has left whose leaf an admin has yet to empty.
@@ -157,6 +160,10 @@ impl Group {
     fn key_info(&self, parent: RecordId) -> Vec<u8> {
         codec::encode(&(PURPOSE, self.mailbox, parent))
     }
+}
+
+pub(crate) fn takes_notes(held: &Held) -> bool {
+    held.record().is_none_or(|record| record.has_extra(TAKES_LEAVE_NOTES))
 }
 
 #[cfg(test)]

@@ -31,7 +31,7 @@ pub use change::Changed;
 pub use charter::{Charter, MembershipId};
 pub use draft::Draft;
 pub use entry::Entry;
-pub use exposure::{Exposure, Revoked};
+pub use exposure::{Exposure, PostedNote, PostedNotes, Revoked};
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};

@@ -1,5 +1,6 @@
 //! Nobody tells a group of the staff's own making that a member has been revoked. So posts to one wait until the device
 //! has read the staff's book. That names no worker, so it does not put the post off as a read of their mailbox would.
+//! Likewise a group is read before a post, if its record is too old to show that somebody has left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,28 +13,30 @@ use crate::reader::Reader;
 
 /// The posts go after this long, or the loss of the book's swarm would stop them.
 const WAIT_MAX: Duration = Duration::from_secs(10);
-/// The same for urgent ones, and while the book is known to be late. A plain `send` outlasts it.
+/// The same for urgent ones, and while the news is known to be late. A plain `send` outlasts it.
 const SHORT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Briefing {
-    /// The groups whose posts wait, each with when the book counts as late, and when they go regardless.
+    /// The groups whose posts wait, each with when the news counts as late, and when they go regardless.
     waiting: BTreeMap<MailboxId, [Moment; 2]>,
     /// Those whose next posts may go.
     briefed: BTreeSet<MailboxId>,
-    is_due: bool,
+    /// Those for which the news has yet to be asked for.
+    due: Vec<MailboxId>,
 }
 
 impl Briefing {
     /// Whether new mail for `mailbox` must wait. [`Briefing::advance`] then says when it need not.
     pub(super) fn holds(&mut self, tx: &Tx, now: Moment, mailbox: MailboxId) -> Result<bool> {
         let holds = !self.briefed.contains(&mailbox)
-            && tx.groups().depends_on_book(&mailbox.0)?
+            && (tx.groups().depends_on_book(&mailbox.0)?
+                || tx.groups().mailbox_with_notes(&mailbox.0)?.is_some())
             && !tx.outgoing().ready_heads(&mailbox, 1)?.is_empty();
         if holds && !self.waiting.contains_key(&mailbox) {
-            let wait = if tx.is_book_late()? { SHORT_WAIT } else { WAIT_MAX };
+            let wait = if tx.groups().is_news_late()? { SHORT_WAIT } else { WAIT_MAX };
             self.waiting.insert(mailbox, [now + SHORT_WAIT, now + wait]);
-            self.is_due = true;
+            self.due.push(mailbox);
         }
         Ok(holds)
     }
@@ -43,35 +46,42 @@ impl Briefing {
         self.briefed.remove(mailbox);
     }
 
-    /// Asks for the book if more posts have begun to wait, and returns the groups whose wait has ended.
+    /// Asks for the news if more posts have begun to wait, and returns the groups whose wait has ended.
     pub(super) fn advance(
         &mut self,
         tx: &Tx,
         network: &mut Network,
-        reader: &Reader,
+        reader: &mut Reader,
         now: Moment,
     ) -> Result<Vec<MailboxId>> {
         if self.waiting.is_empty() {
             return Ok(Vec::new());
         }
-        // A follower of the all-staff list is told of each change.
-        if std::mem::take(&mut self.is_due)
-            && !tx.all_staff_mailbox()?.is_some_and(|list| reader.is_following(&list))
-        {
+        for group in std::mem::take(&mut self.due) {
             if network.link().is_none() {
                 network.hurry();
             }
-            tx.ask_for_revocations()?;
+            // A follower of the all-staff list is told of each change.
+            let is_told = tx.all_staff_mailbox()?.is_some_and(|list| reader.is_following(&list));
+            if !is_told && tx.groups().depends_on_book(&group.0)? {
+                tx.ask_for_revocations()?;
+            }
+            tx.groups().mailbox_with_notes(&group.0)?.iter().for_each(|mailbox| reader.want(now, mailbox));
         }
-        let (is_read, urgent) = (!tx.are_revocations_coming()?, tx.outgoing().urgent()?);
-        if !is_read && self.waiting.values().any(|[late_at, _]| *late_at <= now) && !tx.is_book_late()? {
-            tx.note_book_late()?;
+        let (urgent, mut ended) = (tx.outgoing().urgent()?, Vec::new());
+        for (&group, &[late_at, ends_at]) in &self.waiting {
+            let is_coming = tx.groups().depends_on_book(&group.0)? && tx.are_revocations_coming()?
+                || tx
+                    .groups()
+                    .mailbox_with_notes(&group.0)?
+                    .is_some_and(|mailbox| reader.is_unread(&mailbox));
+            if !is_coming || late_at <= now {
+                tx.groups().set_news_late(is_coming)?;
+            }
+            let is_urgent = urgent.iter().any(|(mailbox, _)| *mailbox == group);
+            ended.extend((!is_coming || now >= if is_urgent { late_at } else { ends_at }).then_some(group));
         }
-        let is_over = |group: &MailboxId, &mut [late_at, ends_at]: &mut [Moment; 2]| {
-            is_read
-                || now >= if urgent.iter().any(|(mailbox, _)| mailbox == group) { late_at } else { ends_at }
-        };
-        let ended = Vec::from_iter(self.waiting.extract_if(.., is_over).map(|(group, _)| group));
+        self.waiting.retain(|group, _| !ended.contains(group));
         self.briefed.extend(&ended);
         Ok(ended)
     }

@@ -1,18 +1,18 @@
 //! What a tracker does while somebody who is out has the key of posts.
 
-use super::{Chore, Context, Tracker, Upload};
+use super::{Chore, Context, Effect, Tracker, Upload};
 use crate::Group;
 
 impl Tracker {
     /// Has a member who has signed devices out say so on the record. After a loss that would stand in the way of records
     /// which others have yet to put back, and posts wait for the admins anyway.
     pub(super) fn plan_sign_out_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
-        if self.can_get_keys()
-            && !cx.is_strangers
-            && self.upload.is_none()
-            && self.is_sound()
-            && let Some(next) = group.with_sign_out(cx.me, cx.keys)
-        {
+        if !self.can_get_keys() || cx.is_strangers || self.upload.is_some() || !self.is_sound() {
+            return;
+        }
+        let moved_to = group.own_unfollowed_move(cx.me, cx.keys).map(|(_, key)| key);
+        cx.effects.extend(moved_to.and_then(|key| group.note_to_post(Some(key))).map(Effect::PostNote));
+        if let Some(next) = group.with_sign_out(cx.me, cx.keys) {
             self.attempt(cx.archive, group, next, &group.read_key(), Vec::new());
         }
     }
@@ -29,7 +29,7 @@ impl Tracker {
         if self.awaits_new_key()
             && let Some((group, view)) = self.group(cx.archive, cx.me).zip(self.view.as_mut())
         {
-            *cx.waived = group.exposures(cx.me, cx.keys, cx.revoked);
+            *cx.waived = group.exposures(cx.me, cx.keys, cx.revoked, cx.posted);
             view.chore = Some(Chore::RekeyWaived);
         }
     }
@@ -45,7 +45,7 @@ impl Tracker {
 
 /// What the exposures of `group` mean for the worker's posts. A waiver ends with what it was for.
 pub(super) fn judge_exposure<R>(cx: &mut Context<R>, group: &Group) -> Option<Chore> {
-    let exposures = group.exposures(cx.me, cx.keys, cx.revoked);
+    let exposures = group.exposures(cx.me, cx.keys, cx.revoked, cx.posted);
     cx.waived.retain(|waived| exposures.contains(waived) && !group.is_admin());
     (!exposures.is_empty()).then_some(if exposures == *cx.waived { Chore::RekeyWaived } else { Chore::Rekey })
 }

@@ -157,6 +157,8 @@ impl Tracker {
             true if group.is_admin() => Some(Chore::Merge),
             _ if exposure.is_some() => exposure,
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
+            // Word of a leave may wait in the admin's mailbox.
+            _ if group.is_admin() && !group.takes_notes() => Some(Chore::Rekey),
             _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
         };
         if group.is_admin() {

@@ -231,6 +231,11 @@ impl Archive {
         self.intents.iter().map(|intent| &intent.wish)
     }
 
+    /// Whether the record is an earlier release's, on which nobody can note a leave or a sign-out.
+    pub fn takes_no_notes(&self) -> bool {
+        !crate::leave_note::takes_notes(&self.held)
+    }
+
     /// The names of the intents that wait.
     pub fn intent_ids(&self) -> impl Iterator<Item = IntentId> {
         self.intents.iter().map(|intent| intent.id)
@@ -252,6 +257,8 @@ pub struct Context<'a, R> {
     pub keys: &'a crate::LatestKeys,
     /// Whom the worker's organisation has revoked.
     pub revoked: &'a dyn Revoked,
+    /// What members have posted in place of notes.
+    pub posted: &'a crate::PostedNotes,
     /// What the worker has chosen to post in spite of.
     pub waived: &'a mut BTreeSet<Exposure>,
     /// The rest of its state.
@@ -291,6 +298,8 @@ pub enum Effect {
     CheckLeaver(Address),
     /// Read the lock of a member whose sign-out note is news. Nothing is posted meanwhile.
     CheckSignOut(Address),
+    /// Post this to the group, unless that was done lately.
+    PostNote(crate::PostedNote),
     /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
     Vouch(Address, Era),
     /// Show a change that is in force.

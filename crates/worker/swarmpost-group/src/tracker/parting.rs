@@ -8,7 +8,7 @@ use swarmpost_base::WallTime;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, Shelves};
 
-use super::{Context, Phase, Standing, Tracker, Upload, Uploaded};
+use super::{Context, Effect, Phase, Standing, Tracker, Upload, Uploaded};
 use crate::{EventKind, Group, Secret};
 
 /// A bare leave note holds up every poster and wakes every reader. An admin who is online makes it needless by then.
@@ -49,11 +49,11 @@ impl Tracker {
     /// Has a leaver change the key themselves, if the record lets them. After a loss that would stand in the way of
     /// records which others have yet to put back.
     pub(super) fn plan_leave_note(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
-        if self.standing() == Standing::Left
-            && self.upload.is_none()
-            && self.is_sound()
-            && let Some(next) = group.left_by(cx.me, cx.random)
-        {
+        if self.standing() != Standing::Left || self.upload.is_some() || !self.is_sound() {
+            return;
+        }
+        cx.effects.extend(group.note_to_post(None).map(Effect::PostNote));
+        if let Some(next) = group.left_by(cx.me, cx.random) {
             if self.is_within_admins_time(cx.now) {
                 return self.doubt();
             }

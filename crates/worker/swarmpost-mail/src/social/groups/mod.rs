@@ -17,6 +17,7 @@ mod naming;
 mod notices;
 mod owed;
 mod pages;
+mod posted_notes;
 mod questions;
 mod released;
 mod released_list;
@@ -156,12 +157,13 @@ impl Groups<'_> {
         };
         let (revoked, is_strangers) = (Revocations::of(tx)?, super::is_request(tx, &key)?);
         let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
-        let mut waived = waived_before.clone();
+        let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
                 keys: &keys,
                 revoked: &revoked,
+                posted: &posted,
                 waived: &mut waived,
                 is_strangers,
                 archive: &mut archive,
@@ -192,6 +194,7 @@ impl Groups<'_> {
         }
         if archive != before.0 {
             self.store_archive(&key, &archive)?;
+            self.review_posted_notes(&key, &archive)?;
         }
         if is_strangers {
             kept.tracker.put_off_chores(&archive);
@@ -228,6 +231,7 @@ impl Groups<'_> {
                 }
                 Effect::CheckLeaver(person) => self.check_leaver(&key, person)?,
                 Effect::CheckSignOut(person) => self.check_sign_out(&key, person)?,
+                Effect::PostNote(note) => self.post_note(&key, note)?,
                 Effect::Uninvite(people) => {
                     self.withdraw_invitations(&key, &people)?;
                     self.tell_released_of_removal(&key, &people)?;
@@ -349,6 +353,9 @@ impl Groups<'_> {
     pub(crate) fn reached_end(self, mailbox: &Mailbox) -> Result<()> {
         if let Keys::Group(key) = &mailbox.keys {
             self.hear_whole(key, Evidence::Cursor)?;
+            if self.is_news_late()? && self.mailbox_with_notes(key)?.is_some() {
+                self.set_news_late(false)?;
+            }
         }
         match mailbox.keys {
             Keys::Group(key)

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::BATCH_ITEMS_MAX;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, WallTime, codec};
-use swarmpost_envelope::{Address, Content, Destination, Opened, Stamp};
+use swarmpost_envelope::{Address, Content, Destination, GroupKeys, Opened, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
-use swarmpost_group::{Charter, Entry, MembershipId};
+use swarmpost_group::{Charter, Entry, MembershipId, PostedNote};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
@@ -65,6 +65,8 @@ pub(super) enum Notice {
     Grant(Box<Grant>),
     /// To whoever has called a roll call.
     SafetyReply(Reply),
+    /// To a group whose record takes no note.
+    Note(PostedNote),
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -76,6 +78,7 @@ pub(super) struct Answer(MailboxId, MessageId);
 enum Outgoing {
     Notice(Address, MessageId, Box<Notice>),
     Answer(Answer),
+    Note(MessageId, PostedNote),
 }
 
 impl Outgoing {
@@ -127,6 +130,35 @@ impl Groups<'_> {
         self.add_notice(key, &Outgoing::Notice(to, id, notice.into()))
     }
 
+    pub(super) fn queue_note(self, key: &PublicKey, note: PostedNote) -> Result<()> {
+        self.add_notice(key, &Outgoing::Note(self.0.random_id(), note))
+    }
+
+    /// Returns whether it has.
+    pub(super) fn drop_outdated_note(self, place: i64, refusal: &Refusal) -> Result<bool> {
+        match self.0.db.groups().notice::<Outgoing>(place)? {
+            Some((key, _)) if self.is_note_outdated(&key, refusal)? => {
+                Ok(self.0.db.groups().remove_notice(place).map(|()| true)?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn note_task(self, place: i64, key: &PublicKey, id: MessageId, note: PostedNote) -> Result<Option<Task>> {
+        let way = self.get(key)?.and_then(|Kept { tracker, .. }| {
+            let (view, (epoch, secret)) = tracker.view.as_ref().zip(tracker.keys.last())?;
+            let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *epoch, secret.0);
+            (*epoch == note.epoch).then_some((keys, view.known.id, view.post_key()?))
+        });
+        let Some((keys, record, signer)) = way else {
+            return Ok(self.0.db.groups().remove_notice(place).map(|()| None)?);
+        };
+        let mailbox = keys.mailbox();
+        let item = self.seal_notice(Destination::Group(keys), id, &Notice::Note(note))?;
+        let op = self.post(&MailboxId(*key), record, vec![item])?;
+        Ok(Some(Task::new(TaskName::Notice(place), mailbox, op, Some(signer))))
+    }
+
     pub(in crate::social) fn send_grant(self, to: Address, grant: Grant) -> Result<()> {
         self.notify(&GRANTS, to, Notice::Grant(grant.into()))
     }
@@ -174,11 +206,12 @@ impl Groups<'_> {
                 // The worker may be back by then. Their tracker repeats a leave for as long as it is meant.
                 // Nobody waits for a grant by then.
                 is_repeatable = !matches!(*notice, Notice::Leave { .. } | Notice::Grant(_));
-                (to.mailbox(), self.seal_notice(to, id, &notice)?)
+                (to.mailbox(), self.seal_notice(Destination::Person(to), id, &notice)?)
             }
             Some((_, Outgoing::Answer(Answer(mailbox, id)))) => {
                 (mailbox, Item { id, kind: ItemKind::Head { parts: 0 }, body: vec![0; padded_len(0)].into() })
             }
+            Some((key, Outgoing::Note(id, note))) => return self.note_task(place, &key, id, note),
             None => return Ok(None),
         };
         Ok(Some(Task {
@@ -187,11 +220,11 @@ impl Groups<'_> {
         }))
     }
 
-    fn seal_notice(self, to: Address, id: MessageId, notice: &Notice) -> Result<Item> {
+    fn seal_notice(self, to: Destination, id: MessageId, notice: &Notice) -> Result<Item> {
         let content = Content::Group(codec::encode_versioned(VERSION, notice).into());
         let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
         let stamp = Stamp { has_checked_address, ..Stamp::default() };
-        Ok(swarmpost_envelope::seal_head(&self.0.keys()?, &Destination::Person(to), id, stamp, &content)?)
+        Ok(swarmpost_envelope::seal_head(&self.0.keys()?, &to, id, stamp, &content)?)
     }
 
     pub(in crate::social) fn seal_safety_reply(
@@ -200,7 +233,7 @@ impl Groups<'_> {
         id: MessageId,
         reply: Reply,
     ) -> Result<Item> {
-        self.seal_notice(to, id, &Notice::SafetyReply(reply))
+        self.seal_notice(Destination::Person(to), id, &Notice::SafetyReply(reply))
     }
 
     pub(in crate::social) fn note_saved_safety_reply(
@@ -343,6 +376,7 @@ impl Groups<'_> {
     /// Acts on a notice. Hearing one twice does no harm, and one that is malformed or out of place is ignored.
     pub(crate) fn hear(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
         match codec::decode_versioned(VERSION, notice) {
+            Ok(Notice::Note(note)) => self.hear_posted_note(mailbox, from, note),
             Ok(_) if *mailbox != self.0.identity().mailbox() => Ok(()),
             Ok(Notice::Invite { charter, name, membership, answer }) => {
                 self.hear_invite(from, charter, &name, membership, answer, false)

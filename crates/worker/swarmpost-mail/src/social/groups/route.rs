@@ -6,6 +6,7 @@ use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::{Tracker, View};
+use swarmpost_store::Setting;
 use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
@@ -13,6 +14,8 @@ use super::{Groups, Kept};
 use crate::Result;
 use crate::social::Membership;
 
+/// See [`Groups::is_news_late`].
+const IS_NEWS_LATE: Setting<bool> = Setting::new("news before posts is late");
 const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
 pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
@@ -113,6 +116,16 @@ impl Groups<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether what is read before a post has kept one waiting, and not come since.
+    pub fn is_news_late(self) -> Result<bool> {
+        Ok(self.0.setting(IS_NEWS_LATE)?.unwrap_or(false))
+    }
+
+    /// Hears whether it has.
+    pub fn set_news_late(self, is_late: bool) -> Result<()> {
+        if self.is_news_late()? == is_late { Ok(()) } else { self.0.set_setting(IS_NEWS_LATE, &is_late) }
     }
 
     /// Why a group's posts cannot go, if that will last.

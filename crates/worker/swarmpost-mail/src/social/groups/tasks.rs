@@ -343,6 +343,11 @@ impl Groups<'_> {
             (TaskName::SafetyReply(id), ..) if is_done || is_refused => {
                 self.0.safety_calls().take_outcome(id, refusal.filter(|_| !is_done))?
             }
+            (TaskName::Notice(place), Op::PostIn { .. }, _)
+                if refusal.map_or(Ok(false), |why| self.drop_outdated_note(place, why))? =>
+            {
+                return Ok(Answered::Done);
+            }
             (TaskName::Notice(place), ..) if is_done || is_refused => {
                 self.notice_answered(place, refusal.filter(|_| !is_done))?
             }
@@ -464,7 +469,9 @@ impl Groups<'_> {
         Ok(kept.answers_for_others()
             && kept.tracker.is_changing()
             && !kept.tracker.is_amid_upload()
-            && self.archive(&kept.key())?.wishes().any(|wish| *wish != Wish::Renew))
+            && self
+                .archive(&kept.key())
+                .map(|it| it.takes_no_notes() || it.wishes().any(|wish| *wish != Wish::Renew))?)
     }
 
     /// Whether an admin who steps down has posts that are free to go, and that only an admin may send.

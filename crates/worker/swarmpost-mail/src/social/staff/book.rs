@@ -24,8 +24,6 @@ const STATE: Setting<State> = Setting::new("state of the book");
 const RECORD: Setting<Held> = Setting::new("record of the book");
 /// Present once the rows that 0.5.0 kept out of the book are bound for it.
 const HAS_INVITES: Setting<bool> = Setting::new("unused invites are published");
-/// See [`crate::Tx::is_book_late`].
-pub(super) const IS_LATE: Setting<bool> = Setting::new("the book is late");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -170,7 +168,7 @@ impl Staff<'_> {
                 self.adopt_book(&next)?;
             }
         }
-        self.0.db.remove_setting(IS_LATE)?;
+        self.0.groups().set_news_late(false)?;
         self.change_book(|state| state.doubts_answered = doubts)
     }
 

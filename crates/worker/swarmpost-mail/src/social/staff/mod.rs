@@ -123,16 +123,6 @@ impl Tx<'_> {
         self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))
     }
 
-    /// Whether the book has kept posts waiting, and not answered since.
-    pub fn is_book_late(&self) -> Result<bool> {
-        Ok(self.setting(book::IS_LATE)?.is_some())
-    }
-
-    /// Hears that it has.
-    pub fn note_book_late(&self) -> Result<()> {
-        self.set_setting(book::IS_LATE, &true)
-    }
-
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
     pub fn is_checking_senders(&self) -> Result<bool> {
         Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)

@@ -1,0 +1,92 @@
+//! An earlier release's record may take no note. Whoever leaves such a group, or signs a device out, says so in a post,
+//! and members read the group before they post to it.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_group::tracker::{Archive, is_time_to_repeat};
+use swarmpost_group::{PostedNote, PostedNotes};
+use swarmpost_store::{Keys, Mailbox, Setting};
+use swarmpost_wire::mail::Refusal;
+
+use super::{Groups, setting};
+use crate::Result;
+
+/// For each group whose record has been looked at for this.
+const STATE: Setting<State> = Setting::new("posted notes in");
+
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    /// See [`Archive::takes_no_notes`]. An archive can be too large to open for each post.
+    takes_no_notes: bool,
+    heard: PostedNotes,
+    /// This device's last, and when. It is repeated, since posts expire.
+    own: Option<(PostedNote, WallTime)>,
+}
+
+impl Groups<'_> {
+    /// The mailbox that must be read before the worker posts to a group, if any. An admin replaces the record instead.
+    pub fn mailbox_with_notes(self, key: &PublicKey) -> Result<Option<MailboxId>> {
+        let tracker = self.get(key)?.map(|kept| kept.tracker);
+        match tracker.filter(|tracker| tracker.view.as_ref().is_some_and(|view| !view.is_admin)) {
+            Some(tracker) if self.posted(key)?.takes_no_notes => Ok(Some(tracker.entry.charter.mailbox)),
+            _ => Ok(None),
+        }
+    }
+
+    pub(super) fn posted_notes(self, key: &PublicKey) -> Result<PostedNotes> {
+        Ok(self.0.setting(setting(STATE, key))?.unwrap_or_default().heard)
+    }
+
+    /// Hears that a group's archive has changed.
+    pub(super) fn review_posted_notes(self, key: &PublicKey, archive: &Archive) -> Result<()> {
+        let takes_no_notes = archive.takes_no_notes();
+        match self.0.setting(setting(STATE, key))? {
+            Some(state) if state.takes_no_notes == takes_no_notes => Ok(()),
+            _ => self.0.set_setting(setting(STATE, key), &State { takes_no_notes, ..State::default() }),
+        }
+    }
+
+    pub(super) fn post_note(self, key: &PublicKey, note: PostedNote) -> Result<()> {
+        let (state, now) = (self.posted(key)?, self.0.wall());
+        if state.own.is_some_and(|(last, at)| last == note && !is_time_to_repeat(at, now)) {
+            return Ok(());
+        }
+        self.0.set_setting(setting(STATE, key), &State { own: Some((note, now)), ..state })?;
+        self.queue_note(key, note)
+    }
+
+    /// Hears why a note was refused. Returns whether the record has changed, and so must say if one is still needed.
+    pub(super) fn is_note_outdated(self, key: &PublicKey, refusal: &Refusal) -> Result<bool> {
+        match refusal {
+            Refusal::Lost(era) => _ = self.hear_refusal(key, *era)?,
+            Refusal::Stale | Refusal::Behind => {}
+            _ => return Ok(false),
+        }
+        self.0.set_setting(setting(STATE, key), &State { own: None, ..self.posted(key)? })?;
+        self.update(key, |kept| kept.tracker.doubt()).map(|()| true)
+    }
+
+    pub(super) fn hear_posted_note(self, mailbox: &MailboxId, from: Address, note: PostedNote) -> Result<()> {
+        let Some(Mailbox { keys: Keys::Group(key), .. }) = self.0.db.mailboxes().find(mailbox)? else {
+            return Ok(());
+        };
+        let mut state = self.posted(&key)?;
+        // The newest posts are read first.
+        if !state.takes_no_notes
+            || state.heard.get(&from).is_some_and(|known| *known == note || known.epoch > note.epoch)
+        {
+            return Ok(());
+        }
+        state.heard.insert(from, note);
+        self.0.set_setting(setting(STATE, &key), &state)?;
+        self.doubt(&key).map(drop)
+    }
+
+    fn posted(self, key: &PublicKey) -> Result<State> {
+        if self.0.setting(setting(STATE, key))?.is_none() {
+            self.review_posted_notes(key, &self.archive(key)?)?;
+        }
+        Ok(self.0.setting(setting(STATE, key))?.unwrap_or_default())
+    }
+}
