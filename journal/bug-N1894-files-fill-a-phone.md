@@ -1,6 +1,6 @@
 # N1894: files fill a nearly full phone, and texts stop
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the web app (a model).
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** `room.js` probes with a sparse file, which tests the quota and not the disk.
 
-**A fix to try.** Keep a file of real bytes as ballast. When a write fails for lack of room, free it and hold files back.
+**Fix.** Before the core takes or fetches a file, it has the room for that and for the texts' reserve written with real bytes, and then freed. The answer is kept for 3 s.
 
-**Test.** None yet. It needs a small disk under the browser.
+**Rejected.** Ballast would take its room for good, on phones that are short of it, and would act only once a write had failed. Writing at every look at the quota would make texts pay too.
+
+**Cost.** While files move, over 32 MiB are written every 3 s. They are never flushed. That has not been timed on a phone.
+
+**Test.** "files wait, and texts move…" in `browser/app-stores.test.js`, on a simulated disk. The finder's script, on a real small disk, passes too.

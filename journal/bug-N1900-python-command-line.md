@@ -1,6 +1,6 @@
 # N1900: Python puts an invite and recipients on the command line
 
-Status: open
+Status: partly fixed
 
 **Found by** a review of the promises (a model).
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** Only texts and lists of people go by a pipe.
 
-**A fix to try.** Pass all arguments through the environment or a pipe.
+**Fix.** Python passes every word after the command's name in the environment, which only the same user can read. Each has a variable of its own, since JSON cannot hold every path.
 
-**Test.** None yet.
+**Cost.** `program=` must name 0.6.0 or later.
+
+**Left.** The access list on Windows. It was not tried: no Windows is at hand, and a wrong list would lock workers out of their own mail. So it has no test either. The default home is inside the user's profile, which is private.
+
+**Test.** `test_no_invite_or_name_is_on_a_command_line` in `python/tests`.

@@ -1,6 +1,6 @@
 # N2137: an old link replaces the web app's working invite
 
-Status: open
+Status: fixed
 
 **Found by** the tester of clients (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Only `rejoin` tries an invite before it keeps it.
 
-**A fix to try.** Try it first on a core in memory, as a device that waits to be linked has.
+**Fix.** A link's or a pasted invite is first tried by a core in memory, with a random key. One for another network is refused.
 
-**Test.** None yet.
+**Cost.** An invite can be changed only with a link to the network, as with `rejoin`.
+
+**Test.** "a revoked invite is replaced…" in `browser/app.test.js`.

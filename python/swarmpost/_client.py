@@ -56,7 +56,7 @@ class Client:
         id = new_id() if id is None else id
         given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
         try:
-            # Other users can read a command line, so the text goes by standard input, and that rules `--` out.
+            # An argument has a limit, so the text goes by standard input, and that rules `--` out.
             # A space, which the program trims, keeps a name from being taken for an option.
             return typed(Message, self._program.run("send", f" {to}", "-", *given, stdin=text).of("sent")[0])
         except Error as error:

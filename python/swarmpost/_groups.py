@@ -65,7 +65,7 @@ class Groups:
 
     def _change(self, command: list[str], names: list[str], people: People = (), **given: object) -> GroupChange:
         people = [people] if isinstance(people, str) else list(people)
-        # A command line has a limit, and other users can read it.
+        # Arguments have a limit.
         words = ["group", *command, *options(json_people=bool(people), **given), "--", *names]
         outcome = self._program.run(*words, stdin=json.dumps(people) if people else "")
         return typed(GroupChange, outcome.of("group_changed")[0])

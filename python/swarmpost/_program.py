@@ -76,14 +76,20 @@ class Outcome:
 
 class Program:
     def __init__(self, home: StrPath, passphrase_file: StrPath | None, program: StrPath | None) -> None:
-        self.words = [os.fspath(program or CARRIED), *options(home=Path(home).absolute(), json=True)]
+        self.path = os.fspath(program or CARRIED)
+        self.options = options(home=Path(home).absolute(), json=True)
         self.passphrase = {"SWARMPOST_PASSPHRASE_FILE": os.path.abspath(passphrase_file)} if passphrase_file else {}
 
+    def call(self, command: str, *words: str) -> tuple[list[str], dict[str, str]]:
+        """A command line and its environment. Other users can read the first, so the words go by the second."""
+        hidden = {f"SWARMPOST_ARGUMENT_{place}": word for place, word in enumerate(words)}
+        line = [self.path, f"--hidden-arguments={len(words)}", *self.options, command]
+        return line, os.environ | self.passphrase | hidden
+
     def attempt(self, *words: str, stdin: str = "") -> Outcome:
+        line, environment = self.call(*words)
         with starting():
-            ended = subprocess.run(
-                [*self.words, *words], input=stdin.encode(), capture_output=True, env=os.environ | self.passphrase
-            )
+            ended = subprocess.run(line, input=stdin.encode(), capture_output=True, env=environment)
         outcome = Outcome(ended.returncode, list(results(ended.stdout.splitlines(keepends=True))))
         outcome.hear(ended.stderr.splitlines())
         return outcome
@@ -96,14 +102,9 @@ class Program:
 
     def stream(self, *words: str, endless: bool) -> Generator[Line, None, None]:
         pipe, outcome = subprocess.PIPE, Outcome()
+        line, environment = self.call(*words)
         with starting():
-            child = subprocess.Popen(
-                [*self.words, *words],
-                stdin=subprocess.DEVNULL,
-                stdout=pipe,
-                stderr=pipe,
-                env=os.environ | self.passphrase,
-            )
+            child = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, env=environment)
         assert child.stdout and child.stderr
         # Raw, since Python aborts at its exit if a daemon thread holds a buffer's lock.
         notices = open(os.dup(child.stderr.fileno()), "rb", buffering=0)

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 import unittest
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import islice
@@ -174,6 +175,20 @@ class Wheel(unittest.TestCase):
             self.assertRaises(kind, client.send_many, [Draft("Bob", "x")])
         self.assertRaises(Failed, next, client.follow())
         self.assertRaises(Failed, next, Client("none", program="true").follow())
+
+    def test_no_invite_or_name_is_on_a_command_line(self) -> None:
+        program = Path("tells").absolute()
+        program.write_text('#!/bin/sh\necho "$@" >&2\nexit 1\n')
+        program.chmod(0o755)
+        client = Client("none", program=program)
+        calls: list[Callable[[], object]] = [
+            lambda: Client.create("none", "Secret", program=program),
+            lambda: client.send("Secret", id="Secret"),
+            lambda: client.groups.create("Secret"),
+            lambda: next(client.fetch("Secret")),
+        ]
+        for call in calls:
+            self.assertRaisesRegex(Failed, "^(?!.*Secret).*--json", call)
 
     def test_a_locked_home(self) -> None:
         Path("right").write_text("a long enough passphrase\n")

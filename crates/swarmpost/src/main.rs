@@ -14,6 +14,7 @@ mod operator;
 mod output;
 mod worker;
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -76,10 +77,21 @@ enum NodeCommand {
     Operator(operator::NodeCommand),
 }
 
+/// Other users can read a command line. If it starts with `--hidden-arguments=COUNT`, so many more come from the environment.
+fn arguments() -> impl Iterator<Item = OsString> {
+    let mut given = std::env::args_os().peekable();
+    let program = given.next();
+    let count = given
+        .peek()
+        .and_then(|first| first.to_str()?.strip_prefix("--hidden-arguments=")?.parse::<u16>().ok());
+    let hidden = |place| std::env::var_os(format!("SWARMPOST_ARGUMENT_{place}")).unwrap_or_default();
+    program.into_iter().chain(given.skip(count.is_some().into())).chain((0..count.unwrap_or(0)).map(hidden))
+}
+
 /// `send --file PATH ADDRESS`. Only after the address may `--file` take several words.
 fn with_file_first() -> Option<Cli> {
     let one_file = |send: clap::Command| send.mut_arg("file", |file| file.num_args(1));
-    let matches = Cli::command().mut_subcommand("send", one_file).try_get_matches().ok()?;
+    let matches = Cli::command().mut_subcommand("send", one_file).try_get_matches_from(arguments()).ok()?;
     let send = matches.subcommand_matches("send")?;
     (send.index_of("file")? < send.index_of("to")?).then(|| Cli::from_arg_matches(&matches).ok())?
 }
@@ -87,7 +99,7 @@ fn with_file_first() -> Option<Cli> {
 fn main() {
     swarmpost_client::abort_on_other_panics();
     swarmpost_system::speak_utf8();
-    let cli = with_file_first().unwrap_or_else(Cli::parse);
+    let cli = with_file_first().unwrap_or_else(|| Cli::parse_from(arguments()));
     let output = Output::new(cli.json);
     let result = match cli.command.unwrap_or(Command::Worker(worker::Command::Open)) {
         Command::Worker(command) => worker::run(command, cli.home, output),

@@ -18,7 +18,7 @@ use super::{session::Session, words};
 use crate::exit::Exit;
 
 const NAMED_MAX: usize = 5;
-/// Past this, a much-used name takes its number from the contents, or each new file would try all the earlier ones.
+/// Past this, a much-used name takes its number from the message and its contents, or each new file would try all the earlier ones.
 const NUMBERS_IN_TURN: u64 = 20;
 
 #[derive(Args)]
@@ -103,9 +103,9 @@ pub fn write_copy(
     data: &[u8],
 ) -> anyhow::Result<PathBuf> {
     let may_reuse = |path: &Path| matches!(Downloads::of(home).is_anothers(client, row, path), Ok(false));
-    let (path, is_new) = match write_new(folder, name, data, may_reuse) {
+    let (path, is_new) = match write_new(folder, name, row, data, may_reuse) {
         Err(error) if error.downcast_ref().is_some_and(is_name_refused) => {
-            write_new(folder, &plain_name(row, name), data, may_reuse)
+            write_new(folder, &plain_name(row, name), row, data, may_reuse)
         }
         written => written,
     }?;
@@ -130,6 +130,7 @@ fn plain_name(row: Row, name: &str) -> String {
 fn write_new(
     folder: &Path,
     name: &str,
+    row: Row,
     data: &[u8],
     may_reuse: impl Fn(&Path) -> bool,
 ) -> anyhow::Result<(PathBuf, bool)> {
@@ -148,7 +149,9 @@ fn write_new(
                 Ok(()) => return Ok((path, true)),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 Err(_) if Downloads::is_copy(&path, data)? && may_reuse(&path) => return Ok((path, false)),
-                Err(_) if number == NUMBERS_IN_TURN => number += 1 + number_of(data),
+                Err(_) if number == NUMBERS_IN_TURN => {
+                    number += 1 + (number_of(data) ^ number_of(&row.0.to_le_bytes()))
+                }
                 Err(_) => number += 1,
             }
         }
@@ -199,7 +202,7 @@ mod tests {
     use super::*;
 
     fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf, bool)> {
-        super::write_new(folder, name, data, |_| true)
+        super::write_new(folder, name, Row(1), data, |_| true)
     }
 
     #[test]
@@ -221,6 +224,17 @@ mod tests {
         let (path, _) = write_new(folder.path(), "a.csv", b"new").unwrap();
         assert!(path != at(101) && fs::read(&path).unwrap() == b"new");
         assert_eq!(write_new(folder.path(), "a.csv", b"new").unwrap(), (path, false));
+    }
+
+    #[test]
+    fn one_file_from_many_messages_is_not_compared_with_each_earlier_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        for row in 0..30 {
+            let compared = std::cell::Cell::new(0);
+            let may_reuse = |_: &Path| compared.replace(compared.get() + 1) == u64::MAX;
+            super::write_new(folder.path(), "a.csv", Row(row), b"same", may_reuse).unwrap();
+            assert!(compared.get() <= NUMBERS_IN_TURN);
+        }
     }
 
     #[test]

@@ -131,7 +131,7 @@ pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
 /// Whether two files were given as `--file A --file B`, where neither can be the text.
 fn has_option_for_each_file() -> bool {
     let is_option = |word: &OsString| word == "--file" || word.as_encoded_bytes().starts_with(b"--file=");
-    std::env::args_os().filter(is_option).count() > 1
+    crate::arguments().filter(is_option).count() > 1
 }
 
 /// For a failure that came after the commit. Its reader would otherwise send the messages again.
@@ -318,7 +318,7 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
 
 /// Whether the text stands after `--`. It is then a script's data, and a cell that holds `-` must not read the rest of its list.
 fn has_ended_options() -> bool {
-    let words: Vec<_> = std::env::args_os().collect();
+    let words: Vec<_> = crate::arguments().collect();
     words.last().is_some_and(|last| last == "-")
         && words.windows(2).any(|pair| pair[0] != "--id" && pair[1] == "--")
 }

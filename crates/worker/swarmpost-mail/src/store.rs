@@ -22,6 +22,11 @@ pub trait Disk: Send {
     /// How much more the store could grow.
     fn free_bytes(&self) -> u64;
 
+    /// The same, where it is costly to be sure of. It need be right only about whether that is at least `bytes`.
+    fn proven_free_bytes(&self, _bytes: u64) -> u64 {
+        self.free_bytes()
+    }
+
     /// Whether each file is also written out beside the store, when it is handed to a program.
     fn keeps_copies(&self) -> bool {
         false

@@ -164,12 +164,18 @@ test("a draft follows the worker from tab to tab", async (context) => {
   await page.waitForFunction(() => Object(document.querySelector("#text")).value === "The bridge is down");
 });
 
-test("texts pass a file while the host holds back the codecs", async (context) => {
+test("texts pass files while the host holds back the codecs", async (context) => {
   const { page, message, write } = await start(context, (phone) => {
     phone.host.answers = (request) => !!request.url?.includes(CODECS);
   });
   await page.locator("#file").setInputFiles(await drawPhoto());
   await write("The pump");
+  // If each had a wait of its own, they would outlast the test's patience.
+  for (let number = 0; number < 12; number++) {
+    await page.locator(".unqueued").nth(number).waitFor({ state: "attached" });
+    await page.locator("#file").setInputFiles(file("report.csv", `well,${number}`));
+    await write(`Report ${number}.`);
+  }
   await write("Help");
   await message("Help").getByText("Saved").waitFor(PATIENCE);
 });

@@ -234,7 +234,7 @@ test("`swarmpost web` writes the site, spares another, and keeps the invite out 
   assert.match(run(...link, join(other, "join.svg"))[0].link, /^https:\/\/mail.example.org\/#SWARMPOST-INVITE-/);
 });
 
-test("a revoked invite is replaced by opening a new link", async (context) => {
+test("a revoked invite is replaced by opening a new link, and does not come back by the old one", async (context) => {
   const phone = await Phone.of(context, world);
   await phone.join();
   await phone.kill();
@@ -245,5 +245,10 @@ test("a revoked invite is replaced by opening a new link", async (context) => {
   await screenshot("app-revoked");
   await page.goto(`${phone.host.url}#${run("network", "invite", "--dir", world.network)[0].invite}`);
   await answer("Use it");
+  await page.getByText("Connected").waitFor({ timeout: 90_000 });
+  await page.goto(phone.link);
+  await answer("Use it");
+  await page.getByText("Your invite stays").waitFor({ timeout: 90_000 });
+  await page.reload();
   await page.getByText("Connected").waitFor({ timeout: 90_000 });
 });

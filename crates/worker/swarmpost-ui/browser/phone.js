@@ -128,6 +128,13 @@ export class Phone {
     return Number(this.#process?.pid);
   }
 
+  /** Has the browser end of itself. */
+  async close() {
+    const [browser, tools] = [this.#process, await this.#tabs?.browser()?.newBrowserCDPSession()];
+    this.#process = this.#tabs = undefined;
+    if (browser) await Promise.all([once(browser, "exit"), tools?.send("Browser.close").catch(() => {})]);
+  }
+
   /** Kills all of the browser's processes at once. */
   async kill() {
     const browser = this.#process;

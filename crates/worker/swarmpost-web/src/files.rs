@@ -1,7 +1,8 @@
 //! The key and the store, in the site's private files. Only one worker at a time can have them open.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::cell::OnceCell;
 
+use js_sys::Function;
 use rsqlite_vfs::VfsFilesManager;
 use rusqlite::{Connection, OptionalExtension};
 use serde::Serialize;
@@ -22,14 +23,22 @@ const PRAGMAS: &str =
     "PRAGMA locking_mode = EXCLUSIVE; PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = TRUNCATE;
     PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -8192";
 
-/// A browser tells this only by a promise, so the worker's script keeps it up to date.
-static FREE_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+thread_local! {
+    /// `room.js`'s `freeBytes`.
+    static FREE_BYTES: OnceCell<Function> = const { OnceCell::new() };
+}
 
 struct Quota;
 
 impl Disk for Quota {
     fn free_bytes(&self) -> u64 {
-        FREE_BYTES.load(Ordering::Relaxed)
+        self.proven_free_bytes(0)
+    }
+
+    fn proven_free_bytes(&self, bytes: u64) -> u64 {
+        let free =
+            FREE_BYTES.with(|ask| ask.get()?.call1(&JsValue::NULL, &(bytes as f64).into()).ok()?.as_f64());
+        free.map_or(u64::MAX, |bytes| bytes as u64)
     }
 }
 
@@ -44,30 +53,19 @@ struct Account {
 #[wasm_bindgen]
 pub struct Files {
     pool: OpfsSAHPoolUtil,
-    /// A database, so that no kill can tear the key.
-    keys: Connection,
 }
 
 #[wasm_bindgen]
 impl Files {
     /// Fails while another worker has them.
-    pub async fn find() -> Result<Files, JsError> {
-        let pool = install_pool().await?;
-        let keys = connect("key.db")?;
-        keys.execute_batch(
-            "CREATE TABLE IF NOT EXISTS key (one INTEGER PRIMARY KEY, file, is_phrase_written)",
-        )?;
-        Ok(Self { pool, keys })
-    }
-
-    /// How much more the browser will store.
-    pub fn set_free_bytes(bytes: f64) {
-        FREE_BYTES.store(bytes as u64, Ordering::Relaxed);
+    pub async fn find(free_bytes: Function) -> Result<Files, JsError> {
+        FREE_BYTES.with(|ask| ask.set(free_bytes).ok());
+        Ok(Self { pool: install_pool().await? })
     }
 
     /// Null before joining.
     pub fn account(&self) -> Result<JsValue, JsError> {
-        give(&self.key()?.map(|(file, is_phrase_written)| Account {
+        give(&key()?.map(|(file, is_phrase_written)| Account {
             has_passphrase: matches!(Identity::from_key_file(&file, None), Err(KeyFileError::Locked)),
             is_phrase_written,
         }))
@@ -75,7 +73,7 @@ impl Files {
 
     /// Gives a ticket: the key in the form that the other methods take, which needs no passphrase.
     pub fn unlock(&self, passphrase: Option<String>) -> Result<Vec<u8>, JsError> {
-        let (file, _) = self.key()?.ok_or_else(|| failure("this browser has joined no network"))?;
+        let (file, _) = key()?.ok_or_else(|| failure("this browser has joined no network"))?;
         Ok(ticket_of(&Identity::from_key_file(&file, passphrase.as_deref())?))
     }
 
@@ -84,23 +82,28 @@ impl Files {
         let founder = check(&take(&founding)?)?;
         let name = store_name(&founder.identity);
         let is_here = self.pool.contains(&name).map_err(failure)?;
-        if self.key()?.is_some() && !is_here {
+        let (is_taken, is_key_damaged) = match key() {
+            Err(Error::Damaged(_)) => {
+                (self.pool.names().map_err(failure)?.iter().any(|name| name.starts_with("mail-")), true)
+            }
+            key => (key?.is_some(), false),
+        };
+        if is_taken && !is_here {
             return Err(failure("this browser already holds another identity"));
         }
         // What a founding that was cut short has left takes up places.
         self.pool.ensure_capacity(self.pool.len().map_err(failure)? + FILES_IN_USE).await.map_err(failure)?;
         self.make_store(&founder, &name)?;
+        for name in ["key.db-journal", "key.db"].into_iter().filter(|_| is_key_damaged) {
+            self.pool.remove(name).map_err(failure)?;
+        }
         self.keep_key(&founder.identity, passphrase, founder.is_restored)?;
         Ok(ticket_of(&founder.identity))
     }
 
     /// Sets, changes or removes it.
     pub fn set_passphrase(&self, ticket: &[u8], passphrase: Option<String>) -> Result<(), JsError> {
-        self.keep_key(
-            &identity_of(ticket)?,
-            passphrase,
-            self.key()?.is_some_and(|(_, is_written)| is_written),
-        )
+        self.keep_key(&identity_of(ticket)?, passphrase, key()?.is_some_and(|(_, is_written)| is_written))
     }
 
     /// The 24 words.
@@ -113,7 +116,7 @@ impl Files {
 
     /// The worker has shown that they have them on paper.
     pub fn note_phrase_written(&self) -> Result<(), JsError> {
-        Ok(self.keys.execute_batch("UPDATE key SET is_phrase_written = 1")?)
+        Ok(keys()?.execute_batch("UPDATE key SET is_phrase_written = 1")?)
     }
 }
 
@@ -121,11 +124,6 @@ impl Files {
     pub(crate) fn store(&self, ticket: &[u8]) -> Result<Store, JsError> {
         let identity = identity_of(ticket)?;
         Ok(open(&store_name(&identity), identity)?)
-    }
-
-    fn key(&self) -> Result<Option<(Vec<u8>, bool)>, JsError> {
-        let sql = "SELECT file, is_phrase_written FROM key";
-        Ok(self.keys.query_row(sql, [], |row| row.try_into()).optional()?)
     }
 
     fn keep_key(
@@ -138,16 +136,12 @@ impl Files {
             return Err(failure("the passphrase is empty"));
         }
         let file = identity.to_key_file(passphrase.as_deref(), &mut system_random());
-        Ok(self.keys.execute("REPLACE INTO key VALUES (1, ?, ?)", (&file[..], is_written)).map(drop)?)
+        Ok(keys()?.execute("REPLACE INTO key VALUES (1, ?, ?)", (&file[..], is_written)).map(drop)?)
     }
 
     /// A store that is there stays. If it is damaged, it is set aside.
     fn make_store(&self, founder: &Founder, name: &str) -> Result<(), JsError> {
-        let is_empty = || {
-            let sql = "SELECT count(*) = 0 FROM sqlite_master";
-            Ok::<bool, Error>(connect(name)?.query_row(sql, [], |row| row.get(0))?)
-        };
-        let found = match is_empty() {
+        let found = match is_empty(name) {
             Ok(true) => Ok(false),
             Ok(false) => open(name, founder.identity.clone()).and_then(|store| store.check()).map(|()| true),
             Err(error) => Err(error),
@@ -165,6 +159,17 @@ impl Files {
     }
 }
 
+/// A database, so that no kill can tear the key.
+fn keys() -> Result<Connection, Error> {
+    let keys = connect("key.db")?;
+    keys.execute_batch("CREATE TABLE IF NOT EXISTS key (one INTEGER PRIMARY KEY, file, is_phrase_written)")?;
+    Ok(keys)
+}
+
+fn key() -> Result<Option<(Vec<u8>, bool)>, Error> {
+    Ok(keys()?.query_row("SELECT file, is_phrase_written FROM key", [], |row| row.try_into()).optional()?)
+}
+
 pub(crate) fn check(founding: &Founding) -> Result<Founder, JsError> {
     let founder = founding.check(&mut system_random())?;
     if !founder.invite.admits_browsers() {
@@ -175,9 +180,13 @@ pub(crate) fn check(founding: &Founding) -> Result<Founder, JsError> {
 
 #[cfg(target_family = "wasm")]
 async fn install_pool() -> Result<OpfsSAHPoolUtil, JsError> {
-    use sqlite_wasm_vfs::sahpool::{OpfsSAHPoolCfgBuilder, install};
+    use sqlite_wasm_vfs::sahpool::{OpfsSAHError, OpfsSAHPoolCfgBuilder, install};
     let settings = OpfsSAHPoolCfgBuilder::new().directory("home").initial_capacity(FILES_IN_USE).build();
-    install::<sqlite_wasm_rs::WasmOsCallback>(&settings, true).await.map_err(failure)
+    install::<sqlite_wasm_rs::WasmOsCallback>(&settings, true).await.map_err(|error| match error {
+        // `worker.js` sets it aside.
+        OpfsSAHError::InvalidHeader { opaque, .. } => failure(format!("nameless file: {opaque}")),
+        error => failure(error),
+    })
 }
 
 #[cfg(not(target_family = "wasm"))]
@@ -196,7 +205,14 @@ fn connect(name: &str) -> Result<Connection, Error> {
     Ok(connection)
 }
 
+fn is_empty(name: &str) -> Result<bool, Error> {
+    Ok(connect(name)?.query_row("SELECT count(*) = 0 FROM sqlite_master", [], |row| row.get(0))?)
+}
+
 fn open(name: &str, identity: Identity) -> Result<Store, Error> {
+    if is_empty(name)? {
+        return Err(Error::Damaged("it is empty".into()));
+    }
     Store::open(connect(name)?, identity, Box::new(Quota), &mut system_random())
 }
 

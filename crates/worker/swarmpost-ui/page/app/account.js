@@ -1,10 +1,11 @@
 // The web app's part of "Me": the phrase, the lock and the invite.
 
 import { call } from "../api.js";
-import { ask, attempt, find } from "../dom.js";
+import { ask, attempt, find, submitsOnce } from "../dom.js";
 import { entered, invite, lock } from "./entrance.js";
 import * as owner from "./owner.js";
 import { showPhrase } from "./phrase.js";
+import { serveRtc } from "./wasm/rtc.js";
 
 const [chosen, again] = [find("input", "new-passphrase"), find("input", "new-passphrase-again")];
 
@@ -27,12 +28,30 @@ async function setPassphrase(passphrase) {
   find("dialog", "locking").close();
 }
 
+/**
+ * An old link must not replace an invite that works.
+ * @param {string} invite
+ */
+async function useInvite(invite) {
+  const { port1, port2 } = new MessageChannel();
+  const hangUp = serveRtc(port1);
+  try {
+    await owner.call("account");
+    await owner.callNow("tryInvite", invite, port2);
+  } catch (error) {
+    throw new Error(`Your invite stays, since that one does not work: ${Object(error).message}`, { cause: error });
+  } finally {
+    hangUp();
+  }
+  await call("SetInvite", { invite });
+}
+
 /** A link that is opened after joining may bring a newer invite. */
 async function offerInvite() {
   await entered;
   if (!invite || invite.toLowerCase() === (await call("GetInvite"))) return;
   if (await ask("Use this link’s invite from now on? Your address and your mail stay.", "Use it")) {
-    await call("SetInvite", { invite });
+    await useInvite(invite);
   }
 }
 
@@ -46,8 +65,8 @@ find("button", "remove-passphrase").onclick = attempt(async () => {
     await setPassphrase();
   }
 });
-find("form", "invite-form").onsubmit = attempt(async () => {
-  await call("SetInvite", { invite: find("textarea", "new-invite").value });
+submitsOnce(find("form", "invite-form"), async () => {
+  await useInvite(find("textarea", "new-invite").value);
   find("dialog", "inviting").close();
 });
 find("button", "lock").onclick = attempt(lock);

@@ -23,6 +23,7 @@ let starting;
 let idle;
 /** @type {Promise<unknown>} */
 let turn = Promise.resolve();
+let [overdueAt, failedAt] = [0, -Infinity];
 
 function end() {
   thread?.end("idle");
@@ -39,12 +40,14 @@ async function start(first) {
   return fresh;
 }
 
-/** A slow download goes on, for the next caller. */
+/** A slow download goes on, for the next caller. Callers who follow one another share one wait. */
 async function started() {
+  if (performance.now() > failedAt + DOWNLOAD_MILLISECONDS) overdueAt = performance.now() + DOWNLOAD_MILLISECONDS;
   const fresh = (starting ??= start("link")
     .then((linked) => (thread = linked))
     .finally(() => (starting = undefined)));
-  await Promise.race([fresh, new Promise((resolve) => setTimeout(resolve, DOWNLOAD_MILLISECONDS))]);
+  const overdue = new Promise((resolve) => setTimeout(resolve, overdueAt - performance.now()));
+  await Promise.race([fresh, overdue]).finally(() => (failedAt = thread ? -Infinity : performance.now()));
   if (!thread && !(await caches.match(CODECS, { ignoreSearch: true }))) throw new NoCodecs();
   return fresh;
 }

@@ -1,6 +1,7 @@
 // What comes before the mail: joining, restoring, being linked and unlocking.
 
 import { attempt, find, submitsOnce } from "../dom.js";
+import { DAMAGED } from "./damage.js";
 import { askToKeep, keepApp } from "./keeping.js";
 import { awaitGrant } from "./linking.js";
 import * as owner from "./owner.js";
@@ -20,6 +21,8 @@ const invites = [find("textarea", "join-invite"), find("textarea", "restore-invi
 const tabs = new BroadcastChannel("account");
 
 let isClosing = false;
+/** Whether a store that was open has proved to be damaged. What the tabs show of it must go with it. */
+let isMending = false;
 /** @type {() => void} */
 let enter;
 /** Settles once the store is open. */
@@ -43,8 +46,10 @@ export function takeInvite() {
 
 /** @param {Uint8Array} ticket */
 async function open(ticket) {
+  if (isMending) return lock();
   await owner.open(ticket);
   document.querySelectorAll("#entrance form").forEach((form) => /** @type {HTMLFormElement} */ (form).reset());
+  find("div", "damage-notice").hidden = true;
   show();
   enter();
   if (!(await owner.call("account")).is_phrase_written) await demandPhrase();
@@ -55,7 +60,11 @@ async function open(ticket) {
  * @param {() => Promise<Uint8Array>} getTicket
  */
 function opens(id, getTicket) {
-  submitsOnce(find("form", id), () => getTicket().then(open));
+  submitsOnce(find("form", id), () =>
+    getTicket()
+      .then(open)
+      .catch((error) => (error.message === DAMAGED ? showFailure(error) : Promise.reject(error))),
+  );
 }
 
 /**
@@ -63,6 +72,11 @@ function opens(id, getTicket) {
  * @param {string} [passphrase]
  */
 async function found(founding, passphrase) {
+  if (isMending) {
+    tabs.postMessage("close");
+    await owner.close();
+    owner.takeTurn();
+  }
   const ticket = await owner.call("found", founding, passphrase || undefined);
   askToKeep();
   tabs.postMessage("joined");
@@ -123,13 +137,10 @@ async function leave() {
 /** @param {unknown} error */
 function showFailure(error) {
   const text = error instanceof Error ? error.message : String(error);
-  const isDamaged = text.includes("damaged");
-  find("p", "opening-text").textContent = isDamaged
-    ? "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired."
-    : text;
+  find("p", "opening-text").textContent = text;
   find("progress", "opening-progress").hidden = true;
   find("button", "opening-retry").hidden = false;
-  find("button", "opening-restore").hidden = !isDamaged;
+  find("button", "opening-restore").hidden = text !== DAMAGED;
   show("opening");
 }
 
@@ -167,8 +178,15 @@ find("button", "to-link").onclick = attempt(async () => {
   const grant = await awaitGrant(invite, () => show("linking"));
   if (grant) await open(await found({ name: "Link", with: { invite, grant } }));
 });
+find("button", "mend").onclick = async () => {
+  isMending = true;
+  find("p", "restore-note").hidden = false;
+  show("restoring");
+  const known = await owner.call("call", { name: "GetInvite", with: {} }).catch(() => "");
+  invites[1].value ||= known;
+};
 find("button", "from-link").onclick = leave;
-find("button", "from-restore").onclick = start;
+find("button", "from-restore").onclick = () => (isMending ? lock() : start());
 find("button", "opening-retry").onclick = () => location.reload();
 
 /** The invite of the link that opened the app, if any. */

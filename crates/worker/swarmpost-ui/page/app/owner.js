@@ -1,6 +1,7 @@
 // One tab at a time runs the core: the one that the worker has used last. The others wait for their turn.
 
 import { Ended, Thread } from "./calls.js";
+import { noteDamage } from "./damage.js";
 import { serveRtc } from "./wasm/rtc.js";
 
 const LOCK = "owner";
@@ -139,8 +140,13 @@ export async function call(method, ...args) {
 export async function callNow(method, ...args) {
   const now = thread;
   if (!now) throw new Ended("Swarmpost is starting");
-  await opened;
-  return now.call(method, ...args);
+  try {
+    await opened;
+    return await now.call(method, ...args);
+  } catch (error) {
+    if (error instanceof Error && !(error instanceof DOMException)) error.message = noteDamage(error.message);
+    throw error;
+  }
 }
 
 /** @param {Uint8Array} key */

@@ -3,6 +3,7 @@
 import { keyBytes } from "../api.js";
 import { showAccount } from "./account.js";
 import { Ended } from "./calls.js";
+import { noteDamage } from "./damage.js";
 import { entered, wipe } from "./entrance.js";
 import { showKeeping } from "./keeping.js";
 import { notify } from "./notifications.js";
@@ -46,6 +47,7 @@ export const shell = {
         cause: "no core",
       });
     });
+    state.obstacle &&= noteDamage(state.obstacle);
     showAccount(state);
     showKeeping(state);
     notify(state);

@@ -2,7 +2,7 @@
 
 import { answer, isPanic } from "./calls.js";
 import { NoCodecs, prepare, unpack, unpackSketch } from "./codecs.js";
-import { freeBytes } from "./room.js";
+import { freeBytes, measureQuota } from "./room.js";
 import load, { Device, Files } from "./wasm/core.js";
 
 /** The tab that had the files takes a moment to let them go. */
@@ -11,6 +11,8 @@ const FIND_GAP_MILLISECONDS = 100;
 /** Room, and the app's site, come back with no signal. */
 const RETRY_MILLISECONDS = 5000;
 const PLENTY_BYTES = 128 << 20;
+const TRIAL_MILLISECONDS = 90_000;
+const TRIAL_STEP_MILLISECONDS = 50;
 const TIMER_MILLISECONDS_MAX = 60_000;
 
 /** @type {Files} */
@@ -34,19 +36,52 @@ const pause = (milliseconds) => new Promise((resolve) => setTimeout(resolve, mil
 async function findFiles() {
   await load();
   for (let tries = 1; !files; tries++) {
-    await Files.find().then(
-      (found) => (files = found),
-      (error) => (tries < FIND_TRIES ? pause(FIND_GAP_MILLISECONDS) : Promise.reject(error)),
-    );
+    try {
+      files = await Files.find(freeBytes);
+    } catch (error) {
+      if (tries === FIND_TRIES) throw error;
+      await pause(FIND_GAP_MILLISECONDS);
+      const nameless = String(error).match(/nameless file: (.+)/)?.[1];
+      if (nameless) await setAside(nameless);
+    }
   }
   await measureRoom();
+}
+
+/**
+ * A file whose header is damaged would keep all the others from opening.
+ * @param {string} name
+ */
+async function setAside(name) {
+  const home = await (await navigator.storage.getDirectory()).getDirectoryHandle("home");
+  await Object(await (await home.getDirectoryHandle(".opaque")).getFileHandle(name)).move(home, `damaged-${name}`);
+}
+
+/**
+ * Fails unless a relay lets a device in by that invite.
+ * @param {string} invite
+ * @param {MessagePort} rtcPort
+ */
+async function tryInvite(invite, rtcPort) {
+  if (ask("IsOwnNetwork", { invite }) === false) throw new Error("it is for another network");
+  const trial = Device.waiting(invite, crypto.getRandomValues(new Uint8Array(32)), rtcPort, () => {});
+  try {
+    for (let waited = 0; waited < TRIAL_MILLISECONDS; waited += TRIAL_STEP_MILLISECONDS) {
+      trial.step();
+      if (trial.call({ name: "GetLink", with: { duty: null } })) return;
+      trial.call({ name: "CheckHealth", with: {} });
+      await pause(TRIAL_STEP_MILLISECONDS);
+    }
+    throw new Error("no relay in it answered");
+  } finally {
+    trial.close();
+  }
 }
 
 /** An idle core with plenty of room need not look. */
 async function measureRoom() {
   if (measuredAt === (measuredAt = revision) && free >= PLENTY_BYTES) return;
-  free = await freeBytes().catch(() => free);
-  Files.set_free_bytes(free);
+  free = await measureQuota().catch(() => free);
 }
 
 /** @param {Device} next It takes the place of one that has waited to be linked. */
@@ -138,6 +173,7 @@ answer(
     setPassphrase: (ticket, passphrase) => files.set_passphrase(ticket, passphrase),
     notePhraseWritten: () => files.note_phrase_written(),
     hurry: () => device && (device.hurry(), wake()),
+    tryInvite,
 
     open(ticket, rtcPort) {
       drive(new Device(files, ticket, rtcPort, wake));

@@ -3,8 +3,7 @@
 export default function load(): Promise<unknown>;
 
 export class Files {
-  static find(): Promise<Files>;
-  static set_free_bytes(bytes: number): void;
+  static find(freeBytes: (needed: number) => number): Promise<Files>;
   static phrase(ticket: Uint8Array): string;
   account(): unknown;
   unlock(passphrase?: string): Uint8Array;

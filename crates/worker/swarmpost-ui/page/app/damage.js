@@ -1,0 +1,16 @@
+// The core's words for damage advise a command. In a browser the way out is the phrase.
+
+import { find } from "../dom.js";
+
+export const DAMAGED =
+  "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired.";
+
+/**
+ * Gives the words to show for the core's, and offers a restore if they tell of damage.
+ * @param {string} words
+ */
+export function noteDamage(words) {
+  if (!/(local store|key file) is damaged|invite is damaged too/.test(words)) return words;
+  find("div", "damage-notice").hidden = false;
+  return DAMAGED;
+}
