@@ -11,8 +11,10 @@ Status: partly fixed
 **Fix.** The leader logs that time before mail, whenever it has moved. The rule for stubs then applies.
 The date in a head's tag was rejected on paper: wall time runs through an outage, so waiting mail would be passed over.
 
-**Cost.** One small entry an hour in a shard that gets mail, and one for each new leader.
+A compaction can take that entry and leave its mail. So the leader also logs the time while mail only waits, and mail with no time before it counts as saved at the next one.
 
-**What is left.** Mail with no such entry before it is still handed over at any age: that from before the upgrade, and up to an hour's at the start of a compacted log.
+**Cost.** One small entry an hour in a shard that holds mail, and one for each new leader.
 
-**Test.** `a_member_that_was_long_away_hands_over_only_what_had_not_expired_by_the_loss`.
+**What is left.** Mail from before the upgrade counts as saved at the upgrade, or has no time if its member left before that. Such a log holds nothing that relates its clock to the directory's.
+
+**Tests.** `a_member_that_was_long_away_hands_over_…` and `a_member_hands_over_no_expired_mail_…`.

@@ -13,4 +13,3 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A race may shorten the retention without `--yes`. A stalled retirement may keep an evicted directory node's key signing.
 - `retire` may count an unreachable node that is in no swarm as a replacement.
 - `accept-loss directory` seats every directory node that answers, whatever the folder has evicted. Two reserves without deposits are then a majority.
-- A leader that restarts in mid-move forgets a damaged entry until it reads it again, and could drop the members that still serve readers.

@@ -211,10 +211,12 @@ impl Epochs {
     pub fn was_waiting(&self, saved: SavedAt, epoch: &Epoch, Lives(lives): &Lives) -> bool {
         let ended = lives.partition_point(|(until, _)| *until < epoch.began);
         let last = (epoch.began, lives.get(ended).map_or(self.life_seconds, |(_, life)| *life));
-        lives[..ended]
-            .iter()
-            .chain([&last])
-            .all(|&(until, life)| until.since(saved.time).as_secs() < life.into())
+        let all = || lives[..ended].iter().chain([&last]);
+        // It may have been saved just before the time took a step, of the size that was then in force.
+        let first_step = all().find(|(until, _)| *until > saved.time).map_or(0, |&(_, life)| step_of(life));
+        all().all(|&(until, life)| {
+            until.since(saved.time).as_secs() < u64::from(life) + first_step.saturating_sub(step_of(life))
+        })
     }
 
     /// Whether that mail shows a loss later than the last that is known.
@@ -277,6 +279,11 @@ fn cut(later: &[Epoch], saved: SavedAt) -> Option<&Epoch> {
 fn life_seconds(retention: Duration) -> u32 {
     let life = retention.saturating_add(retention / 14 + 2 * time_step(retention));
     life.as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+/// The seconds of a [`time_step`] under that life. Between the limits on a step, a life has seventeen.
+fn step_of(life: u32) -> u64 {
+    time_step(Duration::from_secs(life.into()) / 17 * 14).as_secs()
 }
 
 /// How often the directory advances [`Roster::time`].
@@ -439,6 +446,16 @@ mod tests {
             assert_eq!(shard.abridged().last_loss(), shard.last_loss());
             assert_eq!(away.followed_by(&shard.abridged()), (n <= 32).then(|| shard.clone()));
         }
+    }
+
+    #[test]
+    fn a_shorter_retention_makes_no_mail_older_by_a_step_of_the_former() {
+        let (hour, mut epochs) = (ServedTime(3600), Epochs::default());
+        let lives = Lives(vec![(hour, life_seconds(Duration::from_hours(14 * 24)))]);
+        let loss = |began| Epoch { name: EpochName([1; 4]), kept: Kept::default(), began, loss: None };
+        epochs.begin(loss(hour), Duration::from_secs(600));
+        assert!(epochs.has_lost(saved(0, 5, 0), &lives));
+        assert!(!epochs.was_waiting(saved(0, 5, 0), &loss(ServedTime(3600 + 700)), &lives));
     }
 
     #[test]

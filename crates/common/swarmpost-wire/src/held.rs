@@ -5,17 +5,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey, codec};
+use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
 
 use crate::dates::{Dates, Offered};
 use crate::keeping::Keeping;
 use crate::lock::{LOCK_EXTRA, Lock};
 use crate::mail::Era;
 use crate::overruled::CARRIED;
+use crate::postmarks::{PostmarkKey, Postmarks};
 use crate::record::{
     HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
     SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, TURNS, Turn,
 };
+
+/// When a lock that comes back counts as offered: later than any time that it names.
+const UNKNOWN_TIME: WallTime = WallTime(u64::MAX);
 
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
 pub const UPLOADS_MAX: usize = 4;
@@ -280,8 +284,23 @@ impl Held {
         offer: &Lock,
         offered: Offered,
     ) -> Result<Option<Put>, RecordError> {
-        let next = match self.lock() {
-            Some(lock) => Some(lock.merged(offer)).filter(|next| *next != lock),
+        self.put_postmarked(mailbox, (offer, &Postmarks::default()), offered, None)
+    }
+
+    /// The same for an offer with postmarks, at a shard that may have the `key` to them.
+    pub fn put_postmarked(
+        &self,
+        mailbox: &MailboxId,
+        (offer, shown): (&Lock, &Postmarks),
+        offered: Offered,
+        key: Option<PostmarkKey>,
+    ) -> Result<Option<Put>, RecordError> {
+        let (lock, postmarks) = (self.lock(), self.record.as_ref().map(Postmarks::of).unwrap_or_default());
+        let shown = key.map(|key| shown.checked(offer, &key)).unwrap_or_default();
+        let overruled = lock.as_ref().filter(|lock| shown.overrule(offer, (lock, &postmarks)));
+        let next = match &lock {
+            Some(lock) if overruled.is_some() => Some(offer.merged(lock)),
+            Some(lock) => Some(lock.merged(offer)).filter(|next| next != lock),
             // No lock replaces a group's record, whose founder may no longer be an admin.
             None if self.record.is_some() => return Err(RecordError::Forged),
             None => Some(offer.clone()),
@@ -291,17 +310,27 @@ impl Held {
         if !offer.is_authentic(mailbox) {
             return Err(RecordError::Forged);
         }
-        let undated = || Some(Dates::default().with(&self.lock()?, Offered { by: None, ..offered }));
-        let dates = self.record.as_ref().and_then(Dates::of).or_else(undated).unwrap_or_default();
-        let record = next.record(mailbox, number, &dates.with(&next, offered));
+        let undated = || Some(Dates::default().with(lock.as_ref()?, Offered { by: None, ..offered }));
+        let mut dates = self.record.as_ref().and_then(Dates::of).or_else(undated).unwrap_or_default();
+        if let Some(overruled) = overruled {
+            dates = dates.without(overruled, &next);
+        }
+        let known = Vec::from_iter(lock.iter().map(|lock| (lock, &postmarks)).chain([(offer, &shown)]));
+        let postmarks =
+            Postmarks::gathered(&next, &known, key.zip(Some(offered.at).filter(|at| *at != UNKNOWN_TIME)));
+        let record = next.record(mailbox, number, &dates.with(&next, offered), &postmarks);
         Ok(Put::pieces(&record, Vec::new(), Vec::new()).pop())
     }
 
     /// The same for a lock that a swarm once had as `record`. If that is simply the later, it keeps its number and its dates.
-    pub fn put_back(&self, mailbox: &MailboxId, record: &SignedRecord) -> Option<Put> {
-        let (lock, offered) =
-            (Lock::of(record)?, Offered { at: swarmpost_base::WallTime(u64::MAX), by: None });
-        let merged = self.put_for(mailbox, &lock, offered).ok()??;
+    pub fn put_back(
+        &self,
+        mailbox: &MailboxId,
+        record: &SignedRecord,
+        key: Option<PostmarkKey>,
+    ) -> Option<Put> {
+        let (lock, offered) = (Lock::of(record)?, Offered { at: UNKNOWN_TIME, by: None });
+        let merged = self.put_postmarked(mailbox, (&lock, &Postmarks::of(record)), offered, key).ok()??;
         let is_later = record.record.number > self.id.number && Lock::of(&merged.record) == Some(lock);
         if is_later { Put::pieces(record, Vec::new(), Vec::new()).pop() } else { Some(merged) }
     }

@@ -19,6 +19,7 @@ pub mod machine;
 pub mod mail;
 pub mod overruled;
 pub mod peer;
+pub mod postmarks;
 pub mod record;
 pub mod report;
 pub mod testimony;

@@ -110,6 +110,8 @@ pub enum Control {
     AwaitingLocks(Vec<ShardId>),
     /// In place of `Report`, from [`crate::testimony::TESTIMONY_LEVEL`] on.
     ReportWith(Box<NodeReport>, Extras),
+    /// From a storage node, ahead of a report: mail does not age in some shard that it leads, since it cannot be read.
+    Stalled,
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

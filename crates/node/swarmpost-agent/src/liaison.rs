@@ -31,7 +31,7 @@ const ANSWERED_BY: Duration = Duration::from_secs(1);
 type LogEnd = (u64, Option<(u64, u64)>);
 
 /// The part of a report that is worth sending at once when it changes.
-type Standing = ([bool; 2], Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
+type Standing = ([bool; 3], Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
 
 pub(crate) struct Liaison {
     /// From the network file, until there is a map.
@@ -151,7 +151,7 @@ impl Liaison {
     pub fn look(
         &mut self,
         now: Moment,
-        flags: [bool; 2],
+        flags: [bool; 3],
         shards: &[ShardReport],
         random: &mut Random,
     ) -> Option<NodeId> {

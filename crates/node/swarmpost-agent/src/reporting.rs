@@ -46,7 +46,13 @@ impl<R: Role> Agent<R> {
         let RoleReport { ready, shards, metrics } = self.role_report(now);
         let is_overloaded = self.overload.look(now.moment, &metrics);
         let awaiting = self.role.as_ref().map(|role| role.awaiting_locks(&self.network)).unwrap_or_default();
-        let to = self.liaison.look(now.moment, [ready, awaiting.is_empty()], &shards, &mut self.random);
+        let is_stalled = self.role.as_ref().is_some_and(|role| role.is_stalled(&shards));
+        let to = self.liaison.look(
+            now.moment,
+            [ready, is_stalled, awaiting.is_empty()],
+            &shards,
+            &mut self.random,
+        );
         self.tell_progress(to.is_some(), out);
         if let Some(to) = to {
             let report = NodeReport {
@@ -74,6 +80,9 @@ impl<R: Role> Agent<R> {
             let claimed = self.role.as_ref().map(|role| role.claimed_losses(now)).unwrap_or_default();
             if !claimed.is_empty() {
                 send(out, to, &Control::ClaimedLosses(claimed));
+            }
+            if is_stalled {
+                send(out, to, &Control::Stalled);
             }
             if !awaiting.is_empty() {
                 send(out, to, &Control::AwaitingLocks(awaiting));

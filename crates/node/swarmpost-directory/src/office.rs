@@ -14,7 +14,7 @@ use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response,
 use crate::comparison::Comparisons;
 use crate::epochs::EpochNews;
 use crate::fleet::Fleet;
-use crate::lock_waits::LockWaits;
+use crate::reader_waits::ReaderWaits;
 use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
@@ -58,7 +58,7 @@ pub(crate) struct Office {
     given_up: BTreeSet<NodeId>,
     /// When nodes last said that they were overloaded.
     overloaded: BTreeMap<NodeId, Moment>,
-    pub lock_waits: LockWaits,
+    pub reader_waits: ReaderWaits,
 }
 
 /// One of the operator's calls.
@@ -118,7 +118,7 @@ impl Office {
             began: None,
             given_up: BTreeSet::new(),
             overloaded: BTreeMap::new(),
-            lock_waits: LockWaits::default(),
+            reader_waits: ReaderWaits::default(),
         }
     }
 
@@ -139,7 +139,7 @@ impl Office {
         updates: &mut Updates,
     ) {
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
-        self.lock_waits.note_report(cx.now.moment, node);
+        self.reader_waits.note_report(cx.now.moment, node);
         let reported = report.wall;
         let sighting = self.fleet.hear(cx.now, node, report);
         sighting.extras = extras;
@@ -265,7 +265,7 @@ impl Office {
             Request::AwaitingLocks => answer(
                 cx,
                 asked.call,
-                &Answer::Good(Response::AwaitingLocks(self.lock_waits.lasting(&self.fleet))),
+                &Answer::Good(Response::AwaitingLocks(self.reader_waits.lasting(&self.fleet))),
             ),
             // The fleet may yet bring it a later map.
             Request::Committed if !self.is_sure(cx, state) => {
@@ -324,7 +324,7 @@ impl Office {
             status.awaited = recall::awaited(&state.network, &self.fleet, &self.given_up);
             status.settled = false;
         }
-        status.settled &= !self.lock_waits.is_any(&self.fleet);
+        status.settled &= !self.reader_waits.awaits_locks(&self.fleet);
         status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
         status
     }
@@ -446,7 +446,7 @@ impl Office {
         });
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
-        self.epochs.publish(cx.now, &mut draft, &self.fleet);
+        self.epochs.publish(cx.now, &mut draft, &self.fleet, &self.reader_waits);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;
         if draft.map.about.history != state.network.map.about.history {

@@ -13,6 +13,9 @@ pub const FEATURE_LEVEL_MIN: u32 = 2;
 /// From this level, a log has the time of its mail, and members pass on replies that have all the epochs.
 pub const FULL_RECORD_LEVEL: u32 = 5;
 
+/// No loss changes so much of a shard's key.
+pub const LASTING_BYTES: usize = 16;
+
 /// The leader logs all of it at each change.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Custody {
@@ -28,6 +31,10 @@ pub struct Custody {
 }
 
 impl Custody {
+    pub fn lasting_key(&self) -> &[u8] {
+        &self.stub_key[..LASTING_BYTES]
+    }
+
     /// `term`, counted from the start of the last epoch. `None` if it is past that epoch.
     pub fn term_in_epoch(&self, term: u64) -> Option<u8> {
         const { assert!((u8::MAX as u64) < TERM_JUMP_MIN) };

@@ -9,7 +9,9 @@ use swarmpost_replica::Replicas;
 use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Age;
+use swarmpost_wire::postmarks::{PostmarkKey, Postmarks};
 
+use crate::custody::Custody;
 use crate::ledger::Ledger;
 
 /// Earlier releases keep no deposits, and could not apply the entries that bring them back.
@@ -48,15 +50,24 @@ pub fn may_lack_lock(held: &Held) -> bool {
     held.record().is_none() || held.is_lock()
 }
 
+/// What postmarks a mailbox's lock, once the shard has a key.
+pub fn postmark_key(custody: Option<&Custody>, mailbox: &MailboxId) -> Option<PostmarkKey> {
+    custody.map(|custody| PostmarkKey::new(custody.lasting_key(), mailbox))
+}
+
 /// A mailbox's record, with what `deposits` add to it.
 pub fn with_deposits<'a, 'b>(
     mailbox: &MailboxId,
     held: &'a Held,
     deposits: impl IntoIterator<Item = &'b Deposit>,
+    custody: Option<&Custody>,
 ) -> Cow<'a, Held> {
     let mut held = Cow::Borrowed(held);
-    for record in deposits.into_iter().filter_map(|deposit| deposit.open(mailbox)) {
-        if let Some(put) = held.put_back(mailbox, &record) {
+    let mut records = Vec::from_iter(deposits.into_iter().filter_map(|deposit| deposit.open(mailbox)));
+    // A shard that has lost its key can check no postmark, and the first of two rivals then stays.
+    records.sort_by_cached_key(Postmarks::of);
+    for record in records {
+        if let Some(put) = held.put_back(mailbox, &record, postmark_key(custody, mailbox)) {
             held.to_mut().apply(&put);
         }
     }

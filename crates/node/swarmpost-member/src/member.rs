@@ -472,6 +472,11 @@ impl Role for Member {
         led.into_iter().map(|(&id, _)| id).collect()
     }
 
+    fn is_stalled(&self, copies: &[ShardReport]) -> bool {
+        let mut led = copies.iter().filter(|copy| copy.leads_in_term.is_some());
+        led.any(|copy| self.shards.held.get(&copy.shard).is_none_or(|shard| shard.clock.is_stopped()))
+    }
+
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {
         let led = self.shards.held.iter().filter_map(|(&id, shard)| {
             let Lead::Here { start, .. } = shard.lead? else { return None };

@@ -390,6 +390,9 @@ impl Job {
         if let Some(map) = network.map().map().filter(|_| is_notice(&name)) {
             exchange.extras = requiring(tx.custody(map).checked(&request.mailbox)?);
         }
+        if let (TaskName::Lock(person), false) = (name, is_read) {
+            exchange.extras = tx.extras_for_lock(&person)?;
+        }
         if let (TaskName::Group(_), false) = (name, is_read) {
             exchange.extras = Extras::default().with(WANTS_RECEIPT, &());
         }

@@ -12,7 +12,7 @@ use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
 use swarmpost_replica::Lead;
 use swarmpost_service::{Context, Running};
 use swarmpost_wire::custody::EPOCHS;
-use swarmpost_wire::mail::{Item, Reply};
+use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
 
 use self::old_log::OldLog;
 use crate::peer::{Message, Outcome, Ticket};
@@ -25,6 +25,9 @@ const RETRY_GAP: Duration = Duration::from_millis(250);
 const TRIES_MAX: u32 = 20;
 /// For a log that cannot be read or marked.
 const REST: Duration = Duration::from_secs(60);
+
+/// Posts whose records are not back are offered again after an eighth of the time that they have waited, within these.
+const ROUND_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
 
 /// Some of a log's mail, in its order. An empty one only asks for the shard's epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,10 @@ pub struct HandOver {
     next_look: Moment,
     /// When each log that has been tried may be tried again.
     tried: BTreeMap<String, Moment>,
+    /// The logs that have only such posts left.
+    resting: BTreeMap<String, OldLog>,
+    /// When each first rested.
+    resting_since: BTreeMap<String, Moment>,
     pub items_total: u64,
 }
 
@@ -83,8 +90,8 @@ impl HandOver {
                 .filter(|(shard, name)| due(name) <= now && (shard.0 as usize) < cx.network.map.shards.len());
             self.task = next.min_by_key(|(_, name)| due(name)).map(|(shard, name)| Task {
                 shard,
+                log: self.resting.remove(&name),
                 name,
-                log: None,
                 mail: Vec::new(),
                 hint: None,
                 tries: 0,
@@ -125,8 +132,10 @@ impl HandOver {
     pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, outcome: Outcome) {
         let Some(task) = &mut self.task else { return };
         task.step = Step::SendAt(cx.now.moment + RETRY_GAP);
-        let (saved, epochs) = match outcome {
-            Outcome::Done(Reply::Sent { saved, .. }, extras) => (usize::from(saved), extras.get(EPOCHS)),
+        let (saved, rest, epochs) = match outcome {
+            Outcome::Done(Reply::Sent { saved, rest }, extras) => {
+                (usize::from(saved), rest, extras.get(EPOCHS))
+            }
             Outcome::NotLeader(hint) => return task.hint = hint,
             _ => return,
         };
@@ -134,7 +143,21 @@ impl HandOver {
         if saved > 0 || task.mail.is_empty() {
             task.tries = 0;
         }
+        if rest == Some(NotSaved::Refused(Refusal::Stale))
+            && let Some((log, mailbox)) = task.log.as_mut().zip(task.mail.first().map(|mail| mail.mailbox))
+        {
+            log.postpone(mailbox);
+            task.mail.retain(|mail| mail.mailbox != mailbox || mail.record.0 == 0);
+            task.tries = 0;
+        }
         let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
+        if let Some(log) = task.log.take_if(OldLog::start_round) {
+            let (now, name) = (cx.now.moment, mem::take(&mut task.name));
+            let waited = now - *self.resting_since.entry(name.clone()).or_insert(now);
+            self.tried.insert(name.clone(), now + (waited / 8).clamp(ROUND_GAPS[0], ROUND_GAPS[1]));
+            self.resting.insert(name, log);
+            return self.task = None;
+        }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
         let lives = cx.network.map.lives();

@@ -1,7 +1,7 @@
 //! Finding what a set-aside log has that its shard has lost. All of this blocks.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{mem, ops::RangeInclusive};
 
 use swarmpost_base::MailboxId;
 use swarmpost_log::{Entry, Error, Log, Result};
@@ -21,8 +21,14 @@ const PARCEL_BYTES: usize = 128 << 10;
 pub struct OldLog {
     log: Box<Log>,
     unscanned: RangeInclusive<u64>,
-    /// The indexes of the lost mail that has yet to be offered.
-    lost: VecDeque<u64>,
+    /// The lost mail that has yet to be offered, by index.
+    lost: BTreeMap<u64, MailboxId>,
+    /// Those of them for which the log has named no time so far.
+    undated: Vec<SavedAt>,
+    /// The mailboxes whose records are not back. Their posts wait for the next round.
+    postponed: BTreeSet<MailboxId>,
+    /// The posts that this round has come to.
+    posts: BTreeMap<u64, MailboxId>,
     custody: Option<Custody>,
     /// The time of the mail that is being scanned, if the log has said.
     served: Option<ServedTime>,
@@ -35,11 +41,14 @@ pub struct OldLog {
 impl OldLog {
     pub fn new(log: Box<Log>) -> Self {
         let (custody, expired) = ledger::custody_and_expiry(&log.snapshot().data);
-        let (lost, dropped, records) = Default::default();
+        let (lost, undated, postponed, posts, dropped, records) = Default::default();
         Self {
             unscanned: log.first_index()..=log.last_index(),
             log,
             lost,
+            undated,
+            postponed,
+            posts,
             custody,
             served: None,
             expired,
@@ -51,6 +60,21 @@ impl OldLog {
     /// A log without epochs is an earlier release's. It may have lain here for any time, so it has nothing to offer.
     pub fn is_spent(&self) -> bool {
         self.unscanned.is_empty() && (self.lost.is_empty() || self.custody.is_none())
+    }
+
+    pub fn postpone(&mut self, mailbox: MailboxId) {
+        self.postponed.insert(mailbox);
+    }
+
+    /// Once it is spent, has the posts that were postponed offered again. Returns whether there are any.
+    pub fn start_round(&mut self) -> bool {
+        if !self.is_spent() || self.postponed.is_empty() {
+            return false;
+        }
+        let postponed = mem::take(&mut self.postponed);
+        self.lost = mem::take(&mut self.posts);
+        self.lost.retain(|_, mailbox| postponed.contains(mailbox));
+        true
     }
 
     /// The next of what a shard with these `epochs` has lost. There is none until all drops and expiries are known.
@@ -81,12 +105,23 @@ impl OldLog {
                 // Parts live as long as their head does.
                 let time = self.served.filter(|_| mail.kind.lane() == Lane::Main);
                 let saved = SavedAt { epoch, term, index, time: time.unwrap_or(ServedTime(u32::MAX)) };
-                self.lost.extend(epochs.has_lost(saved, lives).then_some(index));
+                if epochs.has_lost(saved, lives) {
+                    self.lost.insert(index, mail.mailbox);
+                    self.undated.extend((time.is_none() && mail.kind.lane() == Lane::Main).then_some(saved));
+                }
             }
             Ok(Command::Drop { mailbox, through }) => {
                 raise(self.dropped.entry(mailbox).or_default(), through)
             }
-            Ok(Command::Served(time)) => self.served = Some(time),
+            Ok(Command::Served(time)) => {
+                self.served = Some(time);
+                // They were saved no later than this.
+                for saved in
+                    self.undated.drain(..).filter(|&it| !epochs.has_lost(SavedAt { time, ..it }, lives))
+                {
+                    self.lost.remove(&saved.index);
+                }
+            }
             Ok(Command::Rules(rules)) => {
                 self.served = (rules.feature_level >= FULL_RECORD_LEVEL).then_some(ServedTime(0))
             }
@@ -102,9 +137,14 @@ impl OldLog {
 
     fn next_mail(&mut self) -> Result<Vec<OldMail>> {
         let (mut all, mut bytes) = (Vec::new(), 0);
-        while let Some(index) =
-            self.lost.pop_front_if(|_| bytes < PARCEL_BYTES && all.len() < PARCEL_ITEMS_MAX)
+        while bytes < PARCEL_BYTES
+            && all.len() < PARCEL_ITEMS_MAX
+            && let Some((index, mailbox)) = self.lost.pop_first()
         {
+            if self.postponed.contains(&mailbox) {
+                self.posts.insert(index, mailbox);
+                continue;
+            }
             let Some(Entry { data, .. }) = self.command_at(index)? else { continue };
             let Ok(Command::Mail(mail)) = Command::decode(&data) else { continue };
             let lane = mail.kind.lane();
@@ -112,6 +152,7 @@ impl OldLog {
                 && self.dropped.get(&mail.mailbox).is_none_or(|gone| mail.number > gone[lane])
             {
                 let record = (mail.record, self.records.get(&(mail.mailbox, mail.record)).copied());
+                self.posts.extend((mail.record > 0).then_some((index, mailbox)));
                 all.push(OldMail { mailbox: mail.mailbox, record, item: mail.item(&data) });
             }
             bytes += data.len();

@@ -13,20 +13,14 @@ use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply}
 
 use super::{Desk, Leader};
 use crate::command::Command;
-use crate::custody::{Custody, FEATURE_LEVEL_MIN, FULL_RECORD_LEVEL};
+use crate::custody::{Custody, FEATURE_LEVEL_MIN, FULL_RECORD_LEVEL, LASTING_BYTES};
 use crate::ledger::Fault;
 
 const SPENT_MAX: usize = 64;
 /// How many declared losses a restore may have undone, for a stub from after them to prove it.
 const UNDONE_LOSSES_MAX: usize = 8;
-const LASTING_BYTES: usize = 16;
 /// A restored directory may sign nothing for half of this.
 const CLAIM_TOLD_FOR: Duration = Duration::from_hours(1);
-
-/// The part of a shard's key that no loss changes.
-pub(super) fn lasting_key(custody: &Custody) -> &[u8] {
-    &custody.stub_key[..LASTING_BYTES]
-}
 
 fn next_key(key: &[u8; 32]) -> [u8; 32] {
     let mut next = blake3::derive_key("swarmpost next stub key 1", key);

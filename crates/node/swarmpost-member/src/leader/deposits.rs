@@ -191,7 +191,7 @@ impl Desk<'_> {
                     let is_spent = |one: &&Deposit| {
                         *one != latest
                             && matches!(
-                                with_deposits(mailbox, ledger.held(mailbox), [*one]),
+                                with_deposits(mailbox, ledger.held(mailbox), [*one], ledger.custody()),
                                 Cow::Borrowed(_)
                             )
                     };
@@ -222,7 +222,10 @@ impl Desk<'_> {
     }
 
     fn take_in(&mut self, mailbox: &MailboxId, deposits: &[Deposit]) -> Result<(), Refusal> {
-        let Cow::Owned(held) = with_deposits(mailbox, self.held(mailbox), deposits) else { return Ok(()) };
+        let Cow::Owned(held) = with_deposits(mailbox, self.held(mailbox), deposits, self.ledger.custody())
+        else {
+            return Ok(());
+        };
         let put = held.record().and_then(|record| Put::pieces(record, Vec::new(), Vec::new()).pop());
         let put = Box::new(put.expect("a lock fits one piece"));
         let copy = |at, reserved| Command::Copy {

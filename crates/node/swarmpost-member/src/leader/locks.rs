@@ -4,9 +4,10 @@ use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::dates::Offered;
 use swarmpost_wire::lock::Lock;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
+use swarmpost_wire::postmarks::Postmarks;
 
 use super::{Desk, Verdict};
-use crate::locks::{is_unsettled, may_lack_lock};
+use crate::locks::{is_unsettled, may_lack_lock, postmark_key};
 
 /// Below this, a member might come to lead that takes a lock for a plain record, and lets the address key drop mail.
 const FEATURE_LEVEL_MIN: u32 = 3;
@@ -24,13 +25,23 @@ impl Desk<'_> {
         self.open_deposits(mailbox)
     }
 
-    pub(super) fn judge_lock(&mut self, mailbox: &MailboxId, offer: &Lock, by: Option<PublicKey>) -> Verdict {
+    pub(super) fn judge_lock(
+        &mut self,
+        mailbox: &MailboxId,
+        offer: (&Lock, &Postmarks),
+        by: Option<PublicKey>,
+    ) -> Verdict {
         // These rules are in the log ahead of the lock, and a member that does not know their level stops there.
         if self.rules().feature_level < FEATURE_LEVEL_MIN {
             return Verdict::Now(Reply::Declined(Refusal::NotUpgraded));
         }
         let mut held = self.held(mailbox).clone();
-        match held.put_for(mailbox, offer, Offered { at: self.now.wall, by }) {
+        match held.put_postmarked(
+            mailbox,
+            offer,
+            Offered { at: self.now.wall, by },
+            postmark_key(self.custody(), mailbox),
+        ) {
             Err(error) => Verdict::OnCommit(Reply::Declined(error.into())),
             Ok(None) => Verdict::OnCommit(Reply::RecordPut),
             Ok(Some(put)) => {

@@ -25,6 +25,7 @@ use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::mail::{Era, Lane, NotSaved, Op, Refusal, Reply};
+use swarmpost_wire::postmarks::POSTMARKS;
 
 use self::allowance::Allowance;
 pub use self::backlog::NodeBacklog;
@@ -194,7 +195,7 @@ impl Desk<'_> {
             _ if self.requires_other_epoch(&unchecked.extras) => {
                 Verdict::Now(refused(op, Refusal::OtherEpoch))
             }
-            Ok(request) => self.judge(request)?,
+            Ok(request) => self.judge(request, &unchecked.extras)?,
             // A leader that has been deposed may not know the mailbox's admin.
             Err(refusal) => Verdict::OnCommit(Reply::Declined(refusal)),
         };
@@ -232,7 +233,7 @@ impl Desk<'_> {
         Ok(Some(reply.into()))
     }
 
-    fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
+    fn judge(&mut self, request: CheckedRequest<'_>, extras: &Extras) -> Result<Verdict, Fault> {
         let mailbox = &request.mailbox;
         match &request.op {
             op @ (Op::PostIn { .. } | Op::PutRecord(_) | Op::PutIn(..) | Op::PutRival(..) | Op::Lock(_))
@@ -254,7 +255,11 @@ impl Desk<'_> {
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::PutRival(receipt, put) => self.judge_rival(mailbox, receipt, put, request.signer()),
-            Op::Lock(offer) => Ok(self.judge_lock(mailbox, offer, request.signer())),
+            Op::Lock(offer) => Ok(self.judge_lock(
+                mailbox,
+                (offer, &extras.get(POSTMARKS).unwrap_or_default()),
+                request.signer(),
+            )),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),

@@ -41,7 +41,13 @@ impl Desk<'_> {
         }
     }
 
-    /// It has been called saved, so no quota keeps it out. A post is taken only under the record that it was sealed for.
+    /// A member that restarts offers its whole log again. So this wait ends well before the rest of that mail expires here.
+    fn may_get_records_back(&self) -> bool {
+        let loss = self.custody().and_then(|custody| custody.epochs.last_loss());
+        loss.is_some_and(|loss| self.network.roster.time().since(loss.began) < self.rules().retention / 2)
+    }
+
+    /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(
         &mut self,
         OldMail { mailbox, record: (number, tag), item }: &OldMail,
@@ -53,11 +59,16 @@ impl Desk<'_> {
             return Err(Refusal::Busy { retry_after_ms: 0 }.into());
         }
         let held = self.held(mailbox);
-        let is_open = (*number == 0 || held.record().is_some()) && held.check_post(None, None).is_ok();
-        if is_open
-            || held.is_lock()
-            || held.id() == (RecordId { number: *number, tag: tag.unwrap_or(held.id().tag) })
-        {
+        let is_ahead = *number > held.id().number && !held.is_lock();
+        if is_ahead && self.may_get_records_back() {
+            // Stored now, it could be passed by a reader who cannot open it yet.
+            return Err(Refusal::Stale.into());
+        }
+        let is_in_line = match *tag {
+            Some(tag) => held.descends_from(RecordId { number: *number, tag }),
+            None => *number <= held.id().number,
+        };
+        if is_ahead || is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
             self.append(mailbox, item, parts)?;
         }

@@ -64,9 +64,12 @@ impl Ledger {
         let lease = mailbox.lease.get_or_insert_default();
         let old_poster = poster(&lease.held);
         change(&mut lease.held);
-        let deposits = &mut self.header.recovery.deposits;
+        let (deposits, custody) = (&mut self.header.recovery.deposits, self.header.custody.as_ref());
         if deposits.of(&mailbox.id).next().is_some()
-            && matches!(with_deposits(&mailbox.id, &lease.held, deposits.of(&mailbox.id)), Cow::Borrowed(_))
+            && matches!(
+                with_deposits(&mailbox.id, &lease.held, deposits.of(&mailbox.id), custody),
+                Cow::Borrowed(_)
+            )
         {
             deposits.forget(&mailbox.id);
         }

@@ -65,7 +65,7 @@ impl Reader {
         }
         let borrowed = source.loan.into_iter().flat_map(|loan| loan.deposits.of(source.mailbox));
         let deposits = source.ledger.recovery().deposits.of(source.mailbox).chain(borrowed);
-        let held = &*with_deposits(source.mailbox, held, deposits);
+        let held = &*with_deposits(source.mailbox, held, deposits, source.ledger.custody());
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
         if let Some(known) = record_wanted(&self.unchecked.request.op, held) {
             if !source.is_certain()? {

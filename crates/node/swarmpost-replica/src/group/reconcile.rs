@@ -116,7 +116,10 @@ impl ShardCopy {
         let wanted = &(&present & target) | &ready;
         // A move is made in one step, once all who are coming have arrived.
         let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);
-        let awaits_learner = !present.is_subset(target) && (unready.iter().any(is_coming) || has_damage);
+        // A leader that has restarted knows of no hole. Whoever it holds up declines the lead.
+        let may_be_held_up = ready.iter().any(|id| self.member(*id).is_some_and(|it| it.declines_lead));
+        let awaits_learner =
+            !present.is_subset(target) && (unready.iter().any(is_coming) || has_damage || may_be_held_up);
         if wanted.len() >= voters_min && !awaits_learner {
             return wanted;
         }

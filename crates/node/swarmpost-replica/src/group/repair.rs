@@ -190,7 +190,11 @@ impl ShardCopy {
         let mut peers = Vec::from_iter(&BTreeSet::from_iter(live) | &self.repair.former_holders);
         // What a new history cannot repair in time is given up, so chance must not pass over the one peer that has it.
         if !self.is_held_up_by_damage(node) {
-            peers = Vec::from_iter(peers.choose(&mut node.random).copied());
+            let drawn = peers.choose(&mut node.random).copied();
+            // The leader must know of a hole, and after a restart it knows only what it is asked for.
+            let leader = self.leader().filter(|id| *id != self.me && Some(*id) != drawn);
+            peers = Vec::from_iter(drawn);
+            leader.into_iter().for_each(|leader| self.fetch(node, leader, damaged[0]));
         }
         for peer in peers {
             for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {

@@ -204,3 +204,28 @@ fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_b
     let named = ["team", "team-2", "founder"].map(|name| world.look(restored, |tx| tx.resolve(name)));
     assert_eq!(named, [own, theirs, world.address(admin).0]);
 }
+
+#[test]
+fn a_member_that_returns_before_a_groups_record_hands_its_posts_over_once_that_is_back() {
+    let mut world = super::losses::network(230);
+    let (group, [admin, author]) = team(&mut world, 0);
+    post(&mut world, author, group, "post");
+    world.disconnect_workers();
+    world.sync(&[author]);
+    world.disconnect_workers();
+    let (members, shard) = (world.nodes(NodeRole::Storage), swarmpost_base::ShardId(0));
+    world.kill(members[0]);
+    members[1..].iter().for_each(|&node| world.destroy(node));
+    members.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.insist(swarmpost_directory::admin::Request::DeclareLost(members.clone()));
+    let stranded = world.await_stranded(shard);
+    world.give_up(&stranded, &[]);
+    world.insist(swarmpost_directory::admin::Request::AcceptLoss(stranded));
+    world.run(Duration::from_secs(30));
+    world.start(members[0]);
+    world.run(Duration::from_secs(60));
+    super::losses::attend(&mut world, &[admin]);
+    world.run(Duration::from_secs(30));
+    world.sync(&[admin]);
+    assert_eq!(texts(&world, admin, group), ["post"]);
+}

@@ -223,6 +223,27 @@ fn a_member_that_was_long_away_hands_over_only_what_had_not_expired_by_the_loss(
 }
 
 #[test]
+fn a_member_hands_over_no_expired_mail_whose_time_a_compaction_has_taken() {
+    let policy = Policy { retention: seconds(1400), ..Policy::default() };
+    let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    world.save_many(&mailbox, 1);
+    world.run(seconds(40));
+    let expired = world.save_many(&mailbox, 1)[0];
+    world.insist(world.setting(swarmpost_facts::Setting::Retention(seconds(140))));
+    // The first message has left the log by then, and the second is waiting.
+    world.run(seconds(125));
+    assert_eq!(world.read(late, &mailbox).ids, [expired]);
+    world.kill(late);
+    world.run(seconds(250));
+    each(&mut world, &rest, World::destroy);
+    accept_loss(&mut world, &[&rest[..], &[late]].concat(), &[]);
+    world.wait_for("its epoch", seconds(60), |world| epochs(world).last_loss().is_some());
+    world.heal();
+    world.run(seconds(10));
+    assert!(!world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&expired));
+}
+
+#[test]
 fn members_that_return_after_an_accepted_loss_hand_over_what_was_not_dropped_once_and_in_order() {
     let (mut world, mailbox, members) = swarm::<5>();
     let (away, survivors) = members.split_at(3);

@@ -189,6 +189,27 @@ fn sound_only_on_a_lost_member() -> (World, Mailbox, Item, Vec<MessageId>, [Node
 }
 
 #[test]
+fn no_restart_lets_a_shard_move_onto_members_that_a_hole_holds_up() {
+    let (mut world, mailbox, old) = swarm::<5>();
+    let letter = world.item(200);
+    world.save(&mailbox, &letter);
+    world.save_many(&mailbox, 80);
+    world.run(seconds(10));
+    assert!(old.iter().all(|node| world.damage(*node, &letter.body)));
+    old.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.insist(Request::Retire(old.to_vec()));
+    world.run(seconds(90));
+    assert!(world.status().is_blocked_by_damage(SHARD));
+    for _ in 0..3 {
+        each(&mut world, &old, World::stop_and_wait);
+        each(&mut world, &old, World::start);
+        world.run(seconds(20));
+        let voters = world.status().shards[0].voters.clone();
+        assert!(old.iter().all(|node| voters.contains(node)), "{voters:?}");
+    }
+}
+
+#[test]
 fn a_lost_member_is_replaced_though_an_entry_is_damaged_everywhere() {
     let (mut world, mailbox, _, _, [_, _, a, b, ..]) = sound_only_on_a_lost_member();
     each(&mut world, &[a, b], World::kill);

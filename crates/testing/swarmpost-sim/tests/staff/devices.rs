@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use rand::RngExt;
 use swarmpost_base::MailboxId;
 use swarmpost_client::Event;
 use swarmpost_client::social::testing::{backup_of, copies_mailbox, take_backup};
 use swarmpost_map::NodeRole;
+use swarmpost_wire::peer::{Forward, PeerFrame};
 
 use super::*;
 
@@ -249,15 +249,15 @@ fn a_timer_that_is_set_after_a_new_device_wrote_leaves_that_message_alone() {
 fn a_device_that_is_linked_after_a_sign_out_reads_whether_its_lock_or_a_refusal_comes_first() {
     let (mut org, [owner]) = Org::of(78, 1);
     assert!(org.sign_out(owner, false));
-    let (relays, members) = (org.world.nodes(NodeRole::Relay), org.world.nodes(NodeRole::Storage));
-    for _ in 0..6 {
+    for lost in 1..=4 {
         let new = joined(&mut org, owner).unwrap();
-        for (&member, &relay) in
-            members.iter().flat_map(|member| relays.iter().map(move |relay| (member, relay)))
-        {
-            let is_slow = org.world.random().random_bool(0.3);
-            org.world.delay(member, relay, Duration::from_millis(if is_slow { 900 } else { 0 }));
-        }
+        let (members, mut reads) = (org.world.nodes(NodeRole::Storage), 0);
+        org.world.filter_frames(move |_, to, frame| {
+            let is_read =
+                members.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. }));
+            reads += u32::from(is_read);
+            !is_read || reads != lost
+        });
         org.try_sync(new);
         assert!(org.world.engine(new).is_fetched().unwrap());
         org.world.heal_network();

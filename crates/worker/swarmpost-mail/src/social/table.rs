@@ -50,6 +50,7 @@ pub(super) enum Kind {
     ErasedUnsaved,
     LongText,
     ShownAs,
+    LockPostmarks,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

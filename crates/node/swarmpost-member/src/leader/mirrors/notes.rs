@@ -10,7 +10,7 @@ use swarmpost_wire::mail::{Era, Refusal};
 
 use super::letters::Summary;
 use crate::command::Command;
-use crate::leader::custody::lasting_key;
+use crate::custody::Custody;
 use crate::leader::{Chores, Desk};
 use crate::note::{self, Mirror, Note, Order};
 
@@ -151,7 +151,8 @@ impl Desk<'_> {
         // The shard's key outlasts a restore from before the record, and the note's outlasts the shard.
         let derive =
             |key: &[u8]| blake3::derive_key("swarmpost 5 receipt key", &[key, mailbox.as_bytes()].concat());
-        let key = old.as_ref().map(|old| old.receipt_key).or(self.custody().map(lasting_key).map(derive));
+        let key =
+            old.as_ref().map(|old| old.receipt_key).or(self.custody().map(Custody::lasting_key).map(derive));
         let key = key.unwrap_or_else(|| self.leader.random.random());
         let mut note = self.next_note(mailbox, old.as_ref(), &key);
         if self.is_mirrored(mailbox, &note) {

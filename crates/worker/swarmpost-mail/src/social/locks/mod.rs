@@ -4,6 +4,7 @@
 //! `docs/protocol/staff.md` explains them.
 
 mod own;
+mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -226,7 +227,10 @@ impl Locks<'_> {
     pub(super) fn take_reply(self, person: Address, op: &Op, refusal: Option<&Refusal>) -> Result<Answered> {
         match (op, refusal) {
             // If there is more to offer by now, the look finds that.
-            (Op::Lock(_), None) => self.set_errand(person, Some(Errand::Confirm))?,
+            (Op::Lock(_), None) => {
+                self.note_postmarks_shown(&person)?;
+                self.set_errand(person, Some(Errand::Confirm))?
+            }
             // The mailbox has a record of another kind, and will never take a lock.
             (Op::Lock(_), Some(Refusal::NotOwner)) => {
                 LOCKS.remove(self.0, person.as_bytes())?;
@@ -264,9 +268,11 @@ impl Locks<'_> {
         if let Some(theirs) = &theirs {
             tx.staff().hear_dates(&person, theirs, record.and_then(Dates::of))?;
         }
-        let lock = match (&theirs, self.of(&person)?) {
-            (Some(theirs), Some(ours)) => Some(theirs.merged(&ours)),
-            (theirs, ours) => ours.or(theirs.clone()),
+        let lock = match (theirs.as_ref().zip(record), self.of(&person)?) {
+            (Some(theirs), ours) => {
+                Some(self.reconciled(&person, theirs, ours.as_ref().unwrap_or(theirs.0))?)
+            }
+            (None, ours) => ours,
         };
         let Some(lock) = lock else { return self.settle(person, None).map(|()| Answered::Done) };
         let lock = tx.staff().with_ruling(&person, lock)?;
