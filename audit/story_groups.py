@@ -308,7 +308,15 @@ def forked_record(town: Town, _: random.Random) -> None:
     merged = ann.send("team", 5)
     town.expect(merged.saved == NEVER, "an admin who saw an undeclared loss holds her posts")
     for admin in (ann, bob):
-        town.expect(cat.run("sync").code == 3, "a post waits until every admin has vouched")
+        synced = cat.run("sync")
+        # It is unknown if her `send` ended before the swarm had refused it.
+        states = [line["state"] for line in cat.run("outbox").lines if "state" in line]
+        town.expect(
+            (synced.code, states) in [(3, ["refused"]), (4, ["unknown"])]
+            and "group vouch" in synced.said,
+            "a post waits until every admin has vouched",
+            f"{synced.code}, {states}: {synced.said}",
+        )
         admin.catch_up()
         admin.change("vouch", "team")
     ann.flush(merged)

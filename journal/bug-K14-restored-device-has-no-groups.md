@@ -28,3 +28,6 @@ wrote no spare, though a `fetch` or a `sync` did. The list is now owed until it 
 `standing::open_k14_…` shows that, and is expected to fail.
 
 That is a limit. The group's record still has a leaf for them, but no swarm may learn whose a leaf is, so nothing can look it up by the phrase. Only an admin's device can link the two. The restored device says that groups may be missing.
+
+**Why no fix is possible without an admin.** In `standing::open_k14_…` the member was added after the backup. Once every node is restored and their device is gone, no disk that the phrase can reach has ever held anything about that membership.
+In the other test only the three copies of the list are lost. A fourth copy, or a mark in the group's record that the phrase finds, is one more place that the same test can lose. A mark would also have to be sought in every group's record, or else link a member's groups for the swarm.

@@ -27,7 +27,8 @@ if not CONTROL:
     attend(member)
 attend(ann, other, ann)
 need(member.address in team(ann)["members"], "the addition was not made again")
-need(ann.send("team", "afterwards"), "the post was not saved")
+sent = ann("send", "team", "afterwards", "--wait", "--timeout", 15)
+need(sent.code == 0, f"the post was not saved: {sent.err}")
 attend(ann, member, member)
 reads = within(15, lambda: "afterwards" in member.fetch())
 verdict(
