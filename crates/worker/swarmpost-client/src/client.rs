@@ -39,7 +39,7 @@ impl Client {
     pub fn open(home: &Home, options: Options) -> Result<Self> {
         let home = &home.for_owner();
         let host = match options.store_mode {
-            StoreMode::Shared => owner::take_over(home, &options, || callers(&options)),
+            StoreMode::Shared => owner::take_over(home, &options, callers(&options)),
             StoreMode::Scratch => Host::open(home, options.clone(), callers(&options), None),
         };
         Ok(Self::around(host?, home.identity().clone(), Some(home)))

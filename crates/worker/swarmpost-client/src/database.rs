@@ -13,6 +13,7 @@ use swarmpost_system::{FileId, id_of, lock_shared};
 
 use crate::home::{at, with_suffixes};
 use crate::overwriting::{Overwriting, has_foreign_log};
+use crate::owner::Reign;
 use crate::wreck::PAGE_BYTES;
 use crate::{Downloads, Error, Home, Result, Store, machine, wiping};
 
@@ -54,9 +55,14 @@ struct Folder {
     /// Only for a store that others may use.
     overwriting: Option<Overwriting>,
     _machine: Option<File>,
+    reign: Reign,
 }
 
 impl Disk for Folder {
+    fn check_owner(&self) -> Result<()> {
+        if self.reign.is_over() { Err(Error::HomeInUse(self.path.clone())) } else { Ok(()) }
+    }
+
     fn is_in_place(&self) -> bool {
         self.files.iter().all(|(path, id)| id.is_none() || id_of(path) == *id)
             && !self.overwriting.as_ref().is_some_and(Overwriting::has_happened)
@@ -159,6 +165,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Shared => lock_for_upgrade(&connection, &folder, &path.with_file_name(""))?,
         StoreMode::Scratch => None,
     };
+    let reign = Reign::in_force(&whole_path.with_file_name(""));
     let overwriting = (mode == StoreMode::Shared).then(|| Overwriting::watch(whole_path));
     let folder = Folder {
         log,
@@ -168,6 +175,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         copied: Cell::default(),
         files,
         _machine,
+        reign,
     };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
@@ -176,6 +184,15 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
     }
     Ok(store)
+}
+
+/// Runs `work` while no process is inside a write. It does not wait for one that is.
+pub(crate) fn between_writes<T>(path: &Path, work: impl FnOnce() -> T) -> Result<T> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.busy_timeout(Duration::ZERO)?;
+    connection.execute_batch("BEGIN IMMEDIATE")?;
+    Ok(work())
 }
 
 /// See [`has_foreign_log`]. It changes neither file.

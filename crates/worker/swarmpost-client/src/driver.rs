@@ -42,7 +42,9 @@ pub(crate) struct Driver {
     online: bool,
     wall_clock: WallClock,
     observer: Option<Observer>,
-    events: Option<broadcast::Sender<Event>>,
+    pub events: Option<broadcast::Sender<Event>>,
+    /// Tells it from the next of its host, which must hear nothing of its links.
+    pub id: u64,
     changes: watch::Sender<()>,
     revision: u64,
     usage: UsageMeter,
@@ -81,6 +83,7 @@ impl Driver {
             wall_clock: options.wall_clock,
             observer: options.observer,
             events: None,
+            id: rand::random(),
             changes,
             revision: 0,
         };

@@ -37,6 +37,11 @@ pub trait Disk: Send {
         true
     }
 
+    /// Fails if another process has taken the store over, which it can do only between writes.
+    fn check_owner(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether commits are synced, so that they are meant to outlast anything.
     fn is_durable(&self) -> bool {
         false
@@ -185,6 +190,9 @@ impl Store {
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<(T, Changes), E> {
         let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
+        if let Some(Err(deposed)) = self.disk.as_ref().map(|disk| disk.check_owner()) {
+            return Err(self.check_in_place().err().unwrap_or(deposed).into());
+        }
         let (before, begins_log) = (self.own_version(), self.has_spent_log());
         let value = work(&tx)?;
         if begins_log && self.own_version() != before {

@@ -66,6 +66,20 @@ impl Callers {
         CallerId(self.last_id)
     }
 
+    /// What is left when a program takes its home back. The others have gone to another owner.
+    pub(crate) fn of_program_alone(&self) -> Option<Self> {
+        let (_, wish) = self.all.get(&CallerId::FIRST).filter(|_| !self.is_detached)?;
+        Some(Self {
+            home: self.home.clone(),
+            last_id: self.last_id,
+            ..Self::new(self.route.clone(), *wish, false)
+        })
+    }
+
+    pub(crate) fn has(&self, caller: CallerId) -> bool {
+        self.all.contains_key(&caller)
+    }
+
     pub(crate) fn remove(&mut self, caller: CallerId) {
         self.all.remove(&caller);
         self.end_turn(caller);

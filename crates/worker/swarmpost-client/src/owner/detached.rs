@@ -13,7 +13,7 @@ use super::dialling::{Line, TICK, TICKS_UNTIL_ENDED};
 use super::protocol::Purpose;
 use super::{CallerId, Callers, Route, Wish, process, protocol, serving};
 use crate::home::at;
-use crate::{Error, Home, Identity, Options, Result};
+use crate::{Error, Home, Identity, Result};
 
 /// It goes down a pipe, so that the key shows in no list of processes, and no passphrase is asked for twice.
 #[derive(Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub async fn serve_as_owner() -> io::Result<()> {
     process::forbid_core_dumps()?;
     let Start { folder, identity, route, wish } = protocol::receive(&mut io::stdin())?;
     let (home, callers) = (Home::unlocked(folder.into(), identity), Callers::new(route, wish, true));
-    let owned = serving::own(&home, Options::default(), callers, false);
+    let owned = serving::own(&home, callers);
     let tell = |answer: Result<bool, &Error>| protocol::send(&mut io::stdout(), &answer);
     if let (Err(_), Err(error)) = (tell(owned.as_ref().map(Option::is_some)), &owned) {
         // It names a file whose path is not text.

@@ -1,6 +1,6 @@
 //! Reaching an owner, and telling one that is busy from one that is frozen.
 //!
-//! An owner greets a new connection whatever its store is doing. So one that does not is woken, and then ended.
+//! An owner greets a new connection whatever its store is doing. So one that does not is woken, and then ended or deposed.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
@@ -8,10 +8,13 @@ use std::time::Duration;
 #[cfg(unix)]
 use interprocess::local_socket::prelude::*;
 
-use super::ownership::Notice;
+use swarmpost_system::{FileId, id_of};
+
+use super::ownership::{Notice, Reign};
 use super::process::{self, Stream};
 use super::protocol::{self, Greeting, Nonce, Purpose, STRANGER_BYTES_MAX, Secret, Side};
 use crate::Home;
+use crate::home::STORE_FILE;
 
 /// Waits are counted in these, and not by a clock, which runs on while the caller too is frozen.
 pub(super) const TICK: Duration = Duration::from_secs(1);
@@ -23,11 +26,15 @@ pub(super) struct Line {
     home: Home,
     stream: Stream,
     greeting: Greeting,
+    reign: Reign,
+    /// If that file changes too, the whole home has been replaced, which this owner must be left to say.
+    store: Option<FileId>,
 }
 
 impl Line {
-    /// Fails with [`ErrorKind::TimedOut`] if the owner is frozen, and cannot be ended.
+    /// Fails with [`ErrorKind::TimedOut`] if the owner is frozen, and can be neither ended nor deposed.
     pub(super) fn dial(home: &Home) -> io::Result<Self> {
+        let reign = Reign::in_force(home.path());
         let (notice, nonce) = (Notice::of(home.path()), rand::random::<Nonce>());
         let mut stream = notice.connect(home.path())?;
         stream.set_recv_timeout(Some(TICK)).and_then(|()| stream.set_send_timeout(Some(TICK)))?;
@@ -36,13 +43,14 @@ impl Line {
             match ticks {
                 TICKS_UNTIL_GIVEN_UP => return Err(ErrorKind::TimedOut.into()),
                 TICKS_UNTIL_ENDED if !notice.is_program => process::end(&stream),
+                TICKS_UNTIL_ENDED.. if notice.may_be_deposed => reign.end(),
                 _ => process::wake(&stream),
             }
-            Ok(())
+            if reign.is_over() { Err(ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
         };
         let greeting: Greeting = protocol::receive_within(&mut Patient(&stream, rouse), STRANGER_BYTES_MAX)?;
         Secret::of(home).check(Side::Owner, nonce, greeting.proof)?;
-        Ok(Self { home: home.clone(), stream, greeting })
+        Ok(Self { home: home.clone(), stream, greeting, reign, store: id_of(&home.path().join(STORE_FILE)) })
     }
 
     pub(super) fn release(&self) -> [u32; 3] {
@@ -70,6 +78,9 @@ impl Line {
 
     fn patient(&self) -> Patient<'_, impl FnMut(u32) -> io::Result<()>> {
         Patient(&self.stream, |ticks| match Self::dial(&self.home) {
+            _ if self.reign.is_over() && id_of(&self.home.path().join(STORE_FILE)) == self.store => {
+                Err(ErrorKind::ConnectionAborted.into())
+            }
             // One that has given the home up may still be about to answer.
             Err(error) if error.kind() == ErrorKind::TimedOut || ticks >= TICKS_UNTIL_ENDED => Err(error),
             _ => Ok(()),

@@ -11,10 +11,12 @@ use swarmpost_base::codec;
 use swarmpost_system::{FileId, id_of};
 
 use super::process::{self, Listener, NOTICE_FILE, Stream};
-use crate::home::{OWNER_FILE, private};
+use crate::database::between_writes;
+use crate::home::{OWNER_FILE, STORE_FILE, private};
 
 const SOCKET_FILE: &str = "owner.socket";
-const NOTICE_VERSION: u8 = 1;
+/// An owner of version 1 would not notice being deposed.
+const NOTICE_VERSION: u8 = 2;
 const CONNECT_WAIT: Duration = Duration::from_secs(1);
 
 /// What the owner says of itself, in its lock file or beside it. It may be that of an owner which has gone.
@@ -24,13 +26,18 @@ pub(super) struct Notice {
     pub is_program: bool,
     /// The socket's name, if the folder cannot hold it: on FAT, under a very long path, or on Windows.
     elsewhere: Option<u128>,
+    #[serde(skip)]
+    pub may_be_deposed: bool,
 }
 
 impl Notice {
     /// The usual notice needs no room on the disk, since an empty file stands for it.
     pub(super) fn of(home: &Path) -> Self {
         let bytes = fs::read(home.join(NOTICE_FILE)).unwrap_or_default();
-        codec::decode_prefix(&bytes).map(|((_version, notice), _): ((u8, _), _)| notice).unwrap_or_default()
+        let Ok(((version, notice), _)) = codec::decode_prefix::<(u8, Self)>(&bytes) else {
+            return Self::default();
+        };
+        Self { may_be_deposed: cfg!(unix) && version >= NOTICE_VERSION, ..notice }
     }
 
     pub(super) fn connect(self, home: &Path) -> io::Result<Stream> {
@@ -47,11 +54,41 @@ impl Notice {
     }
 }
 
+/// The time for which a home keeps one lock file. Only an owner that holds the lock on that may write.
+#[derive(Clone)]
+pub(crate) struct Reign {
+    lock: PathBuf,
+    id: Option<FileId>,
+}
+
+impl Reign {
+    pub(crate) fn in_force(home: &Path) -> Self {
+        let lock = home.join(OWNER_FILE);
+        Self { id: id_of(&lock), lock }
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.id.is_some() && id_of(&self.lock) != self.id
+    }
+
+    /// Frees the home of a frozen owner, unless that is inside a write. Nothing but its end takes SQLite's lock from it.
+    pub(super) fn end(&self) {
+        let remove = || {
+            if !self.is_over() {
+                // This goes first, since whoever found it without the notice would kill its program.
+                fs::remove_file(self.lock.with_file_name(SOCKET_FILE)).ok();
+                fs::remove_file(&self.lock).ok();
+            }
+        };
+        between_writes(&self.lock.with_file_name(STORE_FILE), remove).ok();
+    }
+}
+
 /// Dropping it lets another process own the home.
 pub(crate) struct Ownership {
     home: PathBuf,
     lock: File,
-    lock_id: Option<FileId>,
+    pub reign: Reign,
     notice: Notice,
     lasts: Option<Arc<()>>,
 }
@@ -61,6 +98,7 @@ pub(super) struct Door {
     listener: Listener,
     user: u32,
     ownership: Weak<()>,
+    reign: Reign,
 }
 
 impl Ownership {
@@ -73,7 +111,7 @@ impl Ownership {
             locked => locked?,
         }
         fs::remove_file(&socket).ok();
-        let listen = |elsewhere| Notice { is_program, elsewhere }.listen(home);
+        let listen = |elsewhere| Notice { is_program, elsewhere, may_be_deposed: true }.listen(home);
         let (notice, listener) = listen(None).or_else(|_| listen(Some(rand::random())))?;
         let user = process::keep_private(&path, home).and_then(|_| process::keep_private(&socket, home))?;
         let apart =
@@ -83,17 +121,17 @@ impl Ownership {
             Err(_) if !is_program && notice.elsewhere.is_none() => board.set_len(0)?,
             written => written?,
         }
-        let lasts = Arc::new(());
-        let door = Door { listener, user, ownership: Arc::downgrade(&lasts) };
-        Ok(Some((Self { home: home.into(), lock, lock_id: id_of(&path), notice, lasts: Some(lasts) }, door)))
+        let (lasts, reign) = (Arc::new(()), Reign::in_force(home));
+        let door = Door { listener, user, ownership: Arc::downgrade(&lasts), reign: reign.clone() };
+        Ok(Some((Self { home: home.into(), lock, reign, notice, lasts: Some(lasts) }, door)))
     }
 }
 
 impl Drop for Ownership {
     fn drop(&mut self) {
         self.lasts = None;
-        // Otherwise the folder has been replaced, and may have an owner of its own.
-        if id_of(&self.home.join(OWNER_FILE)) == self.lock_id {
+        // Otherwise the folder may have another owner.
+        if !self.reign.is_over() {
             // That wakes whoever waits at the door.
             self.notice.connect(&self.home).ok();
             fs::remove_file(self.home.join(SOCKET_FILE)).ok();
@@ -109,7 +147,7 @@ impl Iterator for Door {
     fn next(&mut self) -> Option<Stream> {
         loop {
             let accepted = process::accept(&mut self.listener, self.user);
-            self.ownership.upgrade()?;
+            self.ownership.upgrade().filter(|_| !self.reign.is_over())?;
             match accepted {
                 Ok(Some(stream)) => return Some(stream),
                 Ok(None) => {}

@@ -10,6 +10,7 @@ use interprocess::local_socket::prelude::*;
 use swarmpost_core::{Value, encode};
 
 use super::dialling::Line;
+use super::ownership::Door;
 use super::process::Stream;
 use super::protocol::{self, Greeting, Order, Purpose, STRANGER_BYTES_MAX, Secret, Side};
 use super::{CallerId, Callers, Ownership};
@@ -23,13 +24,28 @@ pub(super) const TRY_GAP: Duration = Duration::from_millis(10);
 const STRANGER_WAIT: Duration = Duration::from_secs(10);
 
 /// Makes this program a home's owner, in place of a detached one.
-pub(crate) fn take_over(home: &Home, options: &Options, callers: impl Fn() -> Callers) -> Result<Arc<Host>> {
-    let (whole, began) = (home.with_whole_path()?, Instant::now());
+pub(crate) fn take_over(home: &Home, options: &Options, callers: Callers) -> Result<Arc<Host>> {
+    let whole = home.with_whole_path()?;
+    start(&whole, wrest(home, &whole)?, options.clone(), callers, true)
+}
+
+/// The same for a program that has been deposed. It is to `reopen` the store for its `host`.
+pub(crate) fn take_back(
+    home: &Home,
+    host: Arc<Host>,
+    reopen: impl FnOnce(Ownership) -> Result<()>,
+) -> Result<()> {
+    let (ownership, door) = wrest(home, home)?;
+    serve(home, door, true, || reopen(ownership).map(|()| host)).map(drop)
+}
+
+fn wrest(home: &Home, whole: &Home) -> Result<(Ownership, Door)> {
+    let began = Instant::now();
     while began.elapsed() < OWNER_WAIT {
-        if let Some(host) = own(&whole, options.clone(), callers(), true)? {
-            return Ok(host);
+        if let Some(taken) = take(whole, true)? {
+            return Ok(taken);
         }
-        match Line::dial(&whole).and_then(|line| line.begin(&Purpose::TakeOver)) {
+        match Line::dial(whole).and_then(|line| line.begin(&Purpose::TakeOver)) {
             // Only a program answers that.
             Ok(()) => break,
             Err(error) if error.kind() == io::ErrorKind::TimedOut => {
@@ -41,17 +57,36 @@ pub(crate) fn take_over(home: &Home, options: &Options, callers: impl Fn() -> Ca
     Err(Error::HomeInUse(home.path().into()))
 }
 
-/// Opens a home and serves its callers, unless another process owns it.
-pub(super) fn own(
+/// Makes this process a home's detached owner, unless another owns it.
+pub(super) fn own(home: &Home, callers: Callers) -> Result<Option<Arc<Host>>> {
+    take(home, false)?.map(|taken| start(home, taken, Options::default(), callers, false)).transpose()
+}
+
+fn take(home: &Home, is_program: bool) -> Result<Option<(Ownership, Door)>> {
+    match Ownership::take(home.path(), is_program).map_err(at(home.path()))? {
+        None => machine::claim(home.path()).map(|_| None),
+        taken => Ok(taken),
+    }
+}
+
+fn start(
     home: &Home,
+    (ownership, door): (Ownership, Door),
     options: Options,
     mut callers: Callers,
     is_program: bool,
-) -> Result<Option<Arc<Host>>> {
-    let Some((ownership, door)) = Ownership::take(home.path(), is_program).map_err(at(home.path()))? else {
-        return machine::claim(home.path()).map(|_| None);
-    };
+) -> Result<Arc<Host>> {
     callers.home = Some(home.path().into());
+    serve(home, door, is_program, || Host::open(home, options, callers, Some(ownership)))
+}
+
+/// Serves the callers of the host that `open` gives.
+fn serve(
+    home: &Home,
+    door: Door,
+    is_program: bool,
+    open: impl FnOnce() -> Result<Arc<Host>>,
+) -> Result<Arc<Host>> {
     let runtime = tokio::runtime::Handle::current();
     let server = Arc::new(Server { secret: Secret::of(home), is_program, runtime, host: OnceLock::new() });
     let serving = server.clone();
@@ -63,9 +98,9 @@ pub(super) fn own(
         }
     };
     thread::Builder::new().spawn(accept).map_err(at(home.path()))?;
-    let host = Host::open(home, options, callers, Some(ownership));
+    let host = open();
     server.host.get_or_init(|| host.as_ref().ok().cloned());
-    host.map(Some)
+    host
 }
 
 struct Server {
