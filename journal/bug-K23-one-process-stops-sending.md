@@ -1,6 +1,8 @@
 # K23 and N165: a process that was suspended, or had no link, stopped all sending
 
-Status: fixed by [one owner](one-owner.md), which replaced the fixes below. Only a frozen program that is itself the owner still holds a home
+Status: partly fixed
+
+[One owner](one-owner.md) replaced the first fixes below. A frozen program still holds its home while it is inside a write, and on Windows.
 
 **Found by** its caveat in the documents. N165 was found by the tester of the worker's commands (a model).
 
@@ -22,9 +24,10 @@ That costs a wait of 1 s, or up to 16 for a follower, and the stopped command ru
 
 **What is left.** It needs Linux, and both must be commands. Another program that is stopped inside a write, or one that a debugger or a cgroup has frozen, still keeps others from writing.
 
-**What one owner took away.** In 0.4.0 a frozen program held a home only if it was inside a write. A frozen `Client` now holds it at any time. Nothing is lost, and commands say why they fail.
-Inside a write that cannot be helped, short of killing the program, since nothing else takes SQLite's lock from it. Outside one it can, and has not been built:
-a caller would put a new `owner.lock` in place, and each write would check for that once it has SQLite's lock. The woken program would then take the home back and load its engine again.
+**What one owner took away.** In 0.4.0 a frozen program held a home only if it was inside a write. In 0.5.0 a frozen `Client` held it at any time.
+Inside a write that cannot be helped, short of killing the program, since nothing else takes SQLite's lock from it (`open_k23_…`).
+Outside one, a caller now waits 8 s, takes SQLite's lock, and removes `owner.lock`. Each write checks for that once it has the lock. The woken program takes the home back with a new engine, new links and none of its former callers.
+The lock file says whether its owner makes that check, so a program of 0.5.0 is left alone. It costs one `stat` for each call and write. The test is `regressions/library/frozen_program_holds_its_home`.
 Taking the lock alone is not safe. The woken engine would settle attempts that the next owner had made again, and could call saved mail refused.
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.

@@ -148,3 +148,23 @@ fn a_long_text_that_was_sent_with_a_large_file_reaches_the_senders_other_devices
     phone.ok(&["delete", &found["row"].to_string(), "--file"]);
     assert!(history(&phone, "Bob")[2] == text);
 }
+
+#[test]
+fn a_new_device_tells_a_thiefs_timer_from_the_owners_though_their_letters_are_dropped() {
+    let world = World::running();
+    let [ann, bob, eve] = ["ann", "bob", "eve"].map(|name| world.worker(name));
+    let thief = linked(&world, &ann, "thief");
+    thief.ok(&["sync"]);
+    ann.ok(&["sign-out"]);
+    for (setter, reader, name) in [(&thief, &bob, "bob's"), (&ann, &eve, "eve's")] {
+        reader.ok(&["contact", "add", "Ann", &ann.address]);
+        setter.ok(&["timer", &reader.address, "1h"]);
+        setter.send(&reader.address, "timed");
+        ["sync", "drop"].into_iter().for_each(|command| drop(reader.ok(&[command])));
+        let new = linked(&world, reader, name);
+        new.ok(&["sync"]);
+        new.send("Ann", "answer");
+    }
+    let timers = Vec::from_iter(ann.json(&["fetch"]).iter().map(|line| line["disappears_after"].as_u64()));
+    assert_eq!(timers, [None, Some(3600)]);
+}

@@ -92,8 +92,20 @@ fn a_follower_outlasts_an_owner_that_is_killed_or_stopped() {
 
 #[test]
 fn k23_mail_is_queued_past_an_owner_that_stays_frozen_inside_a_write() {
+    queue_past_a_frozen_write(&[]);
+}
+
+#[test]
+#[should_panic(expected = "is frozen")]
+fn open_k23_mail_is_queued_past_a_program_that_stays_frozen_inside_a_write() {
+    queue_past_a_frozen_write(&[2, 1, 0]);
+}
+
+/// The `notice` is what the owner says of itself.
+fn queue_past_a_frozen_write(notice: &[u8]) {
     let world = World::stopped();
     let ann = world.worker("ann");
+    std::fs::write(ann.home.join("owner.lock"), notice).unwrap();
     // No signal thaws this one, as under a debugger or in a frozen cgroup.
     let script = "import fcntl, os, socket, sqlite3, sys, time
 os.chdir(sys.argv[1]); lock = open('owner.lock'); fcntl.flock(lock, fcntl.LOCK_EX)

@@ -96,6 +96,12 @@ impl Keeper {
         }
     }
 
+    /// Whether mail waits for the worker's sign-out, for as long as that gets on. Readers could not yet check its new key.
+    pub(crate) fn holds_mail(&self, tx: &Tx) -> Result<bool> {
+        let job = self.jobs.get(&TaskName::Lock(tx.identity().address()));
+        Ok(job.is_none_or(|job| !job.is_refused && !job.keeps_failing()) && tx.is_signing_out()?)
+    }
+
     pub(crate) fn list_refusal(&self) -> Option<Refusal> {
         self.jobs.get(&TaskName::List).filter(|job| job.is_refused)?.refusal.clone()
     }
@@ -185,6 +191,7 @@ impl Keeper {
             room[usize::from(yields(name))] = room[usize::from(yields(name))].saturating_sub(1);
         }
         let is_mail_coming = reader.is_mail_coming();
+        let holds_mail = self.holds_mail(tx)?;
         for (name, job) in
             self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine)
         {
@@ -199,6 +206,10 @@ impl Keeper {
                 }
                 _ => false,
             };
+            // Mail that has left under the old key would be saved after the sign-out, as a thief's is.
+            if is_mail_leaving && holds_mail && *name == TaskName::Lock(tx.identity().address()) {
+                continue;
+            }
             if awaits_mail {
                 ask_for_read_link(network, &mut job.has_asked_for_link);
             } else if *room > 0 && job.due_at().is_some_and(|at| at <= now) {

@@ -575,6 +575,7 @@ impl Work {
         if may_fetch {
             downloads.advance(tx, network, now)?;
         }
+        sender.is_paused = keeper.holds_mail(tx)?;
         sender.advance(tx, network, reader, now)?;
         keeper.advance(tx, network, reader, now, sender.is_sending_heads())?;
         if dropper.awaits_list && !gate.is_shut() {

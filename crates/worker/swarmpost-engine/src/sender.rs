@@ -57,6 +57,8 @@ pub(crate) struct Sender {
     started: bool,
     /// Whether the whole outbox needs another look.
     pub stale: bool,
+    /// Whether no attempt may begin for now.
+    pub is_paused: bool,
 }
 
 impl Sender {
@@ -77,6 +79,7 @@ impl Sender {
             alive: Alive::default(),
             started: false,
             stale: true,
+            is_paused: false,
         }
     }
 
@@ -112,7 +115,7 @@ impl Sender {
         if !std::mem::replace(&mut self.started, true) {
             tx.outgoing().abandon_attempts()?;
         }
-        if network.send_link().is_none() {
+        if network.send_link().is_none() || self.is_paused {
             std::mem::take(&mut self.briefing).into_waiting().for_each(|group| self.wake(group));
             return Ok(());
         }

@@ -75,7 +75,7 @@ impl Tx<'_> {
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
         self.staff().note_endorser(row, &record, endorser)?;
         self.staff().note_letter(&record, endorser)?;
-        self.timers().note_received(row, &conversation, &record, timer)?;
+        self.timers().note_received(row, &conversation, &record, timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
@@ -102,7 +102,7 @@ impl Tx<'_> {
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
         self.staff().note_endorser(row, &record, endorser)?;
         self.staff().note_letter(&record, endorser)?;
-        self.timers().note_received(row, &conversation, &record, timer)?;
+        self.timers().note_received(row, &conversation, &record, timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;

@@ -67,6 +67,17 @@ pub enum Fact {
     Timer([u8; 32], Timer),
     /// The conversation of a group from version 0.1, whose earlier mailboxes only the worker's own mail names.
     Moved(PublicKey),
+    /// The letters that brought a conversation's timer, by which any device can undo it if their writer proves to be a thief.
+    TimerSetters {
+        /// As in [`Fact::Timer`].
+        of: [u8; 32],
+        /// The greater wins.
+        timer: Timer,
+        /// When the first letter with it was saved. For one timer, the earlier wins.
+        since: WallTime,
+        /// Encoded.
+        letters: Vec<u8>,
+    },
 }
 
 /// That a device is in use. Of two for the same device and key, the greater wins.
@@ -103,6 +114,8 @@ pub enum Subject {
     Timer([u8; 32]),
     /// A group's conversation.
     Moved(PublicKey),
+    /// A conversation's keyed hash.
+    TimerSetters([u8; 32]),
 }
 
 impl Fact {
@@ -118,6 +131,7 @@ impl Fact {
             Self::Blocks { person, mailbox, .. } => Subject::Blocks(*person, *mailbox),
             Self::Presence(it) => Subject::Presence(it.key, it.id),
             Self::Timer(of, _) => Subject::Timer(*of),
+            Self::TimerSetters { of, .. } => Subject::TimerSetters(*of),
             Self::Moved(group) => Subject::Moved(*group),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
@@ -144,6 +158,10 @@ impl Fact {
             }
             (Self::Presence(own), Self::Presence(theirs)) => Self::Presence(*own.max(theirs)),
             (Self::Timer(of, own), Self::Timer(_, theirs)) => Self::Timer(*of, *own.max(theirs)),
+            (
+                Self::TimerSetters { timer, since, letters, .. },
+                Self::TimerSetters { timer: theirs, since: then, letters: others, .. },
+            ) if (theirs, since, others) > (timer, then, letters) => other.clone(),
             _ => self.clone(),
         }
     }

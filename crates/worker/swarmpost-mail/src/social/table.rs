@@ -51,6 +51,8 @@ pub(super) enum Kind {
     LongText,
     ShownAs,
     LockPostmarks,
+    TimerEndorsers,
+    NewKeys,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

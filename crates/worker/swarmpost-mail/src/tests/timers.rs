@@ -14,7 +14,7 @@ impl Device {
         self.receive(0, &[items.pop().unwrap()]);
         let timer = Some(Timer { set_at: 0, seconds: 60 });
         self.with(|tx| {
-            tx.timers().note_received(Row(1), &peer().address().0, &tx.listed(Row(1))?.record, timer)
+            tx.timers().note_received(Row(1), &peer().address().0, &tx.listed(Row(1))?.record, timer, None)
         });
         items
     }
@@ -91,5 +91,18 @@ fn a_message_that_has_failed_stays_until_its_sender_has_been_told() {
     device.with(|tx| tx.outgoing().end(row, Phase::Failed, State::Failed));
     assert_eq!(device.count_after(1), 1);
     device.with(|tx| tx.mark_failure_reported(row));
+    assert_eq!(device.count_after(1), 0);
+}
+
+#[test]
+fn word_that_a_bare_file_waits_starts_no_timer() {
+    let device = Device::new();
+    device.with(|tx| tx.set_low_data(true));
+    let parts = device.receive_timed(&Message { text: String::new(), ..photo() });
+    device.with(|tx| tx.note_text_shown(Row(1)).and_then(|()| tx.mark_one_read(Row(1))));
+    assert_eq!(device.count_after(1), 1);
+    device.wall.set(WallTime(0));
+    device.with(|tx| tx.request_attachment(Row(1)));
+    device.download(Row(1), &parts);
     assert_eq!(device.count_after(1), 0);
 }

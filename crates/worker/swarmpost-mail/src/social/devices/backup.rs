@@ -281,7 +281,7 @@ impl Devices<'_> {
         tx.safety_calls().share_all()?.into_iter().for_each(|it| changes.push(&Change::SafetyCall(it)));
         tx.timers().subjects()?.into_iter().try_for_each(|key| {
             tx.timers()
-                .unchecked_setters(&key)?
+                .unlisted_setters(&key)?
                 .into_iter()
                 .for_each(|it| changes.push(&Change::TimerSetters(key, it)));
             self.carry_conversation(key, changes)

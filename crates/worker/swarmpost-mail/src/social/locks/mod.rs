@@ -304,6 +304,7 @@ impl Locks<'_> {
             tx.devices().note_moves(person)?;
             tx.groups().follow_moves(&BTreeSet::from([person]))?;
         }
+        tx.staff().review_new_keys(person)?;
         tx.groups().hear_doubted(person)?;
         tx.staff().hear_lock(&person, lock)?;
         tx.timers().undo_forged()

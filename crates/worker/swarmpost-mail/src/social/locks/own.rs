@@ -10,7 +10,7 @@ use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Move, Organisation, Rank};
 use swarmpost_wire::record::Known;
 
-use super::{LOCKS, Locks};
+use super::{Errand, LOCKS, Locks};
 use crate::social::staff::Notice;
 use crate::social::{InputError, StaffError};
 use crate::{Result, Tx};
@@ -74,6 +74,13 @@ impl Tx<'_> {
     /// Whether the worker's lock has yet to be fetched, or has a change that is not known to be in force.
     pub fn is_lock_open(&self) -> Result<bool> {
         self.locks().is_open(&self.identity().address())
+    }
+
+    /// Whether this device has signed the others out, and the swarm has yet to take that.
+    pub fn is_signing_out(&self) -> Result<bool> {
+        let locks = self.locks();
+        Ok(locks.errand(&self.identity().address())? == Some(Errand::Offer)
+            && locks.own_lock()?.map(|lock| lock.rank()) > Some(locks.own()?.told))
     }
 
     /// Has the worker's lock fetched.

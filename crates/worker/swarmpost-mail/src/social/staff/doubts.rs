@@ -15,6 +15,8 @@ use crate::{Result, Row};
 const DATES: Table<Dated> = Table::new(Kind::Dates);
 /// Those who have written to this device, and whose locks have yet to show what the book says of them.
 const UNDATED: Table<Address> = Table::new(Kind::Undated);
+/// Within each sender: their letters under a key that is not known, each with whether their lock has been asked for since.
+const NEW_KEYS: Table<(MessageId, bool)> = Table::new(Kind::NewKeys);
 
 /// A lock's dates, and how far it had come.
 #[derive(Default, Serialize, Deserialize)]
@@ -90,6 +92,11 @@ impl Staff<'_> {
         let has_word_of = |key| Ok(self.0.db.seen().contains(&endorsement(from, id, &key))?);
         Ok(match self.doubt_by_known_dates(from, saved, has_word_of)? {
             Some(_) if self.0.locks().is_open(from)? && !self.is_dated(from)? => Some(Doubt::Unchecked),
+            Some(Doubt::SignedOut)
+                if NEW_KEYS.within(self.0, from.as_bytes()).get(self.0, &id.0)?.is_some() =>
+            {
+                Some(Doubt::Unchecked)
+            }
             doubt => doubt,
         })
     }
@@ -137,14 +144,25 @@ impl Staff<'_> {
         self.0.groups().note_contacts_letter(from)?;
         let lacks_key = self.0.locks().moves(&from)?.latest().is_some_and(|(_, key)| endorser != Some(key));
         // It may have overtaken word of its sender's next sign-out.
-        if lacks_key
-            && endorser.is_some()
-            && self.endorser_of(record)?.is_none()
-            && !self.0.locks().is_open(&from)?
-        {
-            self.0.locks().look(from)?;
+        if lacks_key && endorser.is_some() && self.endorser_of(record)?.is_none() {
+            let is_open = self.0.locks().is_open(&from)?;
+            NEW_KEYS.within(self.0, from.as_bytes()).put(self.0, &record.id.0, &(record.id, !is_open))?;
+            if !is_open {
+                self.0.locks().look(from)?;
+            }
         }
         if lacks_key || self.has_revoked(&from)? { self.want_dates(from) } else { Ok(()) }
+    }
+
+    /// Hears that a person's lock has been read. It is read again for the letters that came after it was asked for.
+    pub(in crate::social) fn review_new_keys(self, person: Address) -> Result<()> {
+        let (tx, letters) = (self.0, NEW_KEYS.within(self.0, person.as_bytes()));
+        letters.all(tx)?.into_iter().try_for_each(|(id, is_asked)| {
+            match is_asked || self.endorser_of_letter(person, id)?.is_some() {
+                true => letters.remove(tx, &id.0),
+                false => letters.put(tx, &id.0, &(id, true)).and_then(|()| tx.locks().look(person)),
+            }
+        })
     }
 
     pub(in crate::social) fn want_dates_of_writer(self, from: Address) -> Result<()> {

@@ -22,7 +22,8 @@ impl Timers<'_> {
     }
 
     pub(super) fn list(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
-        self.0.share([Fact::Timer(self.hash(conversation), timer)])
+        self.0.share([Fact::Timer(self.hash(conversation), timer)])?;
+        self.list_setters(conversation)
     }
 
     /// Strangers must not be able to fill the list.
@@ -54,12 +55,14 @@ impl Timers<'_> {
                 Err(Error::NoMessage | Error::Damaged(_)) => continue,
                 queued => queued?,
             };
+            self.adopt_setters(&queued.conversation)?;
             // One from the future shows only that this clock is behind.
             let since = queued.record.written_at.0 / 1000 + 1..=tx.wall().0 / 1000;
             let timer = self.listed(&queued.conversation)?.filter(|timer| !since.contains(&timer.set_at));
             if timer > known && queued.record.id == id {
                 self.forget(row)?;
                 self.give(row, id, timer)?;
+                timer.map_or(Ok(()), |timer| self.check_setter(&queued.conversation, timer))?;
                 if tx.db.outbox().get(row)?.is_none() {
                     self.start(row)?;
                 }
@@ -68,7 +71,7 @@ impl Timers<'_> {
         Ok(tx.db.remove_setting(EARLY)?)
     }
 
-    fn hash(self, conversation: &PublicKey) -> [u8; 32] {
+    pub(super) fn hash(self, conversation: &PublicKey) -> [u8; 32] {
         self.0.identity().derive_secret("swarmpost 5 timed conversation", &conversation.0)
     }
 }

@@ -3,6 +3,7 @@
 mod listed;
 mod readers;
 mod setters;
+mod shared_setters;
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
 use swarmpost_store::{Loss, Record, Setting};
 
-pub(super) use self::setters::Setters;
+pub(super) use self::shared_setters::Setters;
 use super::Doubt;
 use super::table::{Kind, Table};
 use crate::{Error, Result, Row, State, Tx};
@@ -119,7 +120,10 @@ impl Tx<'_> {
             _ if entry.from == self.identity().address() => !entry.outgoing,
             // With that loss, its swarm has yet to be asked.
             State::Lost => entry.loss != Some(Loss::Elsewhere) || self.has_synced()?,
-            State::Held { .. } => entry.text_bytes == 0,
+            // Of a bare file, nothing has been read yet.
+            State::Held { .. } => {
+                entry.text_bytes == 0 && (!entry.message.text.is_empty() || entry.preview.is_some())
+            }
             state => state == State::Delivered,
         };
         if is_readable { self.timers().start(row) } else { Ok(()) }
@@ -150,6 +154,7 @@ impl Timers<'_> {
     }
 
     pub(crate) fn note_queued(self, row: Row, conversation: &PublicKey, id: MessageId) -> Result<()> {
+        self.adopt_setters(conversation)?;
         let known = self.in_force(conversation)?;
         if let Some(timer) = known {
             self.list(conversation, timer).and_then(|()| self.check_setter(conversation, timer))?;
@@ -191,8 +196,12 @@ impl Timers<'_> {
         conversation: &PublicKey,
         record: &Record,
         brought: Option<Timer>,
+        endorser: Option<PublicKey>,
     ) -> Result<()> {
-        brought.map_or(Ok(()), |timer| self.hear(conversation, record, timer))?;
+        if let Some(timer) = brought {
+            self.adopt_setters(conversation).and_then(|()| self.hear(conversation, record, timer))?;
+            self.note_endorser(conversation, (Address(record.from), record.id), endorser)?;
+        }
         self.note_announced(conversation, brought, record.saved_at)?;
         let in_force = self.in_force(conversation)?;
         let earlier = ANNOUNCED
@@ -318,6 +327,7 @@ impl Timers<'_> {
         ANNOUNCED.remove(self.0, &conversation.0)?;
         setters::CHECKED.remove(self.0, &conversation.0)?;
         setters::SETTERS.remove(self.0, &conversation.0)?;
+        shared_setters::ENDORSERS.remove(self.0, &conversation.0)?;
         TIMERS.remove(self.0, &conversation.0)
     }
 

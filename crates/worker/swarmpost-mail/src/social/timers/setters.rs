@@ -18,40 +18,14 @@ const CHANGES_MAX: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Change {
-    by: Address,
-    letter: MessageId,
-    saved_at: WallTime,
-    before: Option<Timer>,
-    after: Timer,
+    pub by: Address,
+    pub letter: MessageId,
+    pub saved_at: WallTime,
+    pub before: Option<Timer>,
+    pub after: Timer,
 }
 
-/// A conversation's changes as a backup has them, each with the key that endorsed its letter.
-#[derive(Serialize, Deserialize)]
-pub(in crate::social) struct Setters(Vec<(Change, Option<PublicKey>)>);
-
 impl Timers<'_> {
-    /// A person's changes, unless their lock has been read since the last.
-    pub(in crate::social) fn unchecked_setters(self, person: &PublicKey) -> Result<Option<Setters>> {
-        let (tx, changes) = (self.0, self.changes(person)?);
-        let is_answered = !tx.locks().is_looking_at(&Address(*person))?;
-        let checked = CHECKED.get(tx, &person.0)?.filter(|_| is_answered);
-        if changes.last().is_none_or(|last| last.by.0 != *person || Some(last.after) == checked) {
-            return Ok(None);
-        }
-        let endorsed = |it: Change| tx.staff().endorser_of_letter(it.by, it.letter).map(|key| (it, key));
-        Ok(Some(Setters(changes.into_iter().map(endorsed).collect::<Result<_>>()?)))
-    }
-
-    /// Takes those of a backup, unless this device has its own.
-    pub(in crate::social) fn take_setters(self, person: &PublicKey, Setters(all): Setters) -> Result<()> {
-        if !self.changes(person)?.is_empty() {
-            return Ok(());
-        }
-        all.iter()
-            .try_for_each(|(it, key)| self.0.staff().note_endorsed_letter(it.by, it.letter, None, *key))?;
-        SETTERS.put(self.0, &person.0, &(*person, all.into_iter().map(|(it, _)| it).collect()))
-    }
-
     pub(super) fn note_setter(
         self,
         conversation: &PublicKey,
@@ -121,7 +95,7 @@ impl Timers<'_> {
         })
     }
 
-    fn changes(self, conversation: &PublicKey) -> Result<Vec<Change>> {
+    pub(super) fn changes(self, conversation: &PublicKey) -> Result<Vec<Change>> {
         Ok(SETTERS.get(self.0, &conversation.0)?.map(|(_, all)| all).unwrap_or_default())
     }
 
