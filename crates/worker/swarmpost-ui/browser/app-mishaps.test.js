@@ -180,6 +180,21 @@ test("texts pass files while the host holds back the codecs", async (context) =>
   await message("Help").getByText("Saved").waitFor(PATIENCE);
 });
 
+test("a long draft stays stored while a file that was set aside is edited", async (context) => {
+  const { page, button, write } = await start(context, (phone) => {
+    phone.host.change = (path, data) => (path === CODECS ? undefined : data);
+  });
+  await page.locator("#file").setInputFiles(file("wells.csv", "well,4"));
+  await write("The table");
+  await button("Edit").click();
+  await page.locator("#chosen").waitFor();
+  const text = "Well 4 is dry. ".repeat(2000);
+  await page.locator("#text").fill(text);
+  const stored = async () =>
+    Object.values(await (await import(new URL("api.js", location.href).href)).call("GetPageNotes"));
+  for (let looks = 0; !(await page.evaluate(stored)).includes(text); await setTimeout(200)) assert.ok(++looks < 150);
+});
+
 test("a file that the codecs had no memory for can be tried again", async (context) => {
   let hasMemory = false;
   const trap = `$1 async unpack(bytes) {

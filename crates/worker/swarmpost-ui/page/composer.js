@@ -15,7 +15,6 @@ import { noteOf, setNote, writeNotes } from "./notes.js";
  * @property {number} [replaces] The message that it was edited from, which the program keeps until this is sent.
  */
 
-const KEPT_CHARACTERS_MAX = 20_000;
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
 const PHOTO_TYPES = [
@@ -95,12 +94,11 @@ function draftOf(key) {
 }
 
 /**
- * A draft's text outlives the page. One that is edited from a held message is kept as that message.
+ * A draft's text outlives the page. So does the held message that it was edited from, with its file.
  * @param {string} key
  */
 function keepDraft(key) {
-  const draft = draftOf(key);
-  setNote(key, draft.replaces || draft.text.length > KEPT_CHARACTERS_MAX ? "" : draft.text);
+  setNote(key, draftOf(key).text);
 }
 
 /** @param {string} key */

@@ -32,8 +32,11 @@ async function read() {
 async function write() {
   await read();
   for (const [name, text] of unwritten()) {
-    await call("SetPageNote", { name, text });
-    stored[name] = text;
+    // One that is too long must not hold up the others.
+    await call("SetPageNote", { name, text }).then(
+      () => (stored[name] = text),
+      () => {},
+    );
   }
 }
 
