@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The burden is reversed. Every long run of letters is decoded, at each alignment, and so is every compressed stream. What is then left must be plain: four blocks of 512 bytes that are as varied as a JPEG, or as base85, make the file unread. That needs no knowledge of the format. Sound, fonts and bare pixels are exempt. Outlook's attachments, files inserted in Office's, and PDF forms are now judged as files.
 
-**Tried.** On 51,674 files of a Debian system and of Rust libraries, a first limit of 4 kB added 40 questions. They were nearly all for encrypted stores, test vectors, and the source of programs that read pictures. A limit of one block also asked about 66 certificates.
+**Tried.** On 51,674 files of a Debian system and of Rust libraries, a first limit of 4 kB added 40 questions. They were nearly all for encrypted stores, test vectors, and the source of programs that read pictures. A limit of one block also asked about 66 certificates. That sample missed what made-up office files then showed: the first version asked about MP3, signed email, and some lists of IDs and keys.
 
 **What no check can do.** A file that is random from its first bytes cannot be told from a key or from test data, which programs send today. It passes, unless it is Deflate, Brotli or one of a few formats with a short header. So does a picture of under 2 kB in a private encoding.
 

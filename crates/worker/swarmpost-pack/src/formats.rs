@@ -63,9 +63,15 @@ pub(crate) fn family(file: &[u8]) -> Family {
     }
 }
 
-/// Sound, a font or bare pixels, whose own data is as varied as a hidden picture's.
+/// Sound, a font, a signature or bare pixels, whose own data is as varied as a hidden picture's.
 pub(crate) fn is_dense_by_nature(file: &[u8]) -> bool {
-    matches!(FileFormat::from_bytes(file).kind(), Kind::Audio | Kind::Font | Kind::Image)
+    const SIGNED_DATA: &[u8] = b"\x2a\x86\x48\x86\xf7\x0d\x01\x07\x02";
+    let is_signature = file.len() < 32 << 10 && memmem::find(file, SIGNED_DATA).is_some_and(|at| at < 8);
+    let is_other_sound =
+        [&b"ID3"[..], b"caff", b"#!SILK", b"\x02#!SILK"].iter().any(|start| file.starts_with(start));
+    is_signature
+        || is_other_sound
+        || matches!(FileFormat::from_bytes(file).kind(), Kind::Audio | Kind::Font | Kind::Image)
 }
 
 pub(crate) fn is_markup(file: &[u8]) -> bool {

@@ -169,6 +169,24 @@ fn dense_data_that_cannot_be_read_is_not_clean_whatever_its_format() {
 }
 
 #[test]
+fn lists_of_ids_and_keys_a_recording_and_a_signed_email_are_clean() {
+    let noise = noise(1 << 20);
+    let signature =
+        [&b"\x30\x80\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07\x02"[..], &[b'a'; 300], &noise[..4096]].concat();
+    let key = |key| format!("ssh-rsa AAAAB3NzaC1yc2EAAAADAQABAAABAQ{} a@b\n", BASE64.encode(key));
+    let files = [
+        [&b"ID3\x04\0\0\0\0\0\0\0\0"[..], &noise].concat(),
+        email("base64", &BASE64_MIME.encode(&signature)).into(),
+        noise.chunks_exact(255).map(key).collect::<String>().into(),
+    ];
+    assert_eq!(files.map(|file| location(&file)), [Absent; 3]);
+    for ids in noise.chunks(1 << 15) {
+        let list: String = ids.chunks_exact(30).map(|id| format!("org/{}\n", BASE64.encode(id))).collect();
+        assert_eq!(location(list.as_bytes()), Absent);
+    }
+}
+
+#[test]
 fn a_position_is_found_in_brotli_and_in_a_photos_sidecar() {
     let sidecar = b"<x:xmpmeta><rdf:RDF><exif:GPSLatitude>1,40.8S</exif:GPSLatitude></rdf:RDF></x:xmpmeta>";
     assert_eq!([location(&sample("located.mov.br")), location(sidecar)], [Present; 2]);

@@ -34,6 +34,7 @@ pub(super) fn walk(text: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
             let between = &text[run[run.len() - 1].end..line.start];
             between.len() <= GAP_BYTES_MAX
                 && !between.starts_with(b"=")
+                && between.iter().filter(|byte| byte.is_ascii_alphanumeric()).count() <= "br".len()
                 && *gap.get_or_insert(between) == between
         }) {
             run.push(line);

@@ -95,7 +95,8 @@ fn walk_streams(bytes: &[u8], budget: &mut Budget, visit: Visit) -> Option<usize
 fn is_noise(file: &[u8]) -> bool {
     let start = &file[..BLOCK_BYTES];
     let zeros = memchr::memchr_iter(0, &start[..64]).count();
-    zeros < 7 && variety(start) >= DENSE_VARIETY
+    // A list of IDs, read as base64, is dense in some blocks and nearly so in the rest.
+    zeros < 7 && variety(start) >= DENSE_VARIETY / 2 && !start.is_ascii()
 }
 
 fn dense_blocks(bytes: &[u8]) -> usize {
