@@ -18,3 +18,5 @@ Nor did it know that a repeated `send` may stay in the outbox: one exited 4 a se
 Another run raised 35 alarms over one pair: a text of 35 kB was stored before a file that was written just ahead of it. The manual lets text overtake a file, but the checker allowed that to a long text only if it was urgent. This one was followed by urgent mail, which takes earlier text with it. The checker now allows just that case.
 
 In the same run the day never began, probably because the browser asked for the web app before its host listened. It now waits for the host.
+
+A third run never ended. Two members had been started on failing disks and had exited, as they should. The load starts such nodes again at a round's end, but that round waited for a `retire`, whose moves waited for them. It now starts them meanwhile.

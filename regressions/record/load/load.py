@@ -747,7 +747,18 @@ class Faults:
                 retiring = subprocess.Popen(
                     [PROGRAM, *words], cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
                 )
-            said = retiring.communicate()[0]
+            said = None
+            while said is None:
+                try:
+                    said = retiring.communicate(timeout=30)[0]
+                except subprocess.TimeoutExpired:
+                    # Moves wait for a member that could not start on a failing disk, as in `errors`.
+                    with self.lock:
+                        [
+                            node.start()
+                            for node in staying
+                            if node not in self.busy and not node.leaving and node.exited()
+                        ]
             record("operator", words=words, t0=began, code=retiring.returncode, out=[], err=said[-600:])
             self.retirements.append((words, nodes, retiring.returncode))
 
