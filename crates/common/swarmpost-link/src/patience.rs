@@ -24,6 +24,8 @@ pub struct Patience {
     /// What the last knock, or a handshake's first packet, took to be answered.
     answer_time: Duration,
     answered_at: Option<Instant>,
+    /// What the last handshake by TCP took. A proxy accepts a connection at once, so only this shows the path beyond it.
+    pub handshake_time: Duration,
     /// By UDP and by TCP: when the long knocks so far will have been made up for.
     paid_at: [Option<Instant>; 2],
     /// The same for all knocks, while the link is slow.

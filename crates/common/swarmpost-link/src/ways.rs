@@ -77,13 +77,14 @@ impl Dial {
                 [(STALLED_AFTER, 1), (SILENCE_MAX, 1), (DIAL_WAIT, 2)].map(|(usual, times)| {
                     lock(&self.meter.device).patience.stretch(usual, times * ROUND_TRIPS)
                 });
+            let handshake_wait = (2 * lock(&self.meter.device).patience.handshake_time).min(dial_wait);
             let wait = match ways.peek() {
                 None if running.is_empty() => return Err(obstacle.unwrap_or(Obstacle::NoRoute)),
                 Some(_) if running.is_empty() => Duration::ZERO,
                 Some(_) if readings.received > 0 => stalled_after,
                 Some((gap, _)) => *gap,
                 None if readings.received > 0 => dial_wait,
-                None => silence_max.saturating_sub(started - began).max(stalled_after),
+                None => silence_max.saturating_sub(started - began).max(stalled_after).max(handshake_wait),
             };
             // While UDP is heard it is not blocked, and TCP would only win a place in a full queue and keep it full.
             let wait = match (ways.peek(), lock(&self.meter.device).udp_heard_at) {
@@ -96,7 +97,9 @@ impl Dial {
                 _ => wait,
             };
             if started.elapsed() >= wait {
-                let Some((_, way)) = ways.next() else { return Err(Obstacle::Silence) };
+                let Some((_, way)) = ways.next() else {
+                    return Err(Obstacle::Silence);
+                };
                 running.spawn(self.clone().connect(way));
                 started = Instant::now();
                 continue;
@@ -149,8 +152,14 @@ impl Dial {
         let stream = connect(&*self.sockets).await.map_err(obstacle)?;
         lock(&self.udp).has_host_answered = true;
         lock(&self.meter.device).patience.note_answer(dialled_at.elapsed());
-        let start = Instant::now();
-        let stream = self.secure(stream, key).await.map_err(obstacle)?;
+        let (start, dial) = (Instant::now(), self.clone());
+        // It outlives a dial that gives up, since only a late answer can show that the next must wait longer.
+        let handshake = tokio::spawn(async move {
+            let stream = tokio::time::timeout(DIAL_WAIT, dial.secure(stream, key)).await??;
+            lock(&dial.meter.device).patience.handshake_time = start.elapsed();
+            Ok(stream)
+        });
+        let stream = handshake.await.map_err(|_| Obstacle::HungUp)?.map_err(obstacle)?;
         let (key, rtt) = (tls::proven_key(stream.get_ref().1).map_err(obstacle)?, start.elapsed());
         let is_all_clear = tls::is_all_clear(stream.get_ref().1.alpn_protocol());
         let (token, duty, device) = (lock(&self.random).random(), self.duty, self.meter.device.clone());
