@@ -1,4 +1,6 @@
-# N2101: loss hides later expiry (open)
+# N2101: loss hides later expiry
+
+Status: open
 
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 
@@ -6,6 +8,9 @@
 
 **Cause,** from reading. `count_gone` skips numbers up to the cursor of the lost history.
 
-**Not fixed.** Counting again from zero was rejected on paper: where a log survived in part, mail that had been read would be called expired. The member would have to say which expired numbers are new, and keeps nothing of them. No fix was built.
+**Not fixed.** Counting again from zero was rejected on paper: where a log survived in part, mail that had been read would be called expired. The member would have to say which expired numbers are new, and keeps nothing of them.
+
+Even those numbers would give no true count. Take two runs after the loss. In one, a sender stores again a text that the reader has. In the other, somebody writes a new one.
+Once it has expired, the swarm has erased its ID, and holds the same in both. Whatever counts the second as missed counts the first too. The reader is warned of the loss in both, and counts are right again once it has read to the end.
 
 **Test.** `open_n2101_…`, which is expected to fail.

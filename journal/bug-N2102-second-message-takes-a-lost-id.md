@@ -1,4 +1,6 @@
-# N2102: second message takes a lost id (open)
+# N2102: second message takes a lost id
+
+Status: open
 
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 
@@ -6,6 +8,7 @@
 
 **Cause,** from reading. The swarm's record of the ID was only in the lost log.
 
-**Not fixed.** Until the first device returns, neither the swarm nor the second device knows of the ID. The reader could hide the second message, but that would lose saved mail. No fix was built.
+**Not fixed.** Until the first device returns, neither the swarm nor the second device knows of the ID. The reader could hide the second message, but that would lose saved mail.
+Refusing every `--id` after a loss would have to last until all of a sender's devices had returned, which may be never.
 
 **Test.** `open_n2102_…`, which is expected to fail.

@@ -27,6 +27,8 @@ const PUBLISHED_MAX: usize = 32;
 const LIVES_MAX: usize = 32;
 /// How long an epoch is listed after the next has begun.
 const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
+/// Shards that start within this time of each other have been restored together.
+const RESTORE_TIME: Duration = Duration::from_hours(1);
 
 /// Seconds for which the directory has seen every shard served. Mail ages at least as fast, and a restore takes it back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +56,22 @@ pub struct Epoch {
     pub began: ServedTime,
     /// Set if a loss became known in it.
     pub loss: Option<LossKind>,
+}
+
+impl Epoch {
+    /// Whether one start of the whole network may have begun both.
+    pub fn is_near(&self, other: &Self) -> bool {
+        self.began.since(other.began).max(other.began.since(self.began)) <= RESTORE_TIME
+    }
+
+    /// Whether its loss is a restore of every node, going by all shards' `published` epochs.
+    pub fn is_of_every_swarm(&self, published: &[Epochs]) -> bool {
+        let started_with_it = |epochs: &&Epochs| epochs.listed.iter().any(|epoch| epoch.is_near(self));
+        match self.loss {
+            Some(LossKind::Proven) => 2 * published.iter().filter(started_with_it).count() > published.len(),
+            kind => kind == Some(LossKind::Restored),
+        }
+    }
 }
 
 /// The log index through which an epoch has all earlier mail, and the last term that it has of the epoch before.
@@ -320,6 +338,18 @@ impl Map {
             lives[0].1 = lives[0].1.max(oldest);
         }
         self.annex.set(LIVES, 0, &Lives(lives));
+    }
+
+    /// Whether a sender has proved a restore of every node to some shard, and one with these `epochs` has yet to tell of it.
+    pub fn proves_restore_of(&self, epochs: &Epochs) -> bool {
+        let published =
+            Vec::from_iter((0..self.shards.len() as u32).map(|shard| self.epochs(ShardId(shard))));
+        let losses = published.iter().filter_map(Epochs::last_loss);
+        losses.filter(|loss| loss.loss == Some(LossKind::Proven)).any(|proven| {
+            epochs.last_loss().is_none_or(|told| told.began < proven.began && !told.is_near(proven))
+                && epochs.listed.iter().any(|own| own.is_near(proven))
+                && proven.is_of_every_swarm(&published)
+        })
     }
 
     /// The shards whose last loss no operator has declared, if a sender proved it within a message's life of `now`.

@@ -21,6 +21,8 @@ pub const FILLER: Extra<Bytes> = Extra::new(15);
 pub const STUB: Extra<Stub> = Extra::new(0);
 /// In a reply: the shard's epochs, if the request did not name the latest.
 pub const EPOCHS: Extra<Epochs> = Extra::new(1);
+/// With a stub: the log index through which the shard's mail has expired.
+pub const EXPIRED: Extra<u64> = Extra::new(4);
 
 /// With a page, and for all later ones: the shard's [`Epochs::names`], if the fetch did not name the latest.
 pub const EPOCH_NAMES: Extra<Vec<EpochName>> = Extra::new(2);

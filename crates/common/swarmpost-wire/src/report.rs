@@ -106,12 +106,21 @@ pub enum Control {
         /// By the fleet's median clock, when that came.
         fleet: WallTime,
     },
-    /// From a storage node, ahead of a report: the shards that it leads whose readers wait for locks, if there are any.
-    AwaitingLocks(Vec<ShardId>),
+    /// From a storage node, ahead of a report: what keeps readers from the shards that it leads, if anything does.
+    Hindrances(Hindrances),
     /// In place of `Report`, from [`crate::testimony::TESTIMONY_LEVEL`] on.
     ReportWith(Box<NodeReport>, Extras),
-    /// From a storage node, ahead of a report: mail does not age in some shard that it leads, since it cannot be read.
-    Stalled,
+}
+
+/// See [`Control::Hindrances`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hindrances {
+    /// The shards whose locks have yet to come back after a loss.
+    pub awaiting_locks: Vec<ShardId>,
+    /// Those with a damaged entry that no member has mended.
+    pub unmended: Vec<ShardId>,
+    /// Whether mail does not age in some shard, since it cannot be read.
+    pub is_stalled: bool,
 }
 
 /// A relay's usual round trip to each other site. `None` for one that is silent.

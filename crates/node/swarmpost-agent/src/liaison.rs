@@ -7,7 +7,7 @@ use rand::RngExt;
 use swarmpost_base::{Moment, NodeId, PublicKey, Random, ShardId};
 use swarmpost_map::{Contact, Network, NodeRole};
 use swarmpost_service::{Action, CallId};
-use swarmpost_wire::report::{self, Call, CopyHealth, Enrolment, ShardReport};
+use swarmpost_wire::report::{self, Call, CopyHealth, Enrolment, Hindrances, ShardReport};
 
 use crate::{NEVER, addresses::Addresses};
 
@@ -31,7 +31,7 @@ const ANSWERED_BY: Duration = Duration::from_secs(1);
 type LogEnd = (u64, Option<(u64, u64)>);
 
 /// The part of a report that is worth sending at once when it changes.
-type Standing = ([bool; 3], Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
+type Standing = ((bool, Hindrances), Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
 
 pub(crate) struct Liaison {
     /// From the network file, until there is a map.
@@ -151,7 +151,7 @@ impl Liaison {
     pub fn look(
         &mut self,
         now: Moment,
-        flags: [bool; 3],
+        service: (bool, Hindrances),
         shards: &[ShardReport],
         random: &mut Random,
     ) -> Option<NodeId> {
@@ -162,7 +162,7 @@ impl Liaison {
         }
         let brief =
             |copy: &ShardReport| (copy.shard, copy.leads_in_term, copy.config_index, copy.health.clone());
-        let standing = (flags, shards.iter().map(brief).collect());
+        let standing = (service, shards.iter().map(brief).collect());
         if standing != self.standing {
             self.standing = standing;
             self.stirred_until = now + STIRRED_FOR;

@@ -3,7 +3,7 @@
 use swarmpost_base::{Extras, Now};
 use swarmpost_map::{Duty, NodeRole, WebKey};
 use swarmpost_service::{Action, Role};
-use swarmpost_wire::report::{Control, FEATURE_LEVEL, NodeReport, Progress, RoleReport};
+use swarmpost_wire::report::{Control, FEATURE_LEVEL, Hindrances, NodeReport, Progress, RoleReport};
 use swarmpost_wire::testimony::{SIGNATURE, TESTIMONY_LEVEL, Testimony};
 
 use crate::{Agent, progress, send};
@@ -45,14 +45,9 @@ impl<R: Role> Agent<R> {
         }
         let RoleReport { ready, shards, metrics } = self.role_report(now);
         let is_overloaded = self.overload.look(now.moment, &metrics);
-        let awaiting = self.role.as_ref().map(|role| role.awaiting_locks(&self.network)).unwrap_or_default();
-        let is_stalled = self.role.as_ref().is_some_and(|role| role.is_stalled(&shards));
-        let to = self.liaison.look(
-            now.moment,
-            [ready, is_stalled, awaiting.is_empty()],
-            &shards,
-            &mut self.random,
-        );
+        let hindrances =
+            self.role.as_ref().map(|role| role.hindrances(now, &self.network, &shards)).unwrap_or_default();
+        let to = self.liaison.look(now.moment, (ready, hindrances.clone()), &shards, &mut self.random);
         self.tell_progress(to.is_some(), out);
         if let Some(to) = to {
             let report = NodeReport {
@@ -81,11 +76,8 @@ impl<R: Role> Agent<R> {
             if !claimed.is_empty() {
                 send(out, to, &Control::ClaimedLosses(claimed));
             }
-            if is_stalled {
-                send(out, to, &Control::Stalled);
-            }
-            if !awaiting.is_empty() {
-                send(out, to, &Control::AwaitingLocks(awaiting));
+            if hindrances != Hindrances::default() {
+                send(out, to, &Control::Hindrances(hindrances));
             }
             send(out, to, &self.with_extras(report));
             let round_trips = self.soundings.report(now.moment);

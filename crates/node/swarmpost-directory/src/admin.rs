@@ -123,8 +123,8 @@ pub enum Request {
     Deposits(BTreeMap<ShardId, u64>),
     /// Adds to one directory node's deposits, and has it tell the shard.
     Deposit(ShardId, Vec<Deposit>),
-    /// Answered by [`Response::AwaitingLocks`].
-    AwaitingLocks,
+    /// Answered by [`Response::Hindrances`].
+    Hindrances,
     /// An encoded request, with the operator's signature on what it does. See [`Request::warranted`].
     Warranted(Fact, Bytes),
 }
@@ -198,8 +198,13 @@ pub enum Response {
     Endorsed(Endorsement),
     /// The sealed locks of some shards that have news. If there are none, that was all.
     Deposits(BTreeMap<ShardId, Deposits>),
-    /// The shards whose readers have been waiting for locks to come back after a loss.
-    AwaitingLocks(BTreeSet<ShardId>),
+    /// What keeps readers from shards that have a leader.
+    Hindrances {
+        /// Those that have been waiting for locks to come back after a loss.
+        awaiting_locks: BTreeSet<ShardId>,
+        /// See [`Status::unmended`].
+        unmended: BTreeSet<ShardId>,
+    },
 }
 
 /// Why there was no good answer.
@@ -313,7 +318,7 @@ impl Request {
                 | Self::RollCall
                 | Self::Survey
                 | Self::Overloaded
-                | Self::AwaitingLocks
+                | Self::Hindrances
                 | Self::Committed
                 | Self::Compare(_)
                 | Self::Network { .. }

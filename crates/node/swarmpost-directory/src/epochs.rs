@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_map::{Epochs, ServedTime, time_step};
 
-use crate::{fleet::Fleet, reader_waits::ReaderWaits, state::Draft};
+use crate::{fleet::Fleet, state::Draft};
 
 /// Nodes of earlier releases cannot read a roster that has the time.
 const FEATURE_LEVEL_MIN: u32 = 2;
@@ -34,13 +34,7 @@ impl EpochNews {
             .extend(shards.into_iter().filter(|shard| shard.0 < shard_count).map(|shard| (shard, from)));
     }
 
-    pub fn publish(
-        &mut self,
-        now: Now,
-        Draft { map, roster, .. }: &mut Draft,
-        fleet: &Fleet,
-        waits: &ReaderWaits,
-    ) {
+    pub fn publish(&mut self, now: Now, Draft { map, roster, .. }: &mut Draft, fleet: &Fleet) {
         let leader = |shard: ShardId| fleet.view(shard, roster.shards.get(shard.0 as usize)?).leader;
         for ((shard, from), epochs) in std::mem::take(&mut self.heard) {
             if leader(shard) == Some(from) && !map.epochs(shard).is_later_than(&epochs) {
@@ -53,9 +47,11 @@ impl EpochNews {
         });
         // Mail does not age in a shard that cannot be read.
         let is_served = roster.policy.feature_level >= FEATURE_LEVEL_MIN
-            && (0..).map(ShardId).zip(&roster.shards).all(|(shard, plan)| {
-                plan.founder.is_none() && leader(shard).is_some_and(|it| !waits.is_stalled(it))
-            });
+            && !fleet.has_stalled_shard()
+            && (0..)
+                .map(ShardId)
+                .zip(&roster.shards)
+                .all(|(shard, plan)| plan.founder.is_none() && leader(shard).is_some());
         claimed.into_iter().for_each(|(shard, _)| roster.note_claimed_loss(shard));
         let before = std::mem::replace(&mut self.all_served_at, is_served.then_some(now.running));
         self.served += before.filter(|_| is_served).map_or(Duration::ZERO, |before| now.running - before);

@@ -7,6 +7,8 @@ use swarmpost_base::{Extras, Moment, NodeId, Now, ShardId, WallTime};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId, WebKey};
 use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
+use crate::hindrances::HindranceNews;
+
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
 const LOAD_PERIOD: Duration = Duration::from_mins(5);
@@ -38,6 +40,7 @@ pub(crate) struct Fleet {
     /// The least that each has been in the last period, and in this one.
     least_loads: Vec<[f64; 2]>,
     load_period_began: Moment,
+    pub hindrances: HindranceNews,
 }
 
 /// The term and index of the last entry that a new history could keep, and the copy's own history.
@@ -78,6 +81,7 @@ impl Fleet {
             suspects_itself: false,
             patience: patience(roster),
             sightings: BTreeMap::new(),
+            hindrances: HindranceNews::default(),
             shunned: Vec::new(),
             web_keys: BTreeMap::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),

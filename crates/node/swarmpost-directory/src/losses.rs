@@ -34,7 +34,8 @@ impl Draft {
                 && copy.voters.len() >= SWARM_MEMBERS_MIN
                 && !copy.health.is_stranded()
         };
-        let is_blocked = copies.iter().any(|copy| copy.health.is_blocked_by_damage());
+        let is_blocked =
+            fleet.unmended().contains(&shard) || copies.iter().any(|copy| copy.health.is_blocked_by_damage());
         if let Some(leader) = copies.iter().copied().find(is_at_work) {
             if !is_blocked {
                 return Err(format!("{shard} has a leader, so there is no loss to accept"));

@@ -8,13 +8,12 @@ use swarmpost_base::{Extras, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
 use swarmpost_map::{Epochs, Founder};
 use swarmpost_service::{Action, CallId, Context};
-use swarmpost_wire::report::{Control, NodeReport, Order, RoundTrips, encode_call};
+use swarmpost_wire::report::{Control, Hindrances, NodeReport, Order, RoundTrips, encode_call};
 
 use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
 use crate::epochs::EpochNews;
 use crate::fleet::Fleet;
-use crate::reader_waits::ReaderWaits;
 use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
@@ -58,7 +57,6 @@ pub(crate) struct Office {
     given_up: BTreeSet<NodeId>,
     /// When nodes last said that they were overloaded.
     overloaded: BTreeMap<NodeId, Moment>,
-    pub reader_waits: ReaderWaits,
 }
 
 /// One of the operator's calls.
@@ -118,7 +116,6 @@ impl Office {
             began: None,
             given_up: BTreeSet::new(),
             overloaded: BTreeMap::new(),
-            reader_waits: ReaderWaits::default(),
         }
     }
 
@@ -139,7 +136,7 @@ impl Office {
         updates: &mut Updates,
     ) {
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
-        self.reader_waits.note_report(cx.now.moment, node);
+        self.fleet.hindrances.note_report(cx.now.moment, node);
         let reported = report.wall;
         let sighting = self.fleet.hear(cx.now, node, report);
         sighting.extras = extras;
@@ -182,6 +179,10 @@ impl Office {
 
     pub fn hear_claims(&mut self, from: NodeId, shards: Vec<ShardId>, state: &State) {
         self.epochs.hear_claims(from, shards, state.ledger.shard_count);
+    }
+
+    pub fn hear_hindrances(&mut self, node: NodeId, hindrances: Hindrances) {
+        self.fleet.hindrances.announce(node, hindrances);
     }
 
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
@@ -262,11 +263,10 @@ impl Office {
                 let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
-            Request::AwaitingLocks => answer(
-                cx,
-                asked.call,
-                &Answer::Good(Response::AwaitingLocks(self.reader_waits.lasting(&self.fleet))),
-            ),
+            Request::Hindrances => {
+                let (awaiting_locks, unmended) = (self.fleet.long_awaiting_locks(), self.fleet.unmended());
+                answer(cx, asked.call, &Answer::Good(Response::Hindrances { awaiting_locks, unmended }));
+            }
             // The fleet may yet bring it a later map.
             Request::Committed if !self.is_sure(cx, state) => {
                 answer(cx, asked.call, &Answer::Good(Response::Done))
@@ -324,7 +324,7 @@ impl Office {
             status.awaited = recall::awaited(&state.network, &self.fleet, &self.given_up);
             status.settled = false;
         }
-        status.settled &= !self.reader_waits.awaits_locks(&self.fleet);
+        status.settled &= !self.fleet.awaits_locks();
         status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
         status
     }
@@ -446,7 +446,7 @@ impl Office {
         });
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
-        self.epochs.publish(cx.now, &mut draft, &self.fleet, &self.reader_waits);
+        self.epochs.publish(cx.now, &mut draft, &self.fleet);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;
         if draft.map.about.history != state.network.map.about.history {

@@ -176,10 +176,9 @@ impl Seat {
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
             Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
-            Control::AwaitingLocks(shards) if role == Some(NodeRole::Storage) => {
-                office.reader_waits.announce(from, shards)
+            Control::Hindrances(hindrances) if role == Some(NodeRole::Storage) => {
+                office.hear_hindrances(from, hindrances)
             }
-            Control::Stalled => office.reader_waits.announce_stall(from),
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),

@@ -51,6 +51,9 @@ pub struct Status {
     /// Every site. They cross the wire beside the rest, if there are any.
     #[serde(skip)]
     pub sites: Vec<SiteStatus>,
+    /// The shards whose leaders have a damaged entry that no member has mended. It travels apart, since earlier programs could not read it.
+    #[serde(skip)]
+    pub unmended: BTreeSet<ShardId>,
 }
 
 /// One node.
@@ -230,7 +233,12 @@ impl Status {
             shard.leader.is_some()
                 && shard.outlook != Outlook::Stranded
                 && !shard.voters.iter().any(may_return)
-                && shard.copies.iter().flat_map(|copy| &copy.health).any(CopyHealth::is_blocked_by_damage)
+                && (self.unmended.contains(&shard.shard)
+                    || shard
+                        .copies
+                        .iter()
+                        .flat_map(|copy| &copy.health)
+                        .any(CopyHealth::is_blocked_by_damage))
         })
     }
 

@@ -58,6 +58,7 @@ pub(crate) fn status(
         nodes,
         shards,
         sites: Vec::new(),
+        unmended: fleet.unmended(),
     };
     status.sites = site_status::all(&status, network, fleet);
     status.serving = roster.founded

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId, limits::REPLY_FRAME_BYTES_MAX};
+use swarmpost_base::limits::{REPLY_FRAME_BYTES_MAX, SWARM_MEMBERS_MIN};
+use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::{Epochs, Founder, Map, Network, NodeRole};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
@@ -12,7 +13,9 @@ use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::deposits::Slip;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
-use swarmpost_wire::report::{CopyHealth, Order, RATIONING, Reached, RoleReport, ShardReport, Wait};
+use swarmpost_wire::report::{
+    CopyHealth, Hindrances, Order, RATIONING, Reached, RoleReport, ShardReport, Wait,
+};
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
@@ -466,15 +469,18 @@ impl Role for Member {
         leaders.filter(|(_, leader)| leader.has_claim_of_loss(now.moment)).map(|(id, _)| id).collect()
     }
 
-    fn awaiting_locks(&self, network: &Network) -> Vec<ShardId> {
-        let mut led = Vec::from_iter(self.shards.held.iter().filter(|(_, shard)| shard.leader.is_some()));
-        led.retain(|(id, shard)| shard.awaits_locks(**id, network, &self.shards.replicas));
-        led.into_iter().map(|(&id, _)| id).collect()
-    }
-
-    fn is_stalled(&self, copies: &[ShardReport]) -> bool {
-        let mut led = copies.iter().filter(|copy| copy.leads_in_term.is_some());
-        led.any(|copy| self.shards.held.get(&copy.shard).is_none_or(|shard| shard.clock.is_stopped()))
+    fn hindrances(&self, now: Now, network: &Network, copies: &[ShardReport]) -> Hindrances {
+        let (mut all, Shards { held, replicas, .. }) = (Hindrances::default(), &self.shards);
+        let led = copies.iter().filter(|copy| copy.leads_in_term.is_some());
+        for (&id, shard) in led.filter_map(|copy| held.get_key_value(&copy.shard)) {
+            all.awaiting_locks
+                .extend((shard.leader.is_some() && shard.awaits_locks(id, network, replicas)).then_some(id));
+            // A new history that lacks its members reports damage itself.
+            let is_at_work = replicas.voters(id).len() >= SWARM_MEMBERS_MIN;
+            all.unmended.extend((is_at_work && replicas.has_lasting_damage(now, id)).then_some(id));
+            all.is_stalled |= shard.clock.is_stopped();
+        }
+        all
     }
 
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {

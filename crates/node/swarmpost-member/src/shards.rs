@@ -196,7 +196,7 @@ impl Shards {
             return;
         }
         if self.desk(cx, id).is_none_or(|mut desk| {
-            desk.begin_epoch().is_err()
+            desk.begin_epoch().and_then(|()| desk.follow_proofs()).is_err()
                 | (desk.tend_deposits() != Ok(Chores::Done))
                 | (desk.tend_mirrors() == Chores::Unfinished)
                 | desk.is_epoch_due()

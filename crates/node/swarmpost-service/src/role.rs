@@ -6,7 +6,7 @@ use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::{Epochs, Map, Network};
 use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
-use swarmpost_wire::report::{Order, Reached, RoleReport, ShardReport};
+use swarmpost_wire::report::{Hindrances, Order, Reached, RoleReport, ShardReport};
 
 use crate::{Action, Event, JobId, Running};
 
@@ -50,13 +50,9 @@ pub trait Role {
     fn claimed_losses(&self, _now: Now) -> Vec<ShardId> {
         Vec::new()
     }
-    /// The shards that it leads whose readers wait for locks to come back after a loss.
-    fn awaiting_locks(&self, _network: &Network) -> Vec<ShardId> {
-        Vec::new()
-    }
-    /// Whether mail does not age in some shard that it leads, by these copies from its report.
-    fn is_stalled(&self, _copies: &[ShardReport]) -> bool {
-        false
+    /// What keeps readers from the shards that it leads. `copies` are from its report.
+    fn hindrances(&self, _now: Now, _network: &Network, _copies: &[ShardReport]) -> Hindrances {
+        Hindrances::default()
     }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}

@@ -23,22 +23,14 @@ const DEPOSITS_AT_ONCE: usize = 128;
 /// Only a shard can tell which of a mailbox's deposits is the later, so old ones are kept, up to this.
 const SHARD_BYTES_MAX: usize = 4 << 20;
 
-/// Merges the folder's deposits with the directory's, and adds what is amiss with locks.
+/// Merges the folder's deposits with the directory's, and says so if that is left undone.
 pub async fn add_findings(session: &mut Session, findings: &mut Findings) {
     // A second restore to one backup shows the very deposits that were seen after the first.
     let (is_restored, mut is_owing) = (findings.kinds(Verdict::Degraded).contains("restored"), false);
-    let wait = session.timeout / 4;
-    timeout(wait, merge(session, is_restored, &mut is_owing)).await.ok();
+    timeout(session.timeout / 4, merge(session, is_restored, &mut is_owing)).await.ok();
     if is_owing {
         let message = "the directory still lacks sign-outs or revocations that this folder has: run `swarmpost network status` again";
         findings.add(Verdict::Degraded, "locks_owed", message.to_owned());
-    }
-    if let Ok(Ok(Response::AwaitingLocks(shards))) =
-        timeout(wait, session.operator.ask(&Request::AwaitingLocks)).await
-    {
-        let lead = "mailboxes cannot be read until their sign-outs are back after a loss. Start each directory node that is down, \
-                    or declare it lost. Start each swarm that is down, or accept its loss. Waiting";
-        findings.add_list(Verdict::Degraded, "awaits_locks", lead, shards.iter().map(ShardId::to_string));
     }
     findings.0.sort_by_key(|finding| finding.verdict);
 }

@@ -412,6 +412,7 @@ mod tests {
         };
         Status {
             version: 9,
+            unmended: BTreeSet::new(),
             sites: vec![SiteStatus {
                 name: "all".into(),
                 nodes: (0..2005).map(NodeId).collect(),

@@ -9,6 +9,7 @@ use swarmpost_local::Operator;
 use swarmpost_map::NodeRole;
 
 use super::findings::{Findings, Verdict};
+use super::hindrances::Hindrances;
 use super::session::Session;
 use super::{going_back, overview, words};
 use crate::{exit::Exit, output::Output};
@@ -53,6 +54,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     if !status.leaderless {
         super::deposits::add_findings(&mut session, &mut findings).await;
     }
+    Hindrances::ask(&mut session, &status).await.add_to(&mut findings);
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();

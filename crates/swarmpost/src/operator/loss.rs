@@ -11,6 +11,7 @@ use swarmpost_local::Operator;
 use swarmpost_map::{Contact, Network, NodeRole, NodeState};
 use tokio::task::JoinSet;
 
+use super::hindrances::Hindrances;
 use super::swarms::{self, Swarm};
 use super::{recovery, reseating, session::Session, words};
 use crate::{exit::Exit, output::Output};
@@ -226,6 +227,7 @@ async fn stop_blocked_shards(
     id: SwarmId,
     confirmed: bool,
 ) -> anyhow::Result<Status> {
+    let status = Status { unmended: Hindrances::ask(session, &status).await.unmended, ..status };
     let shards = status.shards.iter().filter(|shard| shard.swarm == id).map(|shard| shard.shard);
     let blocked: Vec<_> = shards.filter(|&shard| status.is_blocked_by_damage(shard)).collect();
     if blocked.is_empty() {

@@ -11,6 +11,7 @@ mod facts;
 mod findings;
 mod going_back;
 mod health;
+mod hindrances;
 mod key;
 mod log;
 mod loss;

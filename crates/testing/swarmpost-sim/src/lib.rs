@@ -62,3 +62,10 @@ pub fn shifted(seed: u64) -> u64 {
     let shift = std::env::var("SWARMPOST_SEED_SHIFT").map_or(Ok(0), |shift| shift.parse::<u64>());
     seed + 1000 * shift.expect("SWARMPOST_SEED_SHIFT is a number")
 }
+
+/// The seeds that an environment variable names as `FIRST..END`, or else the `usual` ones.
+pub fn seeds_from(variable: &str, usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var(variable) else { return usual };
+    let range = seeds.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    range.expect("FIRST..END")
+}

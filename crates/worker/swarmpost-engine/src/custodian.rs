@@ -7,7 +7,7 @@ use rand::RngExt;
 use swarmpost_base::{Extras, MailboxId, MessageId, Moment, PublicKey, ShardId};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_map::{EpochName, Map};
-use swarmpost_wire::custody::{EPOCHS, STUB, Stub};
+use swarmpost_wire::custody::{EPOCHS, EXPIRED, STUB, Stub};
 use swarmpost_wire::link::{LinkId, Priority};
 use swarmpost_wire::mail::{self, ItemId, Op, Refusal, Reply};
 
@@ -60,6 +60,8 @@ pub(crate) struct Custodian {
     /// When to see whether the map has that epoch.
     compare_at: Option<Moment>,
     probes: BTreeMap<ShardId, Exchange>,
+    /// How far each shard last said that its mail has expired.
+    expired: BTreeMap<ShardId, u64>,
     /// Whether other shards may be in doubt than those with probes.
     is_stale: bool,
     /// Rises whenever [`Custodian::is_flushed`] may have changed.
@@ -118,6 +120,16 @@ impl Custodian {
     ) -> Result<()> {
         let (Some(map), Some(word)) = (network.map().map(), report.word()) else { return Ok(()) };
         let held = network.map().version();
+        if word.map_version < held
+            && let Some(epoch) = word.epoch.or_else(|| Some(word.extras.get(EPOCHS)?.current()))
+        {
+            tx.custody(map).hear_from_behind(&word.mailbox, epoch)?;
+        }
+        if let Some((stub, through)) = word.stub().zip(word.extras.get(EXPIRED))
+            && self.expired.insert(map.shard_of(&word.mailbox), through) != Some(through)
+        {
+            tx.custody(map).hear_expired(&word.mailbox, stub.saved.epoch, through)?;
+        }
         if let Some((named, epochs)) = word.named.zip(word.extras.get(EPOCHS)) {
             self.is_stale = true;
             tx.custody(map).hear(&word.mailbox, named, epochs, word.map_version < held)?;

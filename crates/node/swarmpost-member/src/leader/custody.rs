@@ -7,7 +7,7 @@ use swarmpost_base::{Extras, Moment};
 use swarmpost_map::{Epoch, EpochName, Kept, LossKind, SavedAt, ServedTime};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::History;
-use swarmpost_wire::custody::{CHECKED, EPOCHS, LOST, STUB, Stub};
+use swarmpost_wire::custody::{CHECKED, EPOCHS, EXPIRED, LOST, STUB, Stub};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
 
@@ -159,12 +159,30 @@ impl Desk<'_> {
         };
         tracing::warn!(shard = %self.shard, "a sender has proved that saved mail was lost");
         let mut custody = custody.clone();
-        custody.epochs.note_proof();
         // A listed epoch shows by itself which cut it proves, and may be cut again.
         if custody.epochs.after(stub.saved.epoch).is_none() {
             custody.spent.insert(0, stub.saved.epoch);
             custody.spent.truncate(SPENT_MAX);
         }
+        self.tell_of_proof(custody)
+    }
+
+    /// A restore of every node may have undone a removal here too, though nobody has connected who can prove that.
+    pub fn follow_proofs(&mut self) -> Result<(), Refusal> {
+        let Some(custody) = self.custody().filter(|_| !self.is_epoch_due()) else { return Ok(()) };
+        let seen = Some((self.network.map.version, custody.epochs.current()));
+        if self.leader.proofs_followed != seen && self.network.map.proves_restore_of(&custody.epochs) {
+            if !self.replicas.has_room(self.now, self.shard) {
+                return Err(Refusal::DiskFull);
+            }
+            self.tell_of_proof(custody.clone())?;
+        }
+        self.leader.proofs_followed = seen;
+        Ok(())
+    }
+
+    fn tell_of_proof(&mut self, mut custody: Custody) -> Result<(), Refusal> {
+        custody.epochs.note_proof();
         custody.mark = Some(LossMark(self.leader.random.random()));
         self.propose(&Command::Custody(Box::new(custody))).map(drop)
     }
@@ -195,6 +213,9 @@ impl Desk<'_> {
             let term = custody.term_in_epoch(self.leader.term).unwrap_or(u8::MAX);
             let saved = SavedAt { epoch, term, index, time: self.served_time(custody) };
             extras.set(STUB, &Stub::new(&custody.stub_key, saved));
+            if let through @ 1.. = self.ledger.expired().main {
+                extras.set(EXPIRED, &through);
+            }
         }
         Ok(extras)
     }

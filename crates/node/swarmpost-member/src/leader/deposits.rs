@@ -216,8 +216,11 @@ impl Desk<'_> {
                 .extend(vault.open.map(|(ticket, _)| (node, Slip { shard: self.shard, ticket, body })));
         }
         let ends = own.vaults.values().filter_map(|vault| Some(vault.open?.1));
-        own.next_review =
-            if ledger.applied() < own.last_lock { now } else { ends.fold(own.next_survey, Moment::min) };
+        own.next_review = if ledger.applied() < own.last_lock.max(own.last_recovery) {
+            now
+        } else {
+            ends.fold(own.next_survey, Moment::min)
+        };
         Ok(())
     }
 

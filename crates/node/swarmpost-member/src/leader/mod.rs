@@ -18,7 +18,7 @@ mod rivals;
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::Network;
+use swarmpost_map::{EpochName, Network};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
@@ -65,6 +65,8 @@ pub struct Leader {
     pub clock: Clock,
     /// Whether a member has come back since the last chores. It knows only the time in the log.
     pub owes_time: bool,
+    /// The map's version and the shard's epoch when it last looked for proofs in other shards.
+    proofs_followed: Option<(u64, EpochName)>,
     next_lease_review: ShardTime,
     /// Since when a record has waited for a share of the spare room, or the last one got it.
     spare_room_since: Option<ShardTime>,
@@ -118,6 +120,7 @@ impl Leader {
             depositor: Depositor::default(),
             clock,
             owes_time: false,
+            proofs_followed: None,
             next_lease_review: ShardTime::default(),
             spare_room_since: None,
             surveys_paid_at: Moment::default(),

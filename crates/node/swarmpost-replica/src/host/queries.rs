@@ -62,6 +62,11 @@ impl Replicas {
             .is_some_and(|group| group.log().is_damaged(index) && group.is_past_mending(now.moment))
     }
 
+    /// The same for any entry.
+    pub fn has_lasting_damage(&self, now: Now, group: GroupId) -> bool {
+        self.working(group).is_some_and(|group| group.is_past_mending(now.moment))
+    }
+
     /// Whether [`Replicas::entries`] would find the entry at `index` without the disk.
     pub fn is_in_memory(&self, group: GroupId, index: u64) -> bool {
         self.working(group).is_some_and(|group| group.is_in_memory(index))

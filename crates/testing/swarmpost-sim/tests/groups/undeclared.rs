@@ -173,3 +173,55 @@ fn a_leave_does_not_wait_for_an_announcement_that_its_author_may_no_longer_send(
     world.sync(&[ann]);
     assert_eq!(summaries(&world, ann)[0].member_count, 1);
 }
+
+/// Carol's removal is lost, and Bob has seen nothing of the group since the backup. Returns whether his next post reaches her.
+fn leaks_after_restore(seed: u64, has_later_map: bool, is_proved_elsewhere: bool) -> bool {
+    let mut world = World::new(shifted(seed), Layout { shards: 4, ..World::layout_for_groups() });
+    world.allow_groups();
+    world.run(Duration::from_secs(120));
+    let (group, [ann, bob, carol]) = team(&mut world, 0);
+    let (backup, outsider, map) =
+        (world.backup_everything(), world.add_worker(), world.network().map.clone());
+    let shard = map.shard_of(&MailboxId(group));
+    let stranger = strangers(20).find(|one| map.shard_of(&one.mailbox()) != shard).unwrap();
+    post(&mut world, outsider, stranger.0, "lost");
+    world.sync(&[outsider]);
+    world.disconnect_workers();
+    if has_later_map {
+        for number in 0..40 {
+            let name = Some(format!("relays{number}.example.org:443"));
+            world.insist(world.setting(swarmpost_facts::Setting::DnsName(name)));
+        }
+        world.sync(&[bob]);
+        world.disconnect_workers();
+    }
+    remove(&mut world, ann, group, carol);
+    world.disconnect_workers();
+    world.restore_everything(&backup);
+    world.run(Duration::from_secs(180));
+    if is_proved_elsewhere {
+        world.sync(&[outsider]);
+        world.run(Duration::from_secs(10));
+    }
+    post(&mut world, bob, group, "secret");
+    [bob, carol].into_iter().for_each(|worker| world.sync(&[worker]));
+    [ann, bob, ann, bob, ann, carol].into_iter().for_each(|worker| attend(&mut world, &[worker]));
+    assert!(has_secret(&world, ann, group));
+    has_secret(&world, carol, group)
+}
+
+#[test]
+fn a_restore_that_a_stranger_proves_to_another_shard_holds_posts() {
+    assert!(!leaks_after_restore(231, false, true));
+}
+
+#[test]
+fn a_member_who_holds_a_lost_map_holds_their_posts() {
+    assert!(!leaks_after_restore(232, true, false));
+}
+
+#[test]
+#[should_panic(expected = "the removed member reads")]
+fn open_k4_a_restore_that_no_device_in_touch_can_see_leaks_no_post() {
+    assert!(!leaks_after_restore(233, false, false), "the removed member reads");
+}

@@ -142,6 +142,18 @@ fn assert_only_damage_is_given_up(mut world: World, mailbox: &Mailbox, letters: 
 }
 
 #[test]
+fn damage_in_every_copy_is_named_and_can_be_given_up_though_it_holds_up_no_member() {
+    let (mut world, mailbox, letters, members) = damaged_everywhere();
+    world.wait_for("the scrub to find it", seconds(7200), |world| {
+        world.run(seconds(30));
+        let answer = world.admin(Request::Hindrances);
+        matches!(answer, Ok(swarmpost_directory::admin::Response::Hindrances { unmended, .. }) if unmended == [SHARD].into())
+    });
+    assert!(world.status().ready, "it would stop every restart");
+    assert_only_damage_is_given_up(world, &mailbox, &letters, &members);
+}
+
+#[test]
 fn a_shard_that_no_member_can_replay_is_out_until_its_damage_is_given_up() {
     let (mut world, mailbox, letters, members) = damaged_everywhere();
     each(&mut world, &members, World::kill);

@@ -1,5 +1,6 @@
 //! No loss of swarms lets a device back in that was shut out, though nobody who knows its lock connects.
 
+use rand::RngExt;
 use swarmpost_base::{MailboxId, NodeId, ShardId};
 use swarmpost_directory::admin::{Request as Order, Response};
 use swarmpost_map::NodeRole;
@@ -39,6 +40,26 @@ impl Org {
         let op = Op::Send(vec![self.world.item(3000), self.world.item(3000)]);
         let exchange = self.world.ask(leader, Request { mailbox, op }, None);
         self.world.finish(exchange);
+    }
+
+    fn replace_directory(&mut self) {
+        for old in self.world.nodes(NodeRole::Directory) {
+            let (new, world) = (self.world.join(NodeRole::Directory), &mut self.world);
+            world.wait_for("a seat", PATIENCE, |world| world.network().signing_nodes().any(|it| it == new));
+            world.retire(old);
+            world.wait_for("it to leave", PATIENCE, |world| !world.nodes(NodeRole::Directory).contains(&old));
+        }
+    }
+
+    /// Whether any member serves the address's own key at this moment.
+    fn is_open_now(&mut self, person: Worker) -> bool {
+        let key = self.world.look(person, |tx| tx.keys()).signing_key().clone();
+        self.world.network().map.members(self.shard_of(person)).to_vec().into_iter().any(|member| {
+            let op = Op::Fetch(Fetch { limit: Some(0), ..Fetch::default() });
+            let exchange =
+                self.world.ask(member, Request { mailbox: MailboxId(key.public()), op }, Some(&key));
+            matches!(self.world.finish(exchange).pop(), Some(Reply::Page(_)))
+        })
     }
 
     /// Empties the disks of `nodes`, and accepts the loss while those that are `away` stand still.
@@ -154,8 +175,10 @@ fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keep
     org.world.with_engine(owner, |engine, now| engine.fetch(now.moment));
     org.world.run(Duration::from_secs(60));
     assert_eq!(org.world.engine(owner).obstacle(), Some(&Obstacle::AwaitsLocks));
-    let waiting = org.world.admin(Order::AwaitingLocks);
-    assert!(matches!(waiting, Ok(Response::AwaitingLocks(shards)) if shards.contains(&org.shard_of(owner))));
+    let waiting = org.world.admin(Order::Hindrances);
+    assert!(
+        matches!(waiting, Ok(Response::Hindrances { awaiting_locks: shards, .. }) if shards.contains(&org.shard_of(owner)))
+    );
     assert!(!org.world.status().settled);
 
     org.world.set_online(owner, false);
@@ -170,12 +193,7 @@ fn a_sign_out_outlives_its_swarm_though_every_directory_node_is_replaced_meanwhi
     let (thief, storage) = (org.seize(owner), org.world.nodes(NodeRole::Storage));
     assert!(org.sign_out(owner, false));
     storage.iter().for_each(|node| org.world.wipe(*node));
-    for old in org.world.nodes(NodeRole::Directory) {
-        let new = org.world.join(NodeRole::Directory);
-        org.world.wait_for("a seat", PATIENCE, |world| world.network().signing_nodes().any(|it| it == new));
-        org.world.retire(old);
-        org.world.wait_for("it to leave", PATIENCE, |world| !world.network().roster.nodes.contains_key(&old));
-    }
+    org.replace_directory();
     org.lose(&storage, &[]);
     assert!(!org.can_fetch(thief) && org.can_fetch(owner));
 }
@@ -271,6 +289,57 @@ fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_
         assert!(!org.can_fetch(thief), "pinned: {is_pinned}, by the {witness}");
         [thief, owner].into_iter().for_each(|device| org.try_sync(device));
         assert!(!org.can_fetch(thief) && org.can_fetch(owner) && org.access(owner) == Access::SignedIn);
+    }
+}
+
+/// `LOSS_SEEDS=0..500` runs more.
+#[test]
+fn random_runs_of_losses_let_nobody_back_in_whoever_is_out_of_reach() {
+    for seed in swarmpost_sim::seeds_from("LOSS_SEEDS", 0..3) {
+        let (mut org, [_]) = Org::of(1000 + seed, 1 + seed as usize % 3);
+        let (mut pairs, mut told) = (Vec::new(), vec![format!("seed {seed}")]);
+        for step in 0..10 {
+            let (storage, directory) =
+                (org.world.nodes(NodeRole::Storage), org.world.nodes(NodeRole::Directory));
+            let [deaf, emptied] =
+                [(); 2].map(|()| directory.get(org.world.random().random_range(0..4)).copied());
+            let kind = if step == 0 { 0 } else { org.world.random().random_range(0..8) };
+            told.push(format!("{kind}, with {deaf:?} deaf and {emptied:?} emptied"));
+            let deafen = |world: &mut World| {
+                world.filter_frames(move |from, to, frame| {
+                    ![Some(from), Some(to)].contains(&deaf) || !matches!(frame, PeerFrame::Deposits(_))
+                })
+            };
+            if kind < 3 {
+                deafen(&mut org.world);
+                let owner = device(&mut org.world);
+                pairs.push((owner, org.seize(owner)));
+                assert!(org.sign_out(owner, false));
+                continue;
+            }
+            let (_, thief) = pairs[pairs.len() - 1];
+            let own = org.world.network().map.members(org.shard_of(thief)).to_vec();
+            let (burnt, away): (Vec<_>, Vec<_>) =
+                storage.iter().partition(|node| kind > 4 || own.contains(node));
+            burnt.iter().for_each(|node| org.world.wipe(*node));
+            if kind == 7 {
+                org.world.heal_network();
+                org.replace_directory();
+            } else {
+                deafen(&mut org.world);
+                emptied.into_iter().for_each(|node| org.world.wipe(node));
+                emptied.into_iter().for_each(|node| org.world.start(node));
+            }
+            org.lose(&burnt, &away);
+            // A request has the shard open that deposit, so not every loss is followed by one.
+            let is_asked = org.world.random().random_bool(0.7);
+            assert!(!is_asked || !org.is_open_now(thief), "{told:?}");
+            org.world.end_faults();
+            org.world.settle();
+        }
+        for (owner, thief) in pairs {
+            assert!(!org.can_fetch(thief) && org.can_fetch(owner), "{told:?}");
+        }
     }
 }
 

@@ -28,9 +28,7 @@ struct Story {
 /// `STAFF_SEEDS=0..500` runs more.
 #[test]
 fn random_stories_shut_out_whom_they_must_and_nobody_else() {
-    let seeds = std::env::var("STAFF_SEEDS").unwrap_or("0..6".into());
-    let (first, end) = seeds.split_once("..").expect("FIRST..END");
-    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+    for seed in swarmpost_sim::seeds_from("STAFF_SEEDS", 0..6) {
         let (mut org, devices) = Org::of::<PEOPLE>(100 + seed, 3);
         let person = |device| Person { device, is_revoked: false, shut_out: Vec::new(), mail: Vec::new() };
         let (old_swarms, old_registrar) = (org.world.back_up_swarms(), org.seize(org.registrar));

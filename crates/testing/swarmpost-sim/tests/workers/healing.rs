@@ -17,7 +17,7 @@ fn pair(seed: u64, storage: usize) -> (World, Worker, Worker) {
     pair_in(seed, Layout { storage, ..Layout::default() })
 }
 
-fn pair_in(seed: u64, layout: Layout) -> (World, Worker, Worker) {
+pub fn pair_in(seed: u64, layout: Layout) -> (World, Worker, Worker) {
     let mut world = world_of(seed, Layout { shards: 4, segment_bytes: 1 << 20, ..layout });
     world.watch_relays();
     let (sender, reader) = (writer(&mut world), world.add_worker());
@@ -40,24 +40,24 @@ fn somebody(world: &mut World, will_do: impl Fn(&World, ShardId) -> bool) -> Ide
     }
 }
 
-fn finish(world: &mut World, sender: Worker) {
+pub fn finish(world: &mut World, sender: Worker) {
     world.sync(&[sender]);
     world.set_online(sender, false);
     world.run(SECOND);
 }
 
-fn burn(world: &mut World, of: Worker) {
+pub fn burn(world: &mut World, of: Worker) {
     world.burn_swarm(shard_of(world, world.address(of)));
     world.run(30 * SECOND);
 }
 
-fn restore(world: &mut World, backup: &NetworkBackup) {
+pub fn restore(world: &mut World, backup: &NetworkBackup) {
     world.restore_everything(backup);
     world.settle();
     world.run(5 * SECOND);
 }
 
-fn reboot(world: &mut World) {
+pub fn reboot(world: &mut World) {
     world.all_nodes().into_iter().for_each(|node| world.power_cut(node));
     world.end_faults();
     world.settle();
@@ -72,7 +72,7 @@ fn advance_the_map(world: &mut World) {
     }
 }
 
-fn times_saved(world: &World, sender: Worker, id: MessageId) -> usize {
+pub fn times_saved(world: &World, sender: Worker, id: MessageId) -> usize {
     outcomes(world, sender, id).iter().filter(|state| **state == State::Saved).count()
 }
 
@@ -226,9 +226,8 @@ fn lost_mail_goes_before_new_mail_though_the_map_tells_nothing_and_the_operator_
     await_outbox(&mut world, sender, MINUTE);
     world.sync(&[reader]);
     assert_eq!(delivered(&world, reader), sent);
-    let shard = shard_of(&world, world.address(reader));
     wait(&mut world, "the proof", MINUTE, |world| {
-        world.network().map.proven_losses(world.network().roster.time()) == [shard]
+        world.network().map.proven_losses(world.network().roster.time()) == [0, 1, 2, 3].map(ShardId)
     });
 }
 
@@ -602,6 +601,21 @@ fn open_n2102_a_loss_frees_no_id_for_other_words() {
         burn(&mut world, reader);
     }
     assert_eq!(delivered(&world, reader).len(), 1, "the reader sees both");
+}
+
+#[test]
+fn a_restore_revives_no_mail_that_had_expired_when_its_sender_last_wrote_to_that_shard() {
+    let (mut world, sender, reader) = pair_with_short_retention(35);
+    let backup = world.backup_everything();
+    let ids = [200, 20, 1].map(|wait| {
+        let id = text(&mut world, sender, reader);
+        finish(&mut world, sender);
+        world.run(wait * SECOND);
+        id
+    });
+    restore(&mut world, &backup);
+    finish(&mut world, sender);
+    assert_eq!(ids.map(|id| times_saved(&world, sender, id)), [1, 2, 2]);
 }
 
 #[test]

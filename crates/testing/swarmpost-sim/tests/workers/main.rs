@@ -5,6 +5,7 @@ mod catch_up;
 mod healing;
 mod liars;
 mod live;
+mod many_losses;
 mod newest;
 mod outbox;
 mod photos;

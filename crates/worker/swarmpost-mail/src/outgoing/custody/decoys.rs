@@ -2,12 +2,11 @@
 //! therefore also sends dummies for its mail in nine other shards, whether or not it has lost any.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{SeedableRng, seq::SliceRandom};
 use swarmpost_base::{Extras, MailboxId, Random, ShardId, codec, limits::PART_BYTES_MAX};
-use swarmpost_map::{Epoch, EpochName, Epochs, LossKind};
+use swarmpost_map::{EpochName, Epochs};
 use swarmpost_store::Setting;
 use swarmpost_wire::custody::FILLER;
 use swarmpost_wire::mail::{ItemId, Op, Request};
@@ -20,8 +19,6 @@ use crate::{Outgoing, Parcel, Result};
 const DECOYS: usize = 9;
 /// The setting that holds the epochs whose losses have been covered, oldest first.
 pub(super) const COVERED: Setting<Vec<EpochName>> = Setting::new("losses covered");
-/// Shards that start within this time of each other have been restored together.
-const RESTORE_TIME: Duration = Duration::from_hours(1);
 
 impl Custody<'_> {
     /// Adds the dummies for each loss among `shards` that is new to the device.
@@ -44,7 +41,8 @@ impl Custody<'_> {
             &covered.split_off(covered.len().saturating_sub(4 * self.map.shards.len())),
         )?;
         let published = Vec::from_iter(self.shards().map(|shard| self.map.epochs(shard)));
-        losses.retain(|(_, loss, _)| !is_of_every_swarm(loss, &published));
+        // Resends after a restore of the whole network point to no swarm.
+        losses.retain(|(_, loss, _)| !loss.is_of_every_swarm(&published));
 
         let lives = self.map.lives();
         let mut taken = BTreeSet::from_iter(losses.iter().map(|(shard, ..)| *shard));
@@ -76,17 +74,6 @@ impl Custody<'_> {
         shards.shuffle(&mut Random::from_seed(secret));
         shards.retain(|shard| self.map.placement(*shard).swarm != self.map.placement(lost).swarm);
         shards
-    }
-}
-
-/// Resends after a restore of the whole network point to no swarm.
-fn is_of_every_swarm(loss: &Epoch, published: &[Epochs]) -> bool {
-    let is_near =
-        |epoch: &Epoch| epoch.began.since(loss.began).max(loss.began.since(epoch.began)) <= RESTORE_TIME;
-    let started_with_it = || published.iter().filter(|epochs| epochs.listed().iter().any(is_near)).count();
-    match loss.loss {
-        Some(LossKind::Proven) => 2 * started_with_it() > published.len(),
-        kind => kind == Some(LossKind::Restored),
     }
 }
 

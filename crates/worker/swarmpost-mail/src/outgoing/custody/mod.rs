@@ -7,6 +7,7 @@ mod allowance;
 mod captions;
 mod carried;
 mod decoys;
+mod lost_map;
 mod requeue;
 
 use std::time::Duration;
@@ -156,6 +157,7 @@ impl Custody<'_> {
             self.tx.groups().review_unproved(shard, &self.map.epochs(shard))?;
         }
         self.cover(self.shards().map(|shard| (shard, self.map.epochs(shard))), &mut repeats)?;
+        self.note_map_held()?;
         self.tx.mend_allowance()?;
         self.tx.locks().follow_map(self.map)?;
         self.requeue(repeats)
@@ -189,6 +191,21 @@ impl Custody<'_> {
         }
         self.cover([(shard, epochs)], &mut repeats)?;
         self.requeue(repeats)
+    }
+
+    /// Forgets the stubs of mail that had expired by `epoch`. A restore would make the shard forget that it has.
+    pub fn hear_expired(self, mailbox: &MailboxId, epoch: EpochName, through: u64) -> Result<()> {
+        let (stubs, shard, lives) = (self.tx.db.stubs(), self.map.shard_of(mailbox), self.map.lives());
+        let epochs = self.known(shard)?.epochs;
+        if epochs.current() != epoch {
+            return Ok(());
+        }
+        for (id, _, Saved { stub, .. }) in stubs.in_shard(shard)? {
+            if stub.saved.index <= through && !epochs.has_lost(stub.saved, &lives) {
+                stubs.remove(id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Hears that the worker's own shard is in `epoch`, and that no newer map is on its way.

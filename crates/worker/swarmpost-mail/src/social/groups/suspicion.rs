@@ -33,6 +33,7 @@ pub(super) enum Evidence {
     Record,
     Cursor,
     Stub,
+    Map,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +89,16 @@ impl Groups<'_> {
                 watch.explain_all();
             }
         })
+    }
+
+    /// Hears that the network has lost the device's map. A group that is held already need not ask again.
+    pub(crate) fn hear_of_lost_map(self) -> Result<()> {
+        for kept in self.all()? {
+            if !self.is_suspected(&kept)? {
+                self.suspect(&kept, Evidence::Map)?;
+            }
+        }
+        Ok(())
     }
 
     /// Hears that a mailbox's cursor is not of its present history.
