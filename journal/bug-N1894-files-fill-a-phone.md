@@ -12,6 +12,8 @@ Status: fixed
 
 **Rejected.** Ballast would take its room for good, on phones that are short of it, and would act only once a write had failed. Writing at every look at the quota would make texts pay too.
 
+**What failed.** The first version kept one probe open. The test of a full quota then failed: an open file keeps the quota that it once had.
+
 **Cost.** While files move, over 32 MiB are written every 3 s. They are never flushed. That has not been timed on a phone.
 
 **Test.** "files wait, and texts move…" in `browser/app-stores.test.js`, on a simulated disk. The finder's script, on a real small disk, passes too.

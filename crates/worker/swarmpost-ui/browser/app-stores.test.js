@@ -80,7 +80,11 @@ test("the phrase replaces a damaged store or key", async (context) => {
 test("files wait, and texts move, when the disk has less room than the quota", async (context) => {
   const [phone, amina] = [await Phone.of(context, world), newWorker()];
   // A disk of 20 MB. As on a real one, a file's length takes no room until it is written.
-  const disk = `const { write } = FileSystemSyncAccessHandle.prototype, written = new Set();
+  const disk = `const { write, close } = FileSystemSyncAccessHandle.prototype, written = new Set();
+    FileSystemSyncAccessHandle.prototype.close = function () {
+      written.delete(this);
+      close.call(this);
+    };
     FileSystemSyncAccessHandle.prototype.write = function (bytes, place) {
       const used = [...written.add(this)].reduce((sum, file) => sum + file.getSize(), 0);
       const growth = place.at + bytes.byteLength - this.getSize();

@@ -7,19 +7,39 @@ const WRITE_BYTES = 4 << 20;
 /** Files cannot use up the room that is kept for texts so soon. */
 const PROOF_MILLISECONDS = 3000;
 
-/** @type {{truncate(bytes: number): void, write(bytes: Uint8Array, place: {at: number}): number} | undefined} */
-let probe;
+/** @typedef {{truncate(bytes: number): void, write(bytes: Uint8Array, place: {at: number}): number, close(): void}} Probe */
+
+/**
+ * The core cannot wait for one to open, so it is opened ahead.
+ * @type {Probe | undefined}
+ */
+let next;
 let allowed = Infinity;
 let proof = { at: -Infinity, needed: 0, bytes: 0 };
+
+/**
+ * Each is used once, since Chromium counts the most that a file has held until it is closed.
+ * @param {string} name
+ * @returns {Promise<Probe>}
+ */
+async function openProbe(name) {
+  const file = await (await navigator.storage.getDirectory()).getFileHandle(name, { create: true });
+  return Object(file).createSyncAccessHandle();
+}
+
+/** Fails while another worker has the file. One that was killed may have left it full. */
+export async function prepareProof() {
+  (next ??= await openProbe("proof")).truncate(0);
+}
 
 /** Chromium's estimate is a constant, so that it tells sites nothing. A file's length counts, though nothing is written. */
 export async function measureQuota() {
   const { quota = Infinity, usage = 0 } = await navigator.storage.estimate();
-  const file = await (await navigator.storage.getDirectory()).getFileHandle("probe", { create: true });
-  probe ??= await Object(file).createSyncAccessHandle();
+  const probe = await openProbe("probe");
   let bytes = PROBE_BYTES_MAX;
-  while (bytes >= PROBE_BYTES_MIN && !works(() => (probe?.truncate(bytes), true))) bytes /= 2;
-  probe?.truncate(0);
+  while (bytes >= PROBE_BYTES_MIN && !works(() => (probe.truncate(bytes), true))) bytes /= 2;
+  release(probe);
+  if (!next) prepareProof().catch(() => {});
   if (bytes === PROBE_BYTES_MAX) return (allowed = Math.max(bytes, quota - usage));
   return (allowed = bytes < PROBE_BYTES_MIN ? 0 : bytes);
 }
@@ -29,16 +49,26 @@ export async function measureQuota() {
  * @param {number} needed How much is to be shown so.
  */
 export function freeBytes(needed) {
-  if (!probe || needed === 0 || needed > allowed) return allowed;
-  const isSettled = needed <= proof.bytes || proof.bytes < proof.needed;
-  if (!isSettled || Math.abs(Date.now() - proof.at) > PROOF_MILLISECONDS) {
+  if (needed === 0 || needed > allowed) return allowed;
+  const [probe, isSettled] = [next, needed <= proof.bytes || proof.bytes < proof.needed];
+  if (probe && (!isSettled || Math.abs(Date.now() - proof.at) > PROOF_MILLISECONDS)) {
     const zeros = new Uint8Array(WRITE_BYTES);
     let bytes = 0;
-    while (bytes < needed && works(() => probe?.write(zeros, { at: bytes }) === WRITE_BYTES)) bytes += WRITE_BYTES;
-    probe.truncate(0);
-    proof = { at: Date.now(), needed, bytes };
+    while (bytes < needed && works(() => probe.write(zeros, { at: bytes }) === WRITE_BYTES)) bytes += WRITE_BYTES;
+    [proof, next] = [{ at: Date.now(), needed, bytes }, undefined];
+    release(probe);
+    prepareProof().catch(() => {});
   }
-  return proof.bytes;
+  return proof.bytes < proof.needed ? proof.bytes : allowed;
+}
+
+/** @param {Probe} probe */
+function release(probe) {
+  try {
+    probe.truncate(0);
+  } finally {
+    probe.close();
+  }
 }
 
 /** @param {() => boolean} grow */

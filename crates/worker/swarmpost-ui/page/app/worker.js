@@ -2,11 +2,13 @@
 
 import { answer, isPanic } from "./calls.js";
 import { NoCodecs, prepare, unpack, unpackSketch } from "./codecs.js";
-import { freeBytes, measureQuota } from "./room.js";
+import { freeBytes, measureQuota, prepareProof } from "./room.js";
 import load, { Device, Files } from "./wasm/core.js";
 
 /** The tab that had the files takes a moment to let them go. */
 const FIND_TRIES = 100;
+/** The same goes for the file that proves room, but on a full disk that cannot be made at all. */
+const PROOF_TRIES = 10;
 const FIND_GAP_MILLISECONDS = 100;
 /** Room, and the app's site, come back with no signal. */
 const RETRY_MILLISECONDS = 5000;
@@ -44,6 +46,9 @@ async function findFiles() {
       const nameless = String(error).match(/nameless file: (.+)/)?.[1];
       if (nameless) await setAside(nameless);
     }
+  }
+  for (let tries = 1; tries < PROOF_TRIES && (await prepareProof().catch(() => "failed")); tries++) {
+    await pause(FIND_GAP_MILLISECONDS);
   }
   await measureRoom();
 }
