@@ -196,7 +196,8 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
     let answered_at = |call: &SafetyCall| (call.number, call.answer.as_ref().map(|it| it.answered_at));
     changed.retain(|call| {
         numbers.contains(&call.number)
-            || call.answer.is_some() && calls.iter().all(|old| answered_at(old) != answered_at(call))
+            || call.answer.as_ref().is_some_and(|it| it.state != AnswerState::Withheld)
+                && calls.iter().all(|old| answered_at(old) != answered_at(call))
     });
     let answered = || {
         Result::<Vec<_>, _>::from_iter(
@@ -257,7 +258,7 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
-        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or you are no longer an admin.");
+        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or a sign-out or revocation is being checked, or you are no longer an admin.");
     }
     if board.unknown_left_out > 0 {
         output.note(format!(
@@ -285,6 +286,7 @@ fn describe(call: &SafetyCall) -> String {
         (Some(answer), _) => {
             let fate = match (answer.state, answer.leaves_at, &answer.reason) {
                 (AnswerState::Saved, ..) => "saved".to_owned(),
+                (AnswerState::Withheld, ..) => "not sent, since the caller is revoked".to_owned(),
                 (_, Some(at), _) => format!("it leaves by {}, or with `swarmpost sync`", words::time(at)),
                 (.., Some(reason)) => format!("refused: {reason}"),
                 _ => "NOT SAVED YET: it is tried whenever you connect".to_owned(),

@@ -118,6 +118,9 @@ impl Store {
         if !cfg!(target_family = "wasm") {
             store.adopt_earlier_releases()?;
         }
+        if store.read(WallTime(0), |tx| tx.safety_calls().has_released_boards())? {
+            store.write(WallTime(0), |tx| tx.safety_calls().adopt_boards())?;
+        }
         Ok(store)
     }
 

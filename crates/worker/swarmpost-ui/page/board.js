@@ -124,7 +124,7 @@ function draw(person) {
     has_written && "Has written to you since.",
     person.revoked && "Revoked, so this may be a thief’s word.",
     person.signed_out && "From a signed-out device, so this may be a thief’s word.",
-    ...person.earlier.map((said) => `Earlier: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
+    ...person.earlier.map((said) => `Also said: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
   ];
   return make(
     "li",

@@ -8,7 +8,8 @@ import { isolated, nameOr, time } from "./format.js";
 /**
  * @typedef {{latitude: number, longitude: number}} Position
  * @typedef {{needs_help: boolean, note: string, position: Position | null}} Answer
- * @typedef {{state: "waiting" | "queued" | "refused" | "saved", leaves_at: number | null, reason: string | null}} Fate
+ * @typedef {"waiting" | "queued" | "refused" | "saved" | "withheld"} AnswerState
+ * @typedef {{state: AnswerState, leaves_at: number | null, reason: string | null}} Fate
  *
  * @typedef {object} RollCall
  * @property {number} number
@@ -95,6 +96,7 @@ function standing({ yours, state, in_need, answer }) {
   const fate = {
     waiting: `It leaves by ${time((answer.leaves_at ?? 0) + 60_000)}.`,
     queued: "Not sent yet: keep this open.",
+    withheld: "Not sent, since the caller is revoked.",
     refused: `Refused: ${answer.reason}.`,
     saved: "That is saved for them.",
   }[answer.state];

@@ -1,5 +1,6 @@
 //! An organisation on real engines: enrolling, seizures and revocations, beside swarms' losses and old backups.
 
+mod boards;
 mod cases;
 mod claims;
 mod costs;

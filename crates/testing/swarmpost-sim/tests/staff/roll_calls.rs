@@ -16,16 +16,16 @@ const ORDER: &str = "Leave by the north road";
 const HELP: Answer = Answer { needs_help: true, note: String::new(), position: None };
 
 impl Org {
-    fn call_roll(&mut self) {
+    pub(super) fn call_roll(&mut self) {
         self.order(|tx| tx.safety_calls().start(&tx.look_up(TEAM)?, ORDER));
     }
 
-    fn calls(&self, worker: Worker) -> Vec<SafetyCall> {
+    pub(super) fn calls(&self, worker: Worker) -> Vec<SafetyCall> {
         self.world.look(worker, |tx| tx.safety_calls().list())
     }
 
     /// What `swarmpost sync` does.
-    fn visit(&mut self, worker: Worker) {
+    pub(super) fn visit(&mut self, worker: Worker) {
         self.try_sync(worker);
         self.world.command(worker, |tx| tx.safety_calls().send_now()).unwrap();
         self.try_sync(worker);
@@ -41,7 +41,7 @@ impl Org {
         self.visit(worker);
     }
 
-    fn board_on(&mut self, device: Worker) -> Board {
+    pub(super) fn board_on(&mut self, device: Worker) -> Board {
         self.try_sync(device);
         self.world.look(device, |tx| tx.safety_calls().board(1, "", 100))
     }
@@ -469,7 +469,7 @@ fn a_lost_phones_call_for_help_counts_after_its_sign_out_and_its_later_word_does
 
 #[test]
 fn a_call_for_help_does_not_spread_to_a_caller_who_has_been_revoked() {
-    let (mut org, [amina, _]) = called_by_bosco(95);
+    let (mut org, [amina, bosco]) = called_by_bosco(95);
     org.answer(amina, false);
     org.order(|tx| tx.revoke_staff("1"));
     org.call_roll();
@@ -477,6 +477,10 @@ fn a_call_for_help_does_not_spread_to_a_caller_who_has_been_revoked() {
     org.world.command(amina, |tx| tx.safety_calls().answer(2, &HELP)).unwrap();
     org.visit(amina);
     assert_eq!(org.world.look(amina, |tx| tx.owed(None)), []);
+
+    org.order(|tx| tx.reinstate_staff("1"));
+    [amina, bosco].into_iter().for_each(|worker| org.visit(worker));
+    assert_eq!(org.board_on(bosco).counts.needs_help, 1);
 }
 
 #[test]

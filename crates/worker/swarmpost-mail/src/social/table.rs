@@ -53,6 +53,10 @@ pub(super) enum Kind {
     LockPostmarks,
     TimerEndorsers,
     NewKeys,
+    SavedReplies,
+    Asker,
+    RepliesUnchecked,
+    TurnedDown,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -22,8 +22,8 @@ use crate::{Error, Result, Row};
 pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
 
 const MAGIC: &[u8] = b"swarmpost backup\0";
-/// Version 1 has no [`owners_mark`].
-const VERSION: u8 = 2;
+/// Version 1 has no [`owners_mark`]. A program that writes version 2 would pass over the boards of version 3.
+const VERSION: u8 = 3;
 const MARK_BYTES: usize = 32;
 /// A frame ends with the change that passes this.
 const FRAME_BYTES: usize = 128 * 1024;
@@ -146,7 +146,7 @@ impl Restoring {
     pub fn begin(phrase: &Account, window: &[u8]) -> Result<(Self, Invite)> {
         let (rest, mark_bytes) = match window.strip_prefix(MAGIC) {
             Some([1, rest @ ..]) => (rest, 0),
-            Some([VERSION, rest @ ..]) => (rest, MARK_BYTES),
+            Some([2..=VERSION, rest @ ..]) => (rest, MARK_BYTES),
             Some([version, ..]) if *version > VERSION => return Err(DeviceError::NewerBackup.into()),
             _ => return Err(DeviceError::NotABackup.into()),
         };
@@ -181,7 +181,7 @@ impl Devices<'_> {
     pub fn is_own_backup(self, start: &[u8]) -> bool {
         let me = self.0.identity();
         match start.strip_prefix(MAGIC) {
-            Some([VERSION, rest @ ..]) => codec::decode_prefix::<&[u8]>(rest)
+            Some([2..=VERSION, rest @ ..]) => codec::decode_prefix::<&[u8]>(rest)
                 .is_ok_and(|(sealed, rest)| rest.starts_with(&owners_mark(me, sealed))),
             _ => me.account().is_some_and(|phrase| Restoring::begin(phrase, start).is_ok()),
         }

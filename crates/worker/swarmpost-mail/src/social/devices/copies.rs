@@ -236,7 +236,9 @@ impl Devices<'_> {
                         .for_each(|it| changes.push(&Change::SafetyCall(it)));
                 }
                 Some(Owed::Need(call, person)) => {
-                    changes.push(&Change::SafetyCall(tx.safety_calls().share_heard(call, person)?))
+                    for shared in tx.safety_calls().share_heard(call, person)? {
+                        changes.push(&Change::SafetyCall(shared));
+                    }
                 }
                 Some(Owed::Moves(person)) => self.carry_moves(person, &mut changes)?,
                 Some(Owed::Missed) => changes.push(&Change::Missed),

@@ -103,7 +103,7 @@ impl Groups<'_> {
     /// Acts on those of a person's notices that are no longer in doubt.
     pub(in crate::social) fn hear_doubted(self, from: Address) -> Result<()> {
         let (tx, mut left) = (self.0, Vec::new());
-        tx.safety_calls().judge_again(from)?;
+        tx.safety_calls().note_lock(from)?;
         for letter in DOUBTED.get(tx, from.as_bytes())?.unwrap_or_default() {
             if tx.staff().is_endorsed(&from, letter.endorser)? {
                 tx.unless_rejected(|| self.hear(&tx.identity().mailbox(), from, &letter.notice))?;

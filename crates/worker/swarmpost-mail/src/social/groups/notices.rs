@@ -16,7 +16,7 @@ use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 use super::claims::{Letter, Mark};
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::safety_calls::{Reply, SavedReply};
+use crate::social::safety_calls::Reply;
 use crate::social::{Grant, Membership, is_request, staff};
 
 const VERSION: u8 = 2;
@@ -358,7 +358,7 @@ impl Groups<'_> {
             Ok(Notice::SafetyReply(reply)) => {
                 let (saved_at, is_new) =
                     (saved_at.unwrap_or(self.0.wall()), self.0.first_sight(mailbox, id)?);
-                self.0.safety_calls().judge(from, SavedReply { id, saved_at, endorser, is_new, reply })?;
+                self.0.safety_calls().hear(from, reply, saved_at, endorser, is_new)?;
                 if is_endorsed {
                     return Ok(());
                 }
@@ -389,7 +389,7 @@ impl Groups<'_> {
             Ok(Notice::Staff(notice)) => self.0.staff().hear(from, notice),
             Ok(Notice::Claim(_)) => Ok(()),
             Ok(Notice::Grant(grant)) => self.0.devices().hear_grant(from, &grant),
-            Ok(Notice::SafetyReply(reply)) => self.0.safety_calls().hear_undated(from, reply, true),
+            Ok(Notice::SafetyReply(reply)) => self.0.safety_calls().hear_claimed(from, reply),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

@@ -109,6 +109,11 @@ impl Locks<'_> {
         Ok(self.errand(person)?.is_some())
     }
 
+    /// Everybody of whom that holds.
+    pub(super) fn open(self) -> Result<Vec<Address>> {
+        Ok(ERRANDS.all(self.0)?.into_iter().map(|(person, _)| person).collect())
+    }
+
     /// How many offers are not yet in force.
     pub(super) fn owed(self) -> Result<u64> {
         Ok(ERRANDS.all(self.0)?.iter().filter(|(_, errand)| !matches!(errand, Errand::Look(_))).count()

@@ -9,6 +9,7 @@ use swarmpost_staff::export::{Cell, Sheet};
 use swarmpost_store::{Among, Record};
 
 use super::heard::Heard;
+use super::judging::Verdict;
 use super::{Answer, Call, Position, SafetyCall, SafetyCalls};
 use crate::social::contacts::About;
 use crate::social::{GROUP_MEMBERS_MAX, names::fold};
@@ -16,6 +17,8 @@ use crate::{Result, Row};
 
 /// [`BoardEntry::has_written`] looks at least this far back, since the order may be gone, or have come after the mail.
 const RECENT_ROWS: i64 = 10_000;
+/// Whoever has seen an order can make up people who need help.
+const UNKNOWN_PEOPLE_MAX: usize = 20;
 
 /// What is known of a person, in the order of a board.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,7 +97,7 @@ pub struct BoardEntry {
     pub has_written: bool,
     /// Whether their address has been revoked, so that the answer may be a thief's.
     pub revoked: bool,
-    /// If so, their other calls for help, as they came.
+    /// If so, or while their lock is being read, their other calls for help, as they came.
     pub earlier: Vec<Answer>,
     /// Whether the call for help is from a device that had been signed out, so that it may be a thief's.
     pub signed_out: bool,
@@ -112,7 +115,7 @@ impl BoardEntry {
         ];
         let earlier = self.earlier.iter().map(|said| {
             let place = said.position.map(|it| format!(" at {},{}", it.latitude, it.longitude));
-            format!("earlier said {:?}{}", said.note, place.unwrap_or_default())
+            format!("also said {:?}{}", said.note, place.unwrap_or_default())
         });
         Vec::from_iter(
             all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned()).chain(earlier),
@@ -130,32 +133,31 @@ impl SafetyCalls<'_> {
         let mut all = self.heard(call.id)?;
         let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
         all.extend(unheard.into_iter().map(Heard::nothing_from));
-        let standing =
-            BTreeMap::from_iter(self.wrongly_taken_back(call.id)?.into_iter().map(|it| (it.person, it)));
-        let signed_out =
-            BTreeMap::from_iter(self.signed_out_needs(&call)?.into_iter().map(|it| (it.person, it)));
-        let said_safe = BTreeSet::from_iter(
-            all.iter()
-                .filter(|it| signed_out.contains_key(&it.person) && it.state() == Safety::Safe)
-                .map(|it| it.person),
-        );
-        all.retain(|heard| !standing.contains_key(&heard.person) && !signed_out.contains_key(&heard.person));
-        all.extend(standing.values().chain(signed_out.values()).cloned());
+        // Few are in question, and weighing each person's replies would make a large board slow.
+        let mut in_question = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
+        in_question.extend(tx.locks().open()?);
+        let is_revoked = |person: &Address| staff.get(person).is_some_and(|it| it.active() != Some(*person));
+        let judge = |heard: Heard| match in_question.contains(&heard.person) || is_revoked(&heard.person) {
+            true => self.judge(&heard).map(|verdict| (verdict, heard)),
+            false => Ok((Verdict::unquestioned(&heard), heard)),
+        };
+        let mut all = all.into_iter().map(judge).collect::<Result<Vec<_>>>()?;
+        let is_unchecked = all.iter().any(|(verdict, _)| verdict.is_unchecked);
         // A device may not know who was a member when they asked for help, so that is not required.
-        all.retain(|it| {
-            members.contains(&it.person)
-                || it.answers.in_force().is_some_and(|given| given.needs_help || it.was_called)
+        all.retain(|(verdict, heard)| {
+            members.contains(&heard.person)
+                || verdict.shown.as_ref().is_some_and(|given| given.needs_help || heard.was_called)
         });
-        let surplus = self.surplus_unknowns(&call)?;
-        all.retain(|heard| (heard.has_it || !call.is_partial) && !surplus.contains(&heard.person));
+        let surplus = self.surplus_unknowns(&call, &self.in_need(&call)?)?;
+        all.retain(|(it, heard)| (it.has_it || !call.is_partial) && !surplus.contains(&heard.person));
 
         let (mut counts, mut found) = ([0; 4], Vec::new());
-        for heard in &all {
-            let (state, entry) = (heard.state(), staff.get(&heard.person));
+        for (verdict, heard) in &all {
+            let (state, entry) = (verdict.state(), staff.get(&heard.person));
             counts[state as usize] += 1;
             let name = contacts.get(&heard.person).or(entry.map(|entry| &entry.details.name));
             if !search.is_empty() {
-                let note = heard.answers.in_force().map(|given| given.answer().note);
+                let note = verdict.shown.as_ref().map(|given| given.answer().note);
                 let texts = [name, entry.map(|it| &it.id), entry.map(|it| &it.details.office), note.as_ref()];
                 let text = fold(&Vec::from_iter(texts.into_iter().flatten().map(String::as_str)).join(" "));
                 let is_address =
@@ -164,7 +166,7 @@ impl SafetyCalls<'_> {
                     continue;
                 }
             }
-            let has_written = heard.answers.in_force().is_none() && writers.contains(&heard.person);
+            let has_written = verdict.shown.is_none() && writers.contains(&heard.person);
             let place = (
                 state,
                 !has_written,
@@ -173,18 +175,18 @@ impl SafetyCalls<'_> {
                 name.map(|it| it.to_lowercase()),
                 heard.person,
             );
-            found.push((place, heard, name, entry));
+            found.push((place, verdict, heard, name, entry));
         }
         found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
 
         let (mut people, states) = (Vec::new(), found.chunk_by(|one, other| one.0.0 == other.0.0));
-        for ((state, is_quiet, ..), heard, name, entry) in
+        for ((state, is_quiet, ..), verdict, heard, name, entry) in
             states.flat_map(|all| all.iter().take(limit as usize))
         {
-            let given = heard.answers.in_force();
+            let given = verdict.shown.as_ref();
             let answer = given.map(|given| given.answer()).unwrap_or_default();
-            let revoked = entry.is_some_and(|entry| entry.active() != Some(heard.person));
-            let earlier = if revoked { self.earlier_needs(call.id, &heard.person)? } else { Vec::new() };
+            let revoked = is_revoked(&heard.person);
+            let earlier = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
             people.push(BoardEntry {
                 state: *state,
                 address: tx.address_text(&heard.person)?,
@@ -195,13 +197,11 @@ impl SafetyCalls<'_> {
                 note: answer.note,
                 position: answer.position,
                 member: members.contains(&heard.person),
-                disputed: heard.answers.is_disputed()
-                    || standing.contains_key(&heard.person)
-                    || said_safe.contains(&heard.person),
+                disputed: verdict.is_disputed,
                 has_written: !is_quiet,
                 revoked,
-                signed_out: signed_out.contains_key(&heard.person),
-                earlier: earlier.iter().filter(|it| Some(*it) != given).map(|it| it.answer()).collect(),
+                signed_out: verdict.is_signed_out,
+                earlier: earlier.map(|it| it.answer()).collect(),
             });
         }
         let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
@@ -213,7 +213,7 @@ impl SafetyCalls<'_> {
             counts,
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
-            incomplete: self.may_have_missed(call.id)? || silent > 0 && !is_admin,
+            incomplete: self.may_have_missed(call.id)? || is_unchecked || silent > 0 && !is_admin,
             people,
             left_out,
         })
@@ -246,6 +246,36 @@ impl SafetyCalls<'_> {
             ]);
         }
         Ok(sheet.finish())
+    }
+
+    /// As the board counts them.
+    pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
+        let all = self.in_need(call)?;
+        Ok((all.len() - self.surplus_unknowns(call, &all)?.len()) as u32)
+    }
+
+    fn in_need(self, call: &Call) -> Result<Vec<Heard>> {
+        let mut all = Vec::new();
+        for person in self.askers_in(call.id)? {
+            let heard = self.heard_from(call.id, person)?;
+            if self.judge(&heard)?.state() == Safety::NeedsHelp {
+                all.push(heard);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Those past the first few who ask for help, and are not known as members, former members, contacts or colleagues.
+    fn surplus_unknowns(self, call: &Call, in_need: &[Heard]) -> Result<BTreeSet<Address>> {
+        let (tx, mut unknown) = (self.0, Vec::new());
+        for Heard { person, was_called, .. } in in_need {
+            if !was_called && tx.name_of(person)?.is_none() && !tx.staff().has_revoked(person)? {
+                unknown.push(*person);
+            }
+        }
+        // A large group's members are slow to list.
+        let members = if unknown.len() > UNKNOWN_PEOPLE_MAX { self.members(call)? } else { BTreeSet::new() };
+        Ok(unknown.into_iter().filter(|person| !members.contains(person)).skip(UNKNOWN_PEOPLE_MAX).collect())
     }
 
     /// Without the caller. One who can no longer list them is left with those who were called.

@@ -4,21 +4,24 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::Address;
 
-use super::heard::Heard;
+use super::heard::{Heard, Origin};
+use super::released::Judged;
 use super::sending::LAST_ANSWERED;
 use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls};
 use crate::Result;
 
 /// So many fit a backup's frame, even with the longest notes from every device.
-const HEARD_AT_ONCE: usize = 8;
+const HEARD_AT_ONCE: usize = 2;
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
 pub(in crate::social) enum Shared {
     Call(Box<Call>),
-    Heard(CallId, Vec<Heard>),
+    /// All that 0.5.0 reads or writes of a board.
+    Judged(CallId, Vec<Judged>),
     /// An answer to this caller that had yet to be saved. Sending it late or twice does no harm.
     Unsent(Address, Reply),
+    Heard(CallId, Vec<Heard>),
 }
 
 impl SafetyCalls<'_> {
@@ -36,8 +39,10 @@ impl SafetyCalls<'_> {
     }
 
     /// What the worker has heard from one person.
-    pub(in crate::social) fn share_heard(self, id: CallId, person: Address) -> Result<Shared> {
-        Ok(Shared::Heard(id, self.heard_from(id, person)?))
+    pub(in crate::social) fn share_heard(self, id: CallId, person: Address) -> Result<[Shared; 2]> {
+        let heard = self.heard_from(id, person)?;
+        let judged = Shared::Judged(id, self.as_released(&heard)?);
+        Ok([Shared::Heard(id, vec![heard]), judged])
     }
 
     /// All that a backup keeps.
@@ -56,7 +61,7 @@ impl SafetyCalls<'_> {
             }
             all.extend(shared);
             all.extend(self.unsent(&call)?.map(|unsent| Shared::Unsent(call.caller, unsent.reply)));
-            let heard = [self.heard(call.id)?, self.taken_back(call.id)?].concat();
+            let heard = self.heard(call.id)?;
             all.extend(heard.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())));
         }
         Ok(all)
@@ -83,6 +88,10 @@ impl SafetyCalls<'_> {
                     self.put(&Call { number, ..*theirs })
                 }
             },
+            Shared::Judged(id, all) => {
+                let all = all.into_iter().map(|it| it.upgraded(Origin::Counted, Some(self.0.wall())));
+                self.take(Shared::Heard(id, all.collect()))
+            }
             Shared::Heard(id, all) => match self.get((self.0.identity().address(), id))? {
                 Some(call) if call.is_deleted => Ok(()),
                 _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop)),

@@ -74,6 +74,8 @@ pub enum AnswerState {
     Refused,
     /// The caller's swarm has it.
     Saved,
+    /// It has spread to a caller who is revoked, and goes only if they are reinstated.
+    Withheld,
 }
 
 impl SafetyCalls<'_> {
@@ -105,11 +107,13 @@ impl SafetyCalls<'_> {
         let unsent =
             self.unsent(call)?.filter(|unsent| unsent.reply.given.as_ref() == call.answers.in_force());
         let leaves_at = unsent.as_ref().and_then(|unsent| unsent.waits_until(tx.wall()));
+        let is_withheld = unsent.as_ref().map_or(Ok(false), |unsent| self.is_withheld(unsent))?;
         let answer = call.answers.in_force().map(|given| OwnAnswer {
             said: given.answer(),
             answered_at: given.at,
             state: match &unsent {
                 None => AnswerState::Saved,
+                Some(_) if is_withheld => AnswerState::Withheld,
                 Some(unsent) if unsent.refusal.is_some() => AnswerState::Refused,
                 Some(_) if leaves_at.is_some() => AnswerState::Waiting,
                 Some(_) => AnswerState::Queued,

@@ -4,15 +4,16 @@
 
 mod board;
 mod carrying;
-mod doubted;
 mod heard;
+mod judging;
 mod listing;
+mod released;
 mod replies;
 mod sending;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
@@ -22,14 +23,13 @@ use swarmpost_store::{Body, Record, Setting};
 
 pub use board::{Board, BoardEntry, Headcount, Safety};
 pub(super) use carrying::Shared;
-pub(super) use doubted::SavedReply;
 pub use listing::{AnswerState, OwnAnswer, SafetyCall};
 use replies::Answers;
 pub(super) use replies::Reply;
 pub use replies::{Answer, Position};
 
 use super::table::{Kind, Table};
-use super::{InputError, is_request};
+use super::{InputError, LineState, is_request};
 use crate::{Draft, Error, MessageRef, Result, Row, Tx};
 
 /// By [`Call::key`].
@@ -41,8 +41,10 @@ const LABEL: &str = "roll-call-";
 const HEADING: &str = "Roll call: ";
 /// So that the order travels in a head, which low-data mode never holds back.
 const ORDER_BYTES_MAX: usize = 2000;
-/// Anyone can make a group, and its calls must not make the list slow.
+/// Anyone can make a group, and its calls must not flood the list. Older ones show once it is accepted.
 const STRANGERS_CALLS_MAX: usize = 4;
+/// It keeps the place of a post that was deleted by hand, or cancelled and then erased.
+const WITHDRAWN: MessageId = MessageId([0; 16]);
 
 /// Why a roll call, or an answer to one, was turned down.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -109,9 +111,13 @@ fn named_by(label: Option<&str>) -> Option<(CallId, bool)> {
     Some((CallId(HEXLOWER.decode(id.as_bytes()).ok()?.try_into().ok()?), !rest.is_empty()))
 }
 
-fn key_of(record: &Record) -> Option<CallKey> {
+fn named_in(record: &Record) -> Option<(CallId, bool)> {
     let Body::Chat { label, .. } = &record.body else { return None };
-    Some((Address(record.from), named_by(label.as_deref())?.0))
+    named_by(label.as_deref())
+}
+
+fn key_of(record: &Record) -> Option<CallKey> {
+    Some((Address(record.from), named_in(record)?.0))
 }
 
 /// Where a post stands among its call's. A reminder's label says, since the caller's clock may have been set back.
@@ -181,11 +187,6 @@ impl SafetyCalls<'_> {
         }
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
         let is_strangers = self.is_strangers(group, &caller)?;
-        if is_strangers
-            && CALLS.all(tx)?.iter().filter(|it| it.group == *group).count() >= STRANGERS_CALLS_MAX
-        {
-            return Ok(());
-        }
         let is_first = known.as_ref().is_none_or(|call| call.is_deleted);
         // The worker's latest call is the one that commands mean, whatever the clock of the device that made it.
         let at = record.saved_at.filter(|_| is_own).unwrap_or(record.written_at);
@@ -218,17 +219,27 @@ impl SafetyCalls<'_> {
         Ok(self.get((post.from, id))?.is_some_and(|call| call.answers.in_force().is_some()))
     }
 
-    /// Hears that a message is about to be deleted. A call goes with its last post, unless it is a timer that ends that.
+    /// Hears that a message is about to be deleted. A call goes with its last post, unless a timer has ended the order.
     pub(crate) fn note_deleting(self, row: Row, record: &Record) -> Result<()> {
-        let Some(call) = key_of(record).map_or(Ok(None), |key| self.get(key))? else { return Ok(()) };
-        let ends_at = self.0.timers().countdown(row, record.id)?.and_then(|(_, at)| at);
-        let is_asked = ends_at.is_none_or(|at| at > self.0.wall());
-        if is_asked && self.rows(&call)? == [row] { self.forget(call) } else { Ok(()) }
+        let Some(mut call) = key_of(record).map_or(Ok(None), |key| self.get(key))? else { return Ok(()) };
+        let (tx, is_last) = (self.0, self.rows(&call)? == [row]);
+        let ends_at = tx.timers().countdown(row, record.id)?.and_then(|(_, at)| at);
+        let is_asked = ends_at.is_none_or(|at| at > tx.wall());
+        let is_cancelled = record.to.is_some() && tx.line(tx.entry(row)?)?.state == LineState::Cancelled;
+        if !is_asked && !is_cancelled {
+            return Ok(());
+        }
+        call.posts.iter_mut().filter(|(_, id)| *id == record.id).for_each(|(_, id)| *id = WITHDRAWN);
+        let is_order = !is_cancelled && named_in(record).is_some_and(|(_, is_reminder)| !is_reminder);
+        let is_unwanted = is_order || !call.is_partial && call.posts.iter().all(|(_, id)| *id == WITHDRAWN);
+        if is_last && is_unwanted { self.forget(call) } else { self.put(&call) }
     }
 
     /// Hears that a whole conversation has been deleted.
     pub(crate) fn forget_all_in(self, group: &PublicKey) -> Result<()> {
-        self.all()?.into_iter().filter(|call| call.group == *group).try_for_each(|call| self.forget(call))
+        let mut calls =
+            CALLS.all(self.0)?.into_iter().filter(|call| call.group == *group && !call.is_deleted);
+        calls.try_for_each(|call| self.forget(call))
     }
 
     fn forget(self, call: Call) -> Result<()> {
@@ -244,6 +255,7 @@ impl SafetyCalls<'_> {
         let highest = || Ok::<_, Error>(CALLS.all(self.0)?.iter().map(|call| call.number).max().unwrap_or(0));
         let number = self.0.setting(LAST_NUMBER)?.map_or_else(highest, Ok)? + 1;
         self.0.set_setting(LAST_NUMBER, &number)?;
+        self.adopt_board(id)?;
         let (posts, answers) = Default::default();
         Ok(Call {
             number,
@@ -284,7 +296,21 @@ impl SafetyCalls<'_> {
             }
             placed.insert((place, call.number, subject(call.key())), call);
         }
-        Ok(placed.into_values().rev().collect())
+        let (mut shown, mut room) = (Vec::new(), BTreeMap::new());
+        for call in placed.into_values().rev() {
+            let left = match room.entry((call.group, call.caller)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) if self.is_strangers(&call.group, &call.caller)? => {
+                    new.insert(STRANGERS_CALLS_MAX)
+                }
+                Entry::Vacant(new) => new.insert(usize::MAX),
+            };
+            if *left > 0 || call.answers.in_force().is_some() || call.caller == self.0.identity().address() {
+                *left = left.saturating_sub(1);
+                shown.push(call);
+            }
+        }
+        Ok(shown)
     }
 
     fn numbered(self, number: u32) -> Result<Call> {

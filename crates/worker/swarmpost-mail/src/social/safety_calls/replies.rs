@@ -93,7 +93,7 @@ impl Given {
     }
 
     /// No clock has a say, and nor has the device, which may be a copy.
-    fn replaces(&self, other: &Self) -> bool {
+    pub fn replaces(&self, other: &Self) -> bool {
         self.turn_and_name() > other.turn_and_name()
             && other.turn_and_name().is_some_and(|(turn, name)| self.turns.get(&name) >= Some(&turn))
     }
@@ -102,6 +102,16 @@ impl Given {
 /// Those of one person's answers that no other has replaced. They come to the same in any order.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Answers(pub Vec<Given>);
+
+impl<'a> FromIterator<&'a Given> for Answers {
+    /// In the order of their turns, since an answer names only so many of those before it.
+    fn from_iter<T: IntoIterator<Item = &'a Given>>(all: T) -> Self {
+        let (mut all, mut answers) = (Vec::from_iter(all), Self::default());
+        all.sort_by_cached_key(|given| given.turn_and_name());
+        all.into_iter().for_each(|given| answers.add(given.clone()));
+        answers
+    }
+}
 
 impl Answers {
     /// Where two devices answered apart, a call for help stands.

@@ -22,6 +22,8 @@ pub(super) const LAST_ANSWERED: Setting<Vec<u32>> = Setting::new("roll calls las
 /// A call for help also goes to the calls that were answered this lately.
 const RECENT: Duration = Duration::from_hours(7 * 24);
 const DELAY_MAX: Duration = Duration::from_mins(10);
+/// As an [`Unsent::leaves_at`]: once the caller is not revoked.
+const ON_REINSTATEMENT: WallTime = WallTime(u64::MAX);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unsent {
@@ -67,11 +69,8 @@ impl SafetyCalls<'_> {
         let choices = [open, last, Vec::from_iter(likeliest.map(|it| it.0))];
         let meant =
             self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)?;
-        for (number, _) in answered.iter().filter(|_| ends_every_need) {
-            let call = self.numbered(*number)?;
-            if call.answers.needs_help() {
-                self.give(&Answer::default(), call)?;
-            }
+        for call in self.all()?.into_iter().filter(|call| ends_every_need && call.answers.needs_help()) {
+            self.give_unasked(&Answer::default(), call)?;
         }
         Ok(meant)
     }
@@ -99,21 +98,48 @@ impl SafetyCalls<'_> {
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
                 Some(given) => {
-                    tx.wall() < given.at + RECENT && !self.is_strangers(&other.group, &other.caller)?
+                    tx.wall() < given.at + RECENT
+                        && (tx.staff().has_revoked(&other.caller)?
+                            || !self.is_strangers(&other.group, &other.caller)?)
                 }
                 None => self.describe(&other)?.open,
             };
             if is_meant && other.caller == call.caller {
                 self.give(answer, other)?;
-            } else if is_meant && !tx.staff().has_revoked(&other.caller)? {
+            } else if is_meant {
                 // What that caller has been told of the same need stays on their board, under its own time.
                 let told = other.answers.in_force().filter(|given| given.needs_help && answer.needs_help);
                 if !told.is_some_and(Given::has_details) {
-                    self.give(&bare, other)?;
+                    self.give_unasked(&bare, other)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whoever has a revoked caller's device is not told. But if that was a mistake, their board must be right.
+    fn give_unasked(self, answer: &Answer, call: Call) -> Result<()> {
+        self.give(answer, call.clone())?;
+        match self.unsent(&call)? {
+            Some(unsent) if self.0.staff().has_revoked(&call.caller)? => {
+                self.put_unsent(&Unsent { leaves_at: ON_REINSTATEMENT, ..unsent })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn is_withheld(self, unsent: &Unsent) -> Result<bool> {
+        Ok(unsent.leaves_at == ON_REINSTATEMENT && self.0.staff().has_revoked(&unsent.to)?)
+    }
+
+    fn on_their_way(self) -> Result<Vec<Unsent>> {
+        let mut all = Vec::new();
+        for unsent in UNSENT.all(self.0)? {
+            if !self.is_withheld(&unsent)? {
+                all.push(unsent);
+            }
+        }
+        Ok(all)
     }
 
     fn give(self, answer: &Answer, mut call: Call) -> Result<()> {
@@ -127,7 +153,7 @@ impl SafetyCalls<'_> {
 
     /// Has every reply leave now, since the visit is about to end.
     pub fn send_now(self) -> Result<()> {
-        self.send_due_by(WallTime(u64::MAX))
+        self.send_due_by(WallTime(ON_REINSTATEMENT.0 - 1))
     }
 
     /// The same for those that were to leave by `time`, whatever the clock now says.
@@ -138,7 +164,7 @@ impl SafetyCalls<'_> {
 
     /// Whether any reply has been neither saved nor refused.
     pub fn has_unsent(self) -> Result<bool> {
-        Ok(UNSENT.all(self.0)?.iter().any(|unsent| unsent.refusal.is_none()))
+        Ok(self.on_their_way()?.iter().any(|unsent| unsent.refusal.is_none()))
     }
 
     /// When the next reply falls due.
@@ -149,7 +175,7 @@ impl SafetyCalls<'_> {
     /// For each answer that is not saved, why its swarm last refused it. Nobody is told of receipts.
     pub(in crate::social) fn owed(self) -> Result<Vec<Option<Refusal>>> {
         let mut owed = Vec::new();
-        for unsent in UNSENT.all(self.0)?.into_iter().filter(|it| it.reply.given.is_some()) {
+        for unsent in self.on_their_way()?.into_iter().filter(|it| it.reply.given.is_some()) {
             // One that a revoked caller's mailbox refuses is kept only in case they are reinstated.
             if unsent.refusal.is_none() || !self.0.staff().has_revoked(&unsent.to)? {
                 owed.push(unsent.refusal);
@@ -159,7 +185,7 @@ impl SafetyCalls<'_> {
     }
 
     pub(in crate::social) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
-        let due = UNSENT.all(self.0)?.into_iter().filter(|it| it.waits_until(self.0.wall()).is_none());
+        let due = self.on_their_way()?.into_iter().filter(|it| it.waits_until(self.0.wall()).is_none());
         let urgency = |it: &Unsent| if it.reply.given.is_some() { Urgency::Plain } else { Urgency::Optional };
         Ok(due.map(|unsent| (TaskName::SafetyReply(unsent.id), urgency(&unsent))).collect())
     }
@@ -189,8 +215,8 @@ impl SafetyCalls<'_> {
         let leaves_at = match self.unsent(call)? {
             _ if given.as_ref().is_some_and(|given| given.needs_help) => WallTime(0),
             Some(_) if given.is_none() => return Ok(()),
-            Some(earlier) => earlier.leaves_at,
-            None => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
+            Some(earlier) if earlier.leaves_at != ON_REINSTATEMENT => earlier.leaves_at,
+            _ => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
         };
         let reply = Reply { call: call.id, given };
         self.put_unsent(&Unsent { to: call.caller, id: tx.random_id(), reply, leaves_at, refusal: None })

@@ -101,14 +101,21 @@ impl Staff<'_> {
         })
     }
 
-    /// Whether a notice that was `saved` then may be from a device that was shut out already.
-    pub(in crate::social) fn doubts_notice(
+    /// Whether a notice that was `saved` then is from a device that had been signed out.
+    pub(in crate::social) fn was_signed_out(
         self,
         from: &Address,
         endorser: Option<PublicKey>,
         saved: WallTime,
     ) -> Result<bool> {
-        Ok(self.doubt_by_known_dates(from, saved, |key| Ok(endorser == Some(key)))?.is_some())
+        let keys = self.0.locks().moves(from)?.endorsers(&self.dated(from)?.dates, saved);
+        Ok(!keys.is_empty() && endorser.is_none_or(|key| !keys.contains(&key)))
+    }
+
+    /// By their lock. After a reinstatement it holds until a sign-out that came between has been dated.
+    pub(in crate::social) fn revoked_since(self, person: &Address) -> Result<Option<WallTime>> {
+        let Some(since) = self.dated(person)?.dates.revoked else { return Ok(None) };
+        Ok((self.has_revoked(person)? || !self.is_dated(person)?).then_some(since))
     }
 
     fn doubt_by_known_dates(
@@ -169,12 +176,12 @@ impl Staff<'_> {
         self.note_writer(&from).and_then(|()| self.want_dates(from))
     }
 
-    fn note_writer(self, from: &Address) -> Result<()> {
+    pub(in crate::social) fn note_writer(self, from: &Address) -> Result<()> {
         if self.has_written(from)? { Ok(()) } else { Ok(self.0.db.seen().add(&writer(from), None)?) }
     }
 
     /// Has the lock of somebody who has moved or been revoked fetched, if they have written to this device.
-    pub(super) fn want_dates(self, person: Address) -> Result<()> {
+    pub(in crate::social) fn want_dates(self, person: Address) -> Result<()> {
         if !self.has_written(&person)? || self.is_dated(&person)? {
             return UNDATED.remove(self.0, person.as_bytes());
         }

@@ -16,6 +16,8 @@ use crate::{Result, Tx};
 
 /// Those whose requests are sound, until their swarms have shown that this registrar can revoke them.
 const APPLICANTS: Table<(u64, Address, Code)> = Table::new(Kind::Applicant);
+/// By ID: the first who asked while their invite was revoked. A reinstatement has them heard again.
+const TURNED_DOWN: Table<(Address, Code, Lock)> = Table::new(Kind::TurnedDown);
 /// Numbers them in the order in which they asked.
 const REQUESTS: Setting<u64> = Setting::new("requests to enrol");
 
@@ -177,7 +179,7 @@ impl Staff<'_> {
         self.become_registrar()?;
         match self.person(&code.id)? {
             Some(person) if let Some(why) = self.objection(&person.entry, &from, &code)? => {
-                self.rebuff(from, &code, why)
+                self.rebuff(from, &code, Some(lock), why)
             }
             _ => {
                 let place = tx.setting(REQUESTS)?.unwrap_or(0) + 1;
@@ -195,6 +197,7 @@ impl Staff<'_> {
         if self.is_book_in_doubt()? {
             return Ok(());
         }
+        self.hear_reinstated()?;
         let (mut applicants, mut awaited) = (APPLICANTS.all(tx)?, BTreeSet::new());
         applicants.sort_by_key(|(place, ..)| *place);
         for (_, address, code) in applicants {
@@ -211,7 +214,7 @@ impl Staff<'_> {
             if let Some(why) =
                 self.objection(&old.entry, &address, &code)?.or((!is_revocable).then_some(Rebuff::Address))
             {
-                self.rebuff(address, &code, why)?;
+                self.rebuff(address, &code, tx.locks().of(&address)?, why)?;
             } else if old.entry.active() != Some(address) {
                 let holder =
                     Holder { enrolled_at: tx.wall().0 / 1000, address, moves: tx.locks().moves(&address)? };
@@ -222,6 +225,23 @@ impl Staff<'_> {
             }
         }
         self.follow(&changed)
+    }
+
+    fn hear_reinstated(self) -> Result<()> {
+        for (address, code, lock) in TURNED_DOWN.all(self.0)? {
+            let row = self.unused_row(&code)?;
+            if row.as_ref().is_none_or(|entry| !entry.ruling.is_revoked) {
+                TURNED_DOWN.remove(self.0, code.id.as_bytes())?;
+                row.map_or(Ok(()), |_| self.hear_request(address, code, lock))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An invite's row, unless it has been used or replaced.
+    fn unused_row(self, code: &Code) -> Result<Option<Entry>> {
+        let entry = self.person(&code.id)?.map(|person| person.entry);
+        Ok(entry.filter(|entry| entry.generation == code.generation && entry.holder.is_none()))
     }
 
     fn objection(self, entry: &Entry, address: &Address, code: &Code) -> Result<Option<Rebuff>> {
@@ -235,7 +255,13 @@ impl Staff<'_> {
         })
     }
 
-    fn rebuff(self, to: Address, code: &Code, why: Rebuff) -> Result<()> {
+    fn rebuff(self, to: Address, code: &Code, lock: Option<Lock>, why: Rebuff) -> Result<()> {
+        if let Some(lock) = lock.filter(|_| why == Rebuff::Withdrawn)
+            && self.unused_row(code)?.is_some()
+            && TURNED_DOWN.get(self.0, code.id.as_bytes())?.is_none_or(|it| it.1.generation < code.generation)
+        {
+            TURNED_DOWN.put(self.0, code.id.as_bytes(), &(to, code.clone(), lock))?;
+        }
         if let Some(old) = self.person(&code.id)?.filter(|_| why == Rebuff::Used) {
             self.put(Some(&old), &Person { is_contested: true, ..old.clone() })?;
         }
