@@ -1,6 +1,6 @@
 # K47: expired notices were told as messages
 
-Status: the words are fixed, and the count is a limit
+Status: partly fixed
 
 **How it showed.** A worker whom nobody had written to, but who had been invited twice, was told that "2 messages expired".
 
@@ -13,3 +13,7 @@ Status: the words are fixed, and the count is a limit
 | A repeated invitation says how many went before | It covers only those that are repeated, and comes days after the warning. A stranger could use it to hide real losses |
 
 **Fix.** The warning says "up to 2 messages", and that notices count too. So does the warning of dropped mail. The JSON's `count` is the same, and the manual says what it includes.
+
+**The count cannot be fixed for mail that expires unread.** Take two histories, in which a sender who never returns has written a notice, or a message of that size. The swarm must not be able to tell them apart, and once the item has expired the reader has only the swarm's word.
+
+**For mail that another device has read or dropped,** it could be, and that was not built (`open_k47_…`). That device would have to put its count of notices on the worker's list after each fetch. The write would follow a notice's arrival, and so let anybody who sends one find that list.

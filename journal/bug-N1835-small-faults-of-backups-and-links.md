@@ -1,8 +1,11 @@
 # N1835: small faults of backups and linked devices
 
+Status: partly fixed
+
 - **Found by:** a model, in the project's own documents.
 - **How it showed:** A killed `backup` left its temporary file. Dropped history takes later rows than newer mail on a linked device.
 - **Cause:** The file had a name from the start. A linked device reads its mailboxes before the copies, and rows are given in the order stored.
-- **Fix:** Only the first is fixed. The backup is written as downloads are: without a name, or under one name that the next write removes.
-- **Test:** Those of `unfinished.rs`; none kills a backup. `open_n1835_…` shows the rows, and is expected to fail.
-- **Cost, and what is left:** Not tried: the order of a 0.1 group's posts, a fetch without blocks while the list's swarm is down, and deleted mail in a store that was set aside.
+- **Fix:** The backup is written as downloads are: without a name, or under one name that the next write removes. A linked device keeps its first 4,096 rows for the history, which can have no more. Reading the history first would not do, since a mailbox may hold older mail than it has.
+- **Test:** Those of `unfinished.rs`, of which none kills a backup; and `dropped_history_takes_earlier_rows_than_newer_mail`.
+- **Cost:** A linked device's new mail begins at row 4,097.
+- **What is left:** Deleted mail stays in a store that was set aside (`open_n1835_…`). That file is damaged, so no row in it can surely be found, and removing it would lose whatever the repair could not read. A restored device fetches without its blocks while the list's swarm is down, since waiting would keep all mail from it. Not tried: the order of a 0.1 group's posts, and the rows of a backup that is added to a device in use.

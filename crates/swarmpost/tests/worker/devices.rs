@@ -315,15 +315,28 @@ fn a_block_on_a_device_that_is_behind_hides_nothing_that_another_had_shown() {
 }
 
 #[test]
-#[should_panic(expected = "N1835")]
-fn open_n1835_dropped_history_takes_earlier_rows_than_newer_mail() {
+fn dropped_history_takes_earlier_rows_than_newer_mail() {
     let world = World::running();
     let [laptop, bob] = pair(&world);
     laptop.ok(&["drop"]);
     let phone = linked(&world, &laptop, "phone");
     bob.send(&laptop.address, "three");
     phone.ok(&["sync"]);
-    assert!(phone.json(&["history", "Bob"]).iter().map(|line| line["row"].as_i64()).is_sorted(), "N1835");
+    assert!(phone.json(&["history", "Bob"]).iter().map(|line| line["row"].as_i64()).is_sorted());
+}
+
+#[test]
+#[should_panic(expected = "N1835")]
+fn open_n1835_deleted_mail_stays_in_no_store_that_a_repair_has_set_aside() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    ann.ok(&["send", &ann.address, "secret", "--timeout", "0"]);
+    let mut store = fs::read(ann.home.join("mail.db")).unwrap();
+    store[..16].fill(0xff);
+    fs::write(ann.home.join("mail.db"), store).unwrap();
+    ann.ok(&["repair"]);
+    ann.ok(&["cancel", "1"]);
+    assert_eq!(ann.json(&["delete", "1"])[0]["staying"], serde_json::json!([]), "N1835");
 }
 
 #[test]

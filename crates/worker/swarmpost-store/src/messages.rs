@@ -268,6 +268,12 @@ impl Messages<'_> {
         Ok(Row(self.last_row()? + 1))
     }
 
+    /// Keeps later messages from taking the next `count` rows, and returns those.
+    pub fn set_rows_aside(&self, count: u32) -> Result<RangeInclusive<Row>> {
+        let last = self.last_row()? + i64::from(count);
+        Ok(self.next_row()?..=self.use_rows_after(last).map(|()| Row(last))?)
+    }
+
     /// Stores a message under a row that is free, to be displayed at `time`.
     pub fn add(&self, row: Row, time: Time, conversation: &PublicKey, record: &Record) -> Result<()> {
         self.0.run(

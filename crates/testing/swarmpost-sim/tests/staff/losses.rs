@@ -77,6 +77,30 @@ impl Org {
 }
 
 #[test]
+#[should_panic(expected = "N1832")]
+fn open_n1832_mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
+    let (mut org, [amina, others @ ..]) = Org::of::<6>(79, 2);
+    let members = |org: &Org, worker| org.world.network().map.members(org.shard_of(worker)).to_vec();
+    let home = members(&org, amina);
+    let zoe = others.into_iter().find(|one| !members(&org, *one).contains(&home[0])).unwrap();
+    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker).0);
+    assert!(org.sign_out(amina, true));
+    org.settle(&[zoe]);
+    home.iter().for_each(|node| org.world.kill(*node));
+    org.world.command(amina, |tx| tx.sign_out_others(tx.identity().account())).unwrap();
+    let row = org.world.command(amina, |tx| tx.post(&to, Message::text("help"), None)).unwrap();
+    org.world.set_online(amina, true);
+    let is_saved = |world: &World| world.look(amina, |tx| tx.outcome(row)) == State::Saved;
+    org.world.wait_for("mail to leave regardless", Duration::from_secs(20), |world| is_saved(world));
+    org.world.set_online(amina, false);
+    org.world.run(Duration::from_secs(30));
+    home.iter().for_each(|node| org.world.start(*node));
+    org.world.settle();
+    org.try_sync(zoe);
+    assert_eq!(org.line(zoe, from, "help").unwrap().doubt, None, "N1832");
+}
+
+#[test]
 fn the_loss_of_every_swarm_undoes_no_sign_out_or_revocation_however_often() {
     for swarms in [1, 2] {
         let (mut org, [leaver, owner]) = Org::of(70, swarms);

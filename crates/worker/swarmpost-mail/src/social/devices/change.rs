@@ -9,6 +9,7 @@ use swarmpost_staff::Moves;
 use swarmpost_store::{Meaning, Record};
 use swarmpost_wire::lock::Lock;
 
+use super::history::Stands;
 use super::{Devices, Tally};
 use crate::outgoing::custody::{Checked, Kept};
 use crate::social::contacts::About;
@@ -124,16 +125,21 @@ impl Devices<'_> {
         changes: impl IntoIterator<Item = Change>,
         tally: &mut Tally,
     ) -> Result<()> {
-        changes
-            .into_iter()
-            .try_for_each(|change| self.0.unless_rejected(|| self.apply(change, tally)).map(drop))
+        let mut stands = Stands::Next;
+        for change in changes {
+            if let Change::OnlyFor(_) = change {
+                stands = Stands::InHistory;
+            }
+            self.0.unless_rejected(|| self.apply(change, stands, tally))?;
+        }
+        Ok(())
     }
 
-    fn apply(self, change: Change, tally: &mut Tally) -> Result<()> {
+    fn apply(self, change: Change, stands: Stands, tally: &mut Tally) -> Result<()> {
         let tx = self.0;
         match change {
-            Change::Message(carried) => self.take_message(*carried, false, tally),
-            Change::Ahead(carried) => self.take_message(*carried, true, tally),
+            Change::Message(carried) => self.take_message(*carried, stands, tally),
+            Change::Ahead(carried) => self.take_message(*carried, Stands::AheadOfBacklog, tally),
             Change::Part { conversation, of, is_new, index, body } => {
                 let is_whole = self.take_part(&conversation, of, is_new, index, &body)?;
                 tally.files += u64::from(is_whole);

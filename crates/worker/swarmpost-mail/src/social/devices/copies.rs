@@ -34,7 +34,7 @@ pub(super) const LONG_TEXT_BYTES_MAX: usize = BATCH_BYTES_MAX - 2 * BATCH_BYTES;
 /// After a write, an empty one is due in so many milliseconds. So a write does not show that there was news.
 const COVER_GAPS: Range<u64> = 0..30 * 60 * 1000;
 /// What is told again to a device that has missed some, and what a newly linked one gets of the history.
-const RECENT_MESSAGES_MAX: u32 = 4096;
+pub(super) const RECENT_MESSAGES_MAX: u32 = 4096;
 const RECENT_AGE_MAX: Duration = Duration::from_hours(35 * 24);
 const HISTORY_BYTES_MAX: usize = 256 * 1024;
 

@@ -2,16 +2,47 @@
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
-use swarmpost_store::{Body, Listed, Loss, Phase, Record};
+use swarmpost_store::{Body, Listed, Loss, Phase, Record, Setting};
 
 use super::change::{Carried, Change, Changes, Countdown};
+use super::copies::RECENT_MESSAGES_MAX;
 use super::{Devices, Tally};
 use crate::social::Membership;
 use crate::social::contacts::{About, Group};
 use crate::take::short_hash;
 use crate::{MessageRef, Result, Row, State, stored};
 
+/// The first and last of the rows that are left for the history that linking brings. What of it the mailboxes no longer
+/// hold is older than all that they do, and comes later.
+const HISTORY_ROWS: Setting<(Row, Row)> = Setting::new("rows for history");
+
+/// Where a message that comes from another store stands.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stands {
+    InHistory,
+    Next,
+    AheadOfBacklog,
+}
+
 impl Devices<'_> {
+    pub(super) fn await_history(self) -> Result<()> {
+        self.0.set_setting(
+            HISTORY_ROWS,
+            &self.0.db.messages().set_rows_aside(RECENT_MESSAGES_MAX)?.into_inner(),
+        )
+    }
+
+    fn row_for(self, stands: Stands) -> Result<Row> {
+        let left = if stands == Stands::InHistory { self.0.setting(HISTORY_ROWS)? } else { None };
+        match left {
+            // A repair may have brought an earlier note of them back.
+            Some((row, last)) if row <= last && self.0.db.ahead().is_free(row)? => {
+                self.0.set_setting(HISTORY_ROWS, &(Row(row.0 + 1), last)).map(|()| row)
+            }
+            _ => Ok(self.0.db.messages().next_row()?),
+        }
+    }
+
     /// Writes a message, and its parts if they are here and `with_parts`. Returns whether they were written.
     pub(super) fn carry(
         self,
@@ -88,7 +119,7 @@ impl Devices<'_> {
         tx.put_about(key, &about)
     }
 
-    pub(super) fn take_message(self, carried: Carried, is_ahead: bool, tally: &mut Tally) -> Result<()> {
+    pub(super) fn take_message(self, carried: Carried, stands: Stands, tally: &mut Tally) -> Result<()> {
         let (tx, Carried { conversation, record, timer, .. }) = (self.0, &carried);
         let (is_sent, is_own) = (record.to.is_some(), record.from == tx.identity().address().0);
         let is_sound = match &record.body {
@@ -99,7 +130,7 @@ impl Devices<'_> {
         if !is_sound || is_sent && !is_own {
             return Ok(());
         }
-        if !is_sent && !is_ahead && stored::parts(record) == 0 {
+        if !is_sent && stands != Stands::AheadOfBacklog && stored::parts(record) == 0 {
             self.remove_stand_in(&record.mailbox, record.id)?;
         }
         // A post is one message, whichever device wrote it. A note to oneself has two halves.
@@ -118,12 +149,12 @@ impl Devices<'_> {
         {
             // One that was unread may still be, and its swarm then serves it.
             return if timer.is_running {
-                self.add(&carried, false).and_then(|row| tx.delete(row))
+                self.add(&carried, Stands::Next).and_then(|row| tx.delete(row))
             } else {
                 Ok(())
             };
         }
-        self.add(&carried, is_ahead)?;
+        self.add(&carried, stands)?;
         tally.messages += 1;
         tally.unsent += u64::from(!carried.is_done);
         Ok(())
@@ -140,11 +171,11 @@ impl Devices<'_> {
         Ok(())
     }
 
-    fn add(self, carried: &Carried, is_ahead: bool) -> Result<Row> {
+    fn add(self, carried: &Carried, stands: Stands) -> Result<Row> {
         let (tx, Carried { conversation, record, .. }) = (self.0, carried);
         let (messages, has_parts) = (tx.db.messages(), stored::parts(record) > 0);
         let (row, time) =
-            (messages.next_row()?, tx.db.display().now(tx.wall())? - (tx.wall() - carried.stands_at));
+            (self.row_for(stands)?, tx.db.display().now(tx.wall())? - (tx.wall() - carried.stands_at));
         let is_sent = record.to.is_some();
         if tx.about(conversation)?.is_none_or(|about| is_sent && !about.written_to) {
             self.take_conversation(conversation, About { written_to: is_sent, ..About::default() })?;
@@ -160,7 +191,7 @@ impl Devices<'_> {
                 tx.remember_sent(row, conversation, record, true)?;
             }
         } else {
-            if is_ahead {
+            if stands == Stands::AheadOfBacklog {
                 tx.db.seen().add(&name("stand-in", &record.mailbox.0, record.id), Some(row))?;
             } else {
                 tx.remember(conversation, record, Some(row))?;

@@ -94,6 +94,7 @@ impl Devices<'_> {
     /// Starts a new store from a grant.
     pub fn note_linked(self, grant: &Grant) -> Result<()> {
         self.0.locks().take_granted(grant.seeds.clone(), grant.rank)?;
+        self.await_history()?;
         self.0.groups().note_new_device(Some(grant.device))
     }
 
