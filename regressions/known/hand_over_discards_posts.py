@@ -47,4 +47,7 @@ settle()
 within(30, lambda: all(each(lambda pair: pair[1]("sync") and "post" in pair[1].fetch(), pairs)))
 need(all("text" in reader.fetch() for _, reader in pairs), "the texts were not handed over")
 lost = sum("post" not in reader.shown for _, reader in pairs)
-verdict(not lost, f"every text came, and {lost} of {len(pairs)} saved posts never did; all logs are marked handed-over: {is_marked}")
+verdict(
+    not lost,
+    f"every text came, and {lost} of {len(pairs)} saved posts never did; all logs are marked handed-over: {is_marked}",
+)

@@ -284,8 +284,8 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
     }
     match line.latest_state() {
         LineState::Saved => Ok(()),
-        LineState::Failed if line.reason.as_deref() == Some(NAME_MOVED) => Err(Exit::Failed
-            .because(format!("not sent, since {NAME_MOVED}. See `swarmpost contact list`, and send it again"))),
+        LineState::Failed if let Some(reason) = line.reason.as_ref().filter(|it| it.starts_with(NAME_MOVED)) => Err(Exit::Failed
+            .because(format!("not sent, since {reason}. See `swarmpost contact list`, and send it again"))),
         LineState::Failed if let Some(reason) = &line.reason => {
             Err(Exit::BadInput.because(format!("{reason}; choose another")))
         }

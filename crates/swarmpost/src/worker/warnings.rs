@@ -192,8 +192,9 @@ pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
         true => {
             format!("not sent; another of your devices has sent a different message under the ID of #{row}")
         }
-        false if loss == Some(Loss::NameMoved) => {
-            format!("not sent; #{row} was addressed by a name, and {}", swarmpost_client::social::NAME_MOVED)
+        false if matches!(loss, Some(Loss::NameMoved | Loss::NameMovedSince)) => {
+            let reason = client.call(ask::GetLine { row })?.reason.unwrap_or_default();
+            format!("not sent; #{row} was addressed by a name, and {reason}")
         }
         false if loss == Some(Loss::GivenUp) => {
             format!("lost by the network and not sent again; the file of #{row} is no longer on this device")

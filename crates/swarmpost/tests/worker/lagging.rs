@@ -168,3 +168,21 @@ fn a_new_device_tells_a_thiefs_timer_from_the_owners_though_their_letters_are_dr
     let timers = Vec::from_iter(ann.json(&["fetch"]).iter().map(|line| line["disappears_after"].as_u64()));
     assert_eq!(timers, [None, Some(3600)]);
 }
+
+#[test]
+fn a_repeat_on_a_device_that_is_behind_is_never_called_unsent_if_it_may_have_arrived() {
+    let world = World::running();
+    let [laptop, bob] = pair(&world);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    let [saved, cancelled] = ["saved", "cancelled"].map(|text| ["send", "Bob", text, "--id", text, "--wait"]);
+    phone.ok(&saved);
+    let queued = phone.json(&[&cancelled[..5], &["--timeout", "0"]].concat());
+    phone.ok(&["cancel", &queued[0]["row"].to_string()]);
+    laptop.ok(&["contact", "remove", "Bob"]);
+    laptop.ok(&["sync"]);
+    phone.ok(&[&saved[..5], &["--timeout", "0"]].concat());
+    phone.fails(&cancelled, 1, "may have been delivered");
+    phone.ok(&["sync"]);
+    assert_eq!(bob.fetch(), ["one", "saved"]);
+}

@@ -302,8 +302,9 @@ impl Tx<'_> {
         let preview = if let Body::Chat { preview, .. } = &record.body { preview.clone() } else { None };
         let loss = match state {
             State::Lost => Some(self.db.messages().loss(row)?),
-            State::Failed => Some(self.db.messages().loss(row)?)
-                .filter(|loss| matches!(loss, Loss::IdTaken | Loss::GivenUp | Loss::NameMoved)),
+            State::Failed => Some(self.db.messages().loss(row)?).filter(|loss| {
+                matches!(loss, Loss::IdTaken | Loss::GivenUp | Loss::NameMoved | Loss::NameMovedSince)
+            }),
             _ => None,
         };
         let (state, resend) = if outgoing && phase != Phase::Done && self.db.deliveries().was_saved(row)? {

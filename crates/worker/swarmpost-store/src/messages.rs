@@ -85,6 +85,8 @@ pub enum Loss {
     Elsewhere = 9,
     /// It is outgoing, and another of the worker's devices had moved the name that it was addressed by.
     NameMoved = 10,
+    /// The same, for one that may have been stored before it was cancelled or deleted.
+    NameMovedSince = 11,
 }
 
 /// One row of the table.
@@ -352,6 +354,7 @@ impl Messages<'_> {
             Loss::Untried,
             Loss::Elsewhere,
             Loss::NameMoved,
+            Loss::NameMovedSince,
         ];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }

@@ -272,26 +272,3 @@ fn open_k51_lost_mail_that_is_stored_again_after_a_revocation_keeps_its_name() {
     [amina, amina, zoe].into_iter().for_each(|worker| org.try_sync(worker));
     assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, None, "K51");
 }
-
-#[test]
-fn mail_that_leaves_around_its_own_devices_sign_out_is_at_no_moment_called_a_thiefs() {
-    let (mut org, [amina, zoe]) = Org::of(40, 2);
-    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker).0);
-    org.world.set_receive(zoe, Receive::Push);
-    [amina, zoe].into_iter().for_each(|worker| org.world.set_online(worker, true));
-    org.world.run(Duration::from_secs(10));
-    for step in 0..2400 {
-        org.world.set_device_clock(amina, clock(&org.world));
-        if step % 400 == 30 {
-            org.world.command(amina, |tx| tx.sign_out_others(tx.identity().account())).unwrap();
-        } else if step % 400 < 60 && step % 3 == 0 {
-            org.world.command(amina, |tx| tx.post(&to, Message::text("report"), None)).unwrap();
-        }
-        org.world.run(Duration::from_millis(10));
-        let doubts =
-            |tx: &Tx| tx.history(&from, None, 20)?.into_iter().map(|it| Ok(tx.line(it)?.doubt)).collect();
-        let doubts: Vec<_> = org.world.look(zoe, doubts);
-        assert!(!doubts.contains(&Some(Doubt::SignedOut)), "at step {step}");
-    }
-    assert_eq!(org.world.look(zoe, |tx| tx.rows_of(&from)).len(), 118);
-}

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 use swarmpost_base::{MailboxId, NodeId, ShardId};
+use swarmpost_client::social::Doubt;
 use swarmpost_directory::admin::{Request as Order, Response};
 use swarmpost_map::NodeRole;
 use swarmpost_wire::link::Obstacle;
@@ -76,22 +77,59 @@ impl Org {
     }
 }
 
+fn swarm_of(org: &Org, worker: Worker) -> Vec<NodeId> {
+    org.world.network().map.members(org.shard_of(worker)).to_vec()
+}
+
+/// The second knows that the first has signed devices out once.
+fn pair_in_two_swarms() -> (Org, [Worker; 2]) {
+    let (mut org, [amina, others @ ..]) = Org::of::<6>(79, 2);
+    let zoe =
+        others.into_iter().find(|one| !swarm_of(&org, *one).contains(&swarm_of(&org, amina)[0])).unwrap();
+    assert!(org.sign_out(amina, true));
+    org.settle(&[zoe]);
+    (org, [amina, zoe])
+}
+
+#[test]
+fn mail_that_leaves_around_its_own_devices_sign_out_is_at_no_moment_called_a_thiefs() {
+    let (mut org, [amina, zoe]) = pair_in_two_swarms();
+    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker).0);
+    org.world.set_receive(zoe, Receive::Push);
+    [amina, zoe].into_iter().for_each(|worker| org.world.set_online(worker, true));
+    org.world.run(Duration::from_secs(10));
+    for step in 0..1000 {
+        org.world.set_device_clock(amina, clock(&org.world));
+        match step {
+            // A hiccup, so that the sign-out could overtake a head.
+            400 | 425 => swarm_of(&org, zoe).iter().for_each(|node| org.world.set_paused(*node, step == 400)),
+            403 => org.world.command(amina, |tx| tx.sign_out_others(tx.identity().account())).unwrap(),
+            0 | 350 | 401 | 404 => {
+                _ = org.world.command(amina, |tx| tx.post(&to, Message::text("report"), None)).unwrap()
+            }
+            _ => {}
+        }
+        org.world.run(Duration::from_millis(10));
+        let doubts =
+            |tx: &Tx| tx.history(&from, None, 20)?.into_iter().map(|it| Ok(tx.line(it)?.doubt)).collect();
+        let doubts: Vec<_> = org.world.look(zoe, doubts);
+        assert!(!doubts.contains(&Some(Doubt::SignedOut)), "at step {step}");
+    }
+    assert_eq!(org.world.look(zoe, |tx| tx.rows_of(&from)).len(), 4);
+}
+
 #[test]
 #[should_panic(expected = "N1832")]
 fn open_n1832_mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
-    let (mut org, [amina, others @ ..]) = Org::of::<6>(79, 2);
-    let members = |org: &Org, worker| org.world.network().map.members(org.shard_of(worker)).to_vec();
-    let home = members(&org, amina);
-    let zoe = others.into_iter().find(|one| !members(&org, *one).contains(&home[0])).unwrap();
+    let (mut org, [amina, zoe]) = pair_in_two_swarms();
     let [from, to] = [amina, zoe].map(|worker| org.world.address(worker).0);
-    assert!(org.sign_out(amina, true));
-    org.settle(&[zoe]);
+    let home = swarm_of(&org, amina);
     home.iter().for_each(|node| org.world.kill(*node));
     org.world.command(amina, |tx| tx.sign_out_others(tx.identity().account())).unwrap();
     let row = org.world.command(amina, |tx| tx.post(&to, Message::text("help"), None)).unwrap();
     org.world.set_online(amina, true);
-    let is_saved = |world: &World| world.look(amina, |tx| tx.outcome(row)) == State::Saved;
-    org.world.wait_for("mail to leave regardless", Duration::from_secs(20), |world| is_saved(world));
+    let is_saved = |world: &mut World| world.look(amina, |tx| tx.outcome(row)) == State::Saved;
+    org.world.wait_for("mail to leave regardless", Duration::from_secs(20), is_saved);
     org.world.set_online(amina, false);
     org.world.run(Duration::from_secs(30));
     home.iter().for_each(|node| org.world.start(*node));

@@ -344,6 +344,9 @@ impl Tx<'_> {
                 State::Unknown => self.outgoing().last_refusal(entry.row)?.map(|it| it.to_string()),
                 State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
                 State::Failed if entry.loss == Some(Loss::NameMoved) => Some(NAME_MOVED.to_owned()),
+                State::Failed if entry.loss == Some(Loss::NameMovedSince) => {
+                    Some(format!("{NAME_MOVED}. An earlier attempt may have been delivered"))
+                }
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 // No swarm said that: it is how a held post is kept.
                 State::Refused(Refusal::NotOwner) if is_waiting => Some(WAS_HELD.to_owned()),
@@ -409,7 +412,7 @@ impl File {
                     Loss::Barred => "you are no longer in that group",
                     Loss::Elsewhere => "it is not on this device; a backup from one that has it brings it",
                     Loss::IdTaken => ID_TAKEN,
-                    Loss::NameMoved => NAME_MOVED,
+                    Loss::NameMoved | Loss::NameMovedSince => NAME_MOVED,
                     Loss::Damaged => "it was damaged on this device",
                 })
                 .map(str::to_owned),

@@ -9,7 +9,7 @@ use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, WrittenAddress};
 use swarmpost_group::account::AccountState;
 use swarmpost_group::{Cause, Wish};
-use swarmpost_store::{Loss, Phase, Problem, Setting};
+use swarmpost_store::{Loss, Phase, Problem, Setting, Stage};
 
 use super::table::{Kind, Table};
 use crate::{Result, Row, State, Tx};
@@ -44,7 +44,7 @@ impl Tx<'_> {
     /// Has `subject` wait until the list shows that each of `names` still leads where it did here. Addresses need no check.
     pub fn check_names(&self, subject: Addressed, mut names: Vec<(String, PublicKey)>) -> Result<()> {
         names.retain(|(name, _)| name.parse::<WrittenAddress>().is_err());
-        if names.is_empty() || !self.has_other_devices()? {
+        if names.is_empty() || !self.has_other_devices()? || self.has_left_before(subject)? {
             return Ok(());
         }
         let (key, number) = (codec::encode(&subject), self.last_name_check()? + 1);
@@ -56,6 +56,12 @@ impl Tx<'_> {
         )?;
         self.changes.borrow_mut().groups = true;
         self.set_setting(LAST, &number)
+    }
+
+    /// Whether it only repeats a message that is on its way, or was saved. That has had its check.
+    fn has_left_before(&self, subject: Addressed) -> Result<bool> {
+        let Addressed::Message(row) = subject else { return Ok(false) };
+        Ok(self.db.deliveries().was_saved(row)? || self.db.outbox().get(row)?.is_some_and(|it| it.routes > 0))
     }
 
     /// Hears that an unqueued message has been queued.
@@ -123,9 +129,11 @@ impl Tx<'_> {
     fn stop(&self, subject: Addressed, former: &PublicKey) -> Result<()> {
         match subject {
             Addressed::Message(row) => {
-                if self.db.outbox().get(row)?.is_some_and(|queued| queued.mailbox.0 == *former) {
+                if let Some(queued) = self.db.outbox().get(row)?.filter(|it| it.mailbox.0 == *former) {
+                    let loss =
+                        if queued.stage == Stage::Queued { Loss::NameMoved } else { Loss::NameMovedSince };
                     self.outgoing().end(row, Phase::Failed, State::Failed)?;
-                    self.db.messages().lose(row, Loss::NameMoved)?;
+                    self.db.messages().lose(row, loss)?;
                 }
                 Ok(())
             }

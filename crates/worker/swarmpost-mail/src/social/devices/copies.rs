@@ -330,7 +330,7 @@ impl Devices<'_> {
             | Change::LateTimer(..)
             | Change::SafetyCall(Shared::Call(_) | Shared::Heard(..))
             | Change::Missed => true,
-            Change::Conversation(..) | Change::Moves(..) => is_history,
+            Change::OnlyFor(_) | Change::Conversation(..) | Change::Moves(..) => is_history,
             Change::LongText(_, of, _) => is_history || of.author == self.0.identity().address(),
             _ => false,
         });

@@ -22,6 +22,7 @@ const READERS_MAX: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Reader {
+    /// Version 8 of the store had none for a reader by token. The next new one past its place takes it over.
     name: Option<String>,
     place: i64,
     heard_at: WallTime,
@@ -38,6 +39,13 @@ impl Tx<'_> {
     /// Hears that a reader has taken the feed's mail as far as `place`.
     pub fn note_reader(&self, name: &str, place: i64) -> Result<()> {
         let (mut readers, now) = (self.timers().readers()?, self.wall());
+        if place > 0 && readers.iter().all(|it| it.name.as_deref() != Some(name)) {
+            let nameless = readers.iter_mut().filter(|it| it.name.is_none() && it.place <= place);
+            nameless
+                .max_by_key(|it| it.place)
+                .into_iter()
+                .for_each(|it| (it.name, it.heard_at) = (Some(name.to_owned()), WallTime(0)));
+        }
         match readers.iter_mut().find(|it| it.name.as_deref() == Some(name)) {
             Some(known) if known.place >= place && now - known.heard_at < RENEWAL_GAP => return Ok(()),
             Some(known) => (known.place, known.heard_at) = (known.place.max(place), now),
@@ -100,5 +108,28 @@ impl Timers<'_> {
         let mut readers = self.0.setting(READERS)?.unwrap_or_default();
         readers.retain(|it| it.heard_at + WAIT_MAX > self.0.wall());
         Ok(readers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_envelope::Identity;
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn a_reader_that_had_no_name_is_not_waited_for_beside_itself() {
+        let invite = TestNetwork::new(4, 1, 5, 1).invite;
+        let store =
+            Store::in_memory(Identity::from_seed([1; 32]), &invite, &mut Random::seed_from_u64(1)).unwrap();
+        let slowest = |tx: &Tx| {
+            tx.set_setting(READERS, &vec![Reader { name: None, place: 3, heard_at: tx.wall() }])?;
+            tx.note_reader("back", 5).and_then(|()| tx.timers().untaken(Row(1)))
+        };
+        assert_eq!(store.write(WallTime(1), slowest).unwrap().0.slowest.unwrap().0, 5);
     }
 }
