@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The fix of N1847 holds the post, and tells no admin. It stays, since waiting is better than a leak.
 
 **Fix.** An admin's device reads a newcomer's lock once the invitation is saved, and seals their leaf anew if they have moved. Reading it before the record would save that second record, but would tie their mailbox to the group with no random gap.
-Somebody who is revoked is not added until they are reinstated, and the command says so. Adding and then removing them was tried first. It broke `undoing::lost_mail_and_a_colleagues_invitation_…`, in which the addition must outlast the revocation.
+Somebody who is revoked cannot be added, and is left out of a new group. Adding them later, once reinstated, was tried first, and caused [N2500](bug-N2500-refused-addition-undoes-removal.md).
 
 **Cost.** One read for each person who is invited, except colleagues and all but the last 200 of a crowd.
 

@@ -207,9 +207,12 @@ async fn carry_out(
     done: &str,
     delivery: Delivery,
 ) -> anyhow::Result<()> {
-    let QueuedChange { key, last_event, goal, is_alone } = queued;
+    let QueuedChange { key, last_event, goal, is_alone, left_out } = queued;
+    if let Some(names) = left_out {
+        output.note(format!("Warning: these are revoked, and so are left out: {names}."));
+    }
     flush(client, output, &key, &delivery).await?;
-    let GroupWork { changes, notices, refused, owed, deferred, word, is_checked, is_closed, .. } =
+    let GroupWork { changes, notices, refused, owed, word, is_checked, is_closed, .. } =
         client.call(ask::GetGroupWork { key })?;
     let mut events = client.call(ask::GroupLog { key, limit: u32::MAX })?;
     events.retain(|event| Some(event.number) > last_event);
@@ -238,13 +241,6 @@ async fn carry_out(
             return Err(Exit::Refused.because(why));
         }
         output.note(format!("Warning: {why}."));
-    }
-    match (deferred, &goal) {
-        (Some(why), Some(Goal::Members(_, true))) if changes == 0 && is_met == Some(false) => {
-            return Err(Exit::Refused.because(why));
-        }
-        (Some(why), _) if done == "Created" || done == "Added to" => output.note(format!("Warning: {why}.")),
-        _ => {}
     }
     if changes == 0 && is_met == Some(false) {
         return Err(Exit::Refused

@@ -116,7 +116,8 @@ impl Sender {
             tx.outgoing().abandon_attempts()?;
         }
         if network.send_link().is_none() || self.is_paused {
-            std::mem::take(&mut self.briefing).into_waiting().for_each(|group| self.wake(group));
+            // Time without a link does not count.
+            self.briefing = Briefing::default();
             return Ok(());
         }
         let allowance = tx.resend_allowance()?;
@@ -146,14 +147,11 @@ impl Sender {
         });
         self.try_jobs(tx, network, now, &urgent, due)?;
         self.add_head_jobs(tx, network, now, &urgent)?;
-        for group in self.briefing.advance(tx, network, reader, now)? {
-            self.wake(group);
-            if urgent.contains(&group) {
-                self.heads.promote(group);
-            }
-        }
-        self.add_head_jobs(tx, network, now, &urgent)?;
         self.try_jobs(tx, network, now, &urgent, failing)?;
+        for group in self.briefing.advance(tx, network, reader, now)? {
+            let briefed = self.jobs_for(group).filter(|(_, job)| job.parts.is_none() && is_due(job));
+            self.try_jobs(tx, network, now, &urgent, briefed.map(|(id, _)| id).collect())?;
+        }
         self.add_part_jobs(tx, network, now, &urgent)?;
         if !self.held.is_empty() && reader.freshen(network, now) {
             for mailbox in std::mem::take(&mut self.held) {

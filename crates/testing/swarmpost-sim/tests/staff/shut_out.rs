@@ -162,7 +162,7 @@ fn adding_somebody_who_was_shut_out_earlier_holds_no_post() {
         let key = claims::found(&mut org, zoe, "friends", third);
         org.shut_out(newcomer, is_revoked);
         org.settle(&[zoe, third]);
-        org.world.command(zoe, |tx| tx.add_members(&key, &[address])).unwrap();
+        assert_eq!(org.world.command(zoe, |tx| tx.add_members(&key, &[address])).is_err(), is_revoked);
         org.flush(zoe);
         org.try_sync(third);
         assert_eq!(org.post(third, key, "help"), State::Saved, "{is_revoked}");

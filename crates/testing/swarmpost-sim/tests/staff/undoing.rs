@@ -69,7 +69,7 @@ fn a_team_takes_posts_after_each_of_several_restores_from_one_backup() {
 }
 
 #[test]
-fn lost_mail_and_a_colleagues_invitation_wait_for_a_reinstatement() {
+fn lost_mail_and_an_invitation_wait_for_a_reinstatement() {
     let (mut org, [amina, bosco]) = Org::of(66, 1);
     let (backups, [to, from]) =
         (org.world.back_up_swarms(), [amina, bosco].map(|one| org.world.address(one)));
@@ -82,12 +82,14 @@ fn lost_mail_and_a_colleagues_invitation_wait_for_a_reinstatement() {
     org.try_sync(bosco);
     let reason = org.world.look(bosco, |tx| tx.line(tx.entry(row)?)).reason.unwrap();
     assert!(reason.contains("lost") && reason.contains("revoked"), "{reason}");
-    let friends = claims::found(&mut org, bosco, "friends", amina);
+    // A colleague would hear of the revocation, and add nobody.
+    let outsider = device(&mut org.world);
+    let friends = claims::found(&mut org, outsider, "friends", amina);
 
     org.order(|tx| tx.reinstate_staff("0"));
     org.world.run(Duration::from_secs(5));
     org.world.leap(Duration::from_hours(8 * 24));
-    [bosco, amina, amina].into_iter().for_each(|worker| org.try_sync(worker));
+    [bosco, outsider, amina, amina].into_iter().for_each(|worker| org.try_sync(worker));
     assert!(org.line(amina, from.0, "lost").is_some());
     assert_eq!(org.world.look(amina, |tx| tx.membership(&friends)), Some(Membership::Active));
 }

@@ -70,6 +70,8 @@ pub struct QueuedChange {
     pub goal: Option<Goal>,
     /// Whether no earlier changes were waiting, whose failure would say nothing of this one.
     pub is_alone: bool,
+    /// The names of those who are left out of a new group, since they are revoked.
+    pub left_out: Option<String>,
 }
 
 /// How a group stands once a change is in force.
@@ -101,8 +103,6 @@ pub struct GroupWork {
     pub refused: u64,
     /// All of that in words.
     pub owed: Vec<Owed>,
-    /// See [`Tx::deferred_additions`].
-    pub deferred: Option<String>,
     /// See [`Tx::own_word`].
     pub word: Word,
     /// Whether the record that [`CheckGroup`] asked for has come.
@@ -134,7 +134,6 @@ queries!(
             notices,
             refused,
             owed: tx.owed(Some(&key))?,
-            deferred: tx.deferred_additions(&key)?,
             word: tx.own_word(&key)?,
             is_checked: tx.is_group_checked(&key)?,
             is_closed: tx.admins(&key)?.is_empty(),
@@ -202,11 +201,15 @@ commands!(
     /// Makes a group with the worker as its admin. If it is to `announce`, only admins post.
     fn CreateGroup(tx: &Tx, name: String, people: Vec<String>, announce: bool) -> Result<QueuedChange> {
         let key = if announce { tx.create_announcement_group(&name) } else { tx.create_group(&name) }?;
-        if !people.is_empty() {
-            tx.add_members(&key, &tx.resolve_people(&people)?)?;
+        let mut members = tx.resolve_people(&people)?;
+        let (revoked, left_out) = tx.revoked_among(&members)?.unzip();
+        let revoked = BTreeSet::from_iter(revoked.into_iter().flatten());
+        members.retain(|member| !revoked.contains(member));
+        if !members.is_empty() {
+            tx.add_members(&key, &members)?;
             tx.check_names(Addressed::Changes(key), naming(tx, &people)?)?;
         }
-        Ok(QueuedChange { key, last_event: None, goal: None, is_alone: true })
+        Ok(QueuedChange { key, last_event: None, goal: None, is_alone: true, left_out })
     }
 
     /// Queues a change to a group.
@@ -223,7 +226,7 @@ commands!(
         if let Some(people) = change.people() {
             tx.check_names(Addressed::Changes(key), [group.naming(tx, key)?, naming(tx, people)?].concat())?;
         }
-        Ok(QueuedChange { key, last_event, is_alone, goal: queue(tx, &key, change)? })
+        Ok(QueuedChange { key, last_event, is_alone, left_out: None, goal: queue(tx, &key, change)? })
     }
 
     /// Has a group's record fetched.

@@ -36,11 +36,13 @@ impl Sender {
         {
             network.hurry();
         }
-        let is_first = job.parts.is_none() && job.routes == 0;
-        let may_go = way == Way::Open && !(is_first && self.briefing.holds(tx, now, job.mailbox)?);
-        let mut parcels = if may_go { job.load(tx, network)? } else { Vec::new() };
+        let needs_briefing = job.parts.is_none() && !job.just_probed;
+        if way == Way::Open && needs_briefing && self.briefing.holds(tx, now, job.mailbox)? {
+            return Ok(());
+        }
+        let mut parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
         if parcels.is_empty() {
-            if is_first {
+            if needs_briefing {
                 self.briefing.spend(&job.mailbox);
             }
             return self.end_job(tx, network, id);
@@ -110,7 +112,7 @@ impl Sender {
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
         }
-        if is_first {
+        if needs_briefing {
             self.briefing.spend(&job.mailbox);
         }
         (job.routes, job.just_probed, job.answerer) = (job.routes + 1, false, None);

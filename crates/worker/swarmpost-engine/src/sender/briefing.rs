@@ -2,10 +2,10 @@
 //! has read the staff's book. That names no worker, so it does not put the post off as a read of their mailbox would.
 //! Likewise a group is read before a post, if its record is too old to show that somebody has left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment};
+use swarmpost_base::{MailboxId, Moment, WallTime};
 use swarmpost_mail::{Result, Tx};
 
 use crate::network::Network;
@@ -15,21 +15,23 @@ use crate::reader::Reader;
 const WAIT_MAX: Duration = Duration::from_secs(10);
 /// The same for urgent ones, and while the news is known to be late. A plain `send` outlasts it.
 const SHORT_WAIT: Duration = Duration::from_secs(2);
+/// A try that is put off for longer is briefed again.
+const FRESH_FOR_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct Briefing {
     /// The groups whose posts wait, each with when the news counts as late, and when they go regardless.
     waiting: BTreeMap<MailboxId, [Moment; 2]>,
-    /// Those whose next posts may go.
-    briefed: BTreeSet<MailboxId>,
+    /// Those whose next try may go, each with since when. That is by the clock which runs on in a sleep.
+    briefed: BTreeMap<MailboxId, WallTime>,
     /// Those for which the news has yet to be asked for.
     due: Vec<MailboxId>,
 }
 
 impl Briefing {
-    /// Whether new mail for `mailbox` must wait. [`Briefing::advance`] then says when it need not.
+    /// Whether the next try of the mail for `mailbox` must wait. [`Briefing::advance`] then says when it need not.
     pub(super) fn holds(&mut self, tx: &Tx, now: Moment, mailbox: MailboxId) -> Result<bool> {
-        let holds = !self.briefed.contains(&mailbox)
+        let holds = self.briefed.get(&mailbox).is_none_or(|at| at.0.abs_diff(tx.wall().0) > FRESH_FOR_MS)
             && (tx.groups().depends_on_book(&mailbox.0)?
                 || tx.groups().mailbox_with_notes(&mailbox.0)?.is_some())
             && !tx.outgoing().ready_heads(&mailbox, 1)?.is_empty();
@@ -41,7 +43,7 @@ impl Briefing {
         Ok(holds)
     }
 
-    /// Hears that posts have left, or cannot. The next ones are briefed anew.
+    /// Hears that posts have left, or cannot. The next try is briefed anew.
     pub(super) fn spend(&mut self, mailbox: &MailboxId) {
         self.briefed.remove(mailbox);
     }
@@ -82,13 +84,8 @@ impl Briefing {
             ended.extend((!is_coming || now >= if is_urgent { late_at } else { ends_at }).then_some(group));
         }
         self.waiting.retain(|group, _| !ended.contains(group));
-        self.briefed.extend(&ended);
+        self.briefed.extend(ended.iter().map(|group| (*group, tx.wall())));
         Ok(ended)
-    }
-
-    /// The groups whose posts wait. Time without a link does not count, so they then begin again.
-    pub(super) fn into_waiting(self) -> impl Iterator<Item = MailboxId> {
-        self.waiting.into_keys()
     }
 
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {

@@ -7,7 +7,7 @@ impl Tracker {
     /// Has a member who has signed devices out say so on the record. After a loss that would stand in the way of records
     /// which others have yet to put back, and posts wait for the admins anyway.
     pub(super) fn plan_sign_out_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
-        if !self.can_get_keys() || cx.is_strangers || self.upload.is_some() || !self.is_sound() {
+        if !self.can_get_keys() || cx.hides_sign_out || self.upload.is_some() || !self.is_sound() {
             return;
         }
         let moved_to = group.own_unfollowed_move(cx.me, cx.keys).map(|(_, key)| key);

@@ -269,8 +269,8 @@ pub struct Context<'a, R> {
     pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something, or to ask again.
     pub now: WallTime,
-    /// Whether the group is a stranger's, which is told of no sign-out.
-    pub is_strangers: bool,
+    /// Whether the group is not to be told of the worker's sign-out.
+    pub hides_sign_out: bool,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// The intents that were waiting when the device's store was last copied.

@@ -175,4 +175,7 @@ pub enum InputError {
         "nothing was changed, since {1} once had an earlier name of {0:?}. If that is their lost address, give it too; if it is somebody else's, name it with `contact add` first"
     )]
     MayBeOldKey(String, String),
+    /// Their names.
+    #[error("nobody was added, since these are revoked: {0}. If they have been reinstated, sync first")]
+    AddsRevoked(String),
 }

@@ -46,7 +46,7 @@ impl Tx<'_> {
     }
 
     /// Adds people. Adding a member again sends them a new invitation, and cancels any earlier leave of theirs.
-    /// Somebody who is revoked joins only once they are reinstated.
+    /// Somebody who is revoked is refused, since they would hold up every colleague's posts.
     pub fn add_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
         let (kept, mut members) = (self.administered(key)?, self.members_to_be(key)?);
         people.iter().try_for_each(|person| Destination::Person(*person).check())?;
@@ -54,9 +54,22 @@ impl Tx<'_> {
         if members.len() > GROUP_MEMBERS_MAX {
             return Err(InputError::TooManyMembers.into());
         }
-        match self.groups().defer_revoked(key, people)? {
-            none if none.is_empty() && !people.is_empty() => Ok(()),
-            rest => self.queue_change(kept, Wish::Add(rest)),
+        match self.revoked_among(people)? {
+            Some((_, names)) => Err(InputError::AddsRevoked(names).into()),
+            None => self.queue_change(kept, Wish::Add(people.to_vec())),
+        }
+    }
+
+    /// Those of `people` who are revoked, if any, and their names.
+    pub fn revoked_among(&self, people: &[Address]) -> Result<Option<(Vec<Address>, String)>> {
+        let mut revoked = Vec::new();
+        for person in people {
+            revoked.extend(self.staff().has_revoked(person)?.then_some(*person));
+        }
+        if revoked.is_empty() {
+            Ok(None)
+        } else {
+            self.names_text(&revoked, 0).map(|names| Some((revoked, names)))
         }
     }
 
@@ -68,9 +81,7 @@ impl Tx<'_> {
             return Err(InputError::AdminStays.into());
         }
         self.staff().check_may_go(key, people)?;
-        let mut known = self.groups().take_deferred(key, people)?;
-        known.extend(members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?));
-        all_in(&known, people)?;
+        all_in(&members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?).collect(), people)?;
         self.queue_end(kept, &members, people, Wish::Remove)
     }
 

@@ -33,22 +33,26 @@ impl Task {
 pub(super) struct Revocations<'a> {
     tx: &'a Tx<'a>,
     registrar: Option<Address>,
+    founder: Address,
     error: Cell<Option<Error>>,
 }
 
 impl<'a> Revocations<'a> {
-    pub(super) fn of(tx: &'a Tx<'a>) -> Result<Self> {
+    pub(super) fn of(tx: &'a Tx<'a>, kept: &Kept) -> Result<Self> {
         let registrar = tx.staff().organisation()?.map(|by| Address(by.registrar));
-        Ok(Self { tx, registrar, error: Cell::default() })
+        Ok(Self { tx, registrar, founder: kept.tracker.entry.charter.founder, error: Cell::default() })
     }
 
     pub(super) fn check(self) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)
     }
 
-    /// Whether a group with these `admins` may still have the revoked. A registrar puts them out of its own.
+    /// Whether a group with these `admins` may still have the revoked. A registrar puts them out of those that only it
+    /// changes. Of any other it may not have the last record.
     fn concern(&self, admins: &[Admin]) -> bool {
-        self.registrar.is_some_and(|registrar| admins.iter().all(|admin| admin.address != registrar))
+        self.registrar.is_some_and(|registrar| {
+            self.founder != registrar || admins.iter().any(|admin| admin.address != registrar)
+        })
     }
 
     fn answer<T: Default>(&self, result: Result<T>) -> T {
@@ -81,8 +85,9 @@ impl Kept {
 impl Groups<'_> {
     /// Whether only the book can show that a member of a group has been revoked.
     pub fn depends_on_book(self, key: &PublicKey) -> Result<bool> {
-        let Some(view) = self.get(key)?.and_then(|kept| kept.tracker.view) else { return Ok(false) };
-        Ok(view.state.count > 1 && Revocations::of(self.0)?.concern(&view.state.admins))
+        let Some(kept) = self.get(key)? else { return Ok(false) };
+        let Some(view) = &kept.tracker.view else { return Ok(false) };
+        Ok(view.state.count > 1 && Revocations::of(self.0, &kept)?.concern(&view.state.admins))
     }
 
     /// Where a group lives.
@@ -207,7 +212,8 @@ impl Groups<'_> {
         Ok(())
     }
 
-    /// Hears that a record has shown the worker to be an admin. Until then, this device could put nobody out.
+    /// Hears that a record has shown the worker to be an admin, or may have members whom another admin has added. Until
+    /// then, this device could not put them out.
     pub(super) fn take_office(self, key: &PublicKey) -> Result<()> {
         let (staff, mut revoked) = (self.0.staff(), BTreeSet::new());
         if staff.organisation()?.is_none() || is_request(self.0, key)? {
@@ -235,7 +241,7 @@ impl Groups<'_> {
         for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
             let Some(view) = kept.tracker.view.as_ref().filter(|view| !view.is_admin) else { continue };
             let may_have_any = match &view.state.listed[..] {
-                [] => Revocations::of(self.0)?.concern(&view.state.admins),
+                [] => Revocations::of(self.0, &kept)?.concern(&view.state.admins),
                 listed => listed.iter().any(|member| people.contains(member)),
             };
             if may_have_any && view.may_post() || people.contains(&self.0.identity().address()) {

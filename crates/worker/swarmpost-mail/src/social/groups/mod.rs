@@ -6,7 +6,6 @@ mod authors;
 mod claims;
 mod commands;
 mod copies;
-mod deferred;
 mod eras;
 mod events;
 mod for_staff;
@@ -155,7 +154,9 @@ impl Groups<'_> {
             }
             false => tx.locks().latest_keys()?,
         };
-        let (revoked, is_strangers) = (Revocations::of(tx)?, super::is_request(tx, &key)?);
+        let (revoked, is_strangers) = (Revocations::of(tx, kept)?, super::is_request(tx, &key)?);
+        // A later note would show a stranger that the worker is online. Their lock shows anybody when they moved.
+        let hides_sign_out = is_strangers && !tx.locks().has_just_moved()?;
         let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
         let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
         let (value, mut effects) = tx.random(|random| {
@@ -165,7 +166,7 @@ impl Groups<'_> {
                 revoked: &revoked,
                 posted: &posted,
                 waived: &mut waived,
-                is_strangers,
+                hides_sign_out,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,

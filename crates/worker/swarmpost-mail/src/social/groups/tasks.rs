@@ -385,7 +385,9 @@ impl Groups<'_> {
             self.get(key)?.and_then(|kept| kept.tracker.view).is_some_and(|view| !view.is_admin);
         let was_admin = self.administers(key)?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
-        if !was_admin && self.administers(key)? {
+        if self.administers(key)?
+            && (!was_admin || in_force != Some(known.id) && self.depends_on_book(key)?)
+        {
             self.take_office(key)?;
         }
         if let Some(kept) = self.get(key)? {

@@ -20,6 +20,8 @@ const OWN: Setting<Own> = Setting::new("own keys");
 const ADMINS_TOLD: Setting<(Rank, BTreeSet<Address>)> = Setting::new("admins told of a move");
 /// A group whose admins have been away for longer than so many moves must add the worker again.
 const SEEDS_MAX: usize = 8;
+/// Long enough to tell every group on a bad link.
+const JUST_MOVED_MS: u64 = 300_000;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Own {
@@ -339,6 +341,11 @@ impl Locks<'_> {
             Lock::pinned(self.0.identity().signing_key(), phrase.rescue_keys().address().0)
         };
         Ok(self.own_lock()?.or(phrase.map(first)).ok_or(InputError::from(StaffError::NeedsPhrase))?)
+    }
+
+    pub(in crate::social) fn has_just_moved(self) -> Result<bool> {
+        let at = self.own_lock()?.and_then(|lock| Some(lock.moves().next_back()?.at));
+        Ok(at.is_some_and(|at| at.0.abs_diff(self.0.wall().0) < JUST_MOVED_MS))
     }
 
     pub(crate) fn own_lock(self) -> Result<Option<Lock>> {

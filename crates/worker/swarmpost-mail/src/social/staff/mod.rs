@@ -115,7 +115,8 @@ impl Tx<'_> {
     pub fn are_revocations_coming(&self) -> Result<bool> {
         let Some(Role::Worker(by)) = self.setting(ROLE)? else { return Ok(false) };
         // Whoever is out of the list cannot open the book.
-        Ok(self.groups().is_member(&teams::all_staff(&by))? && self.staff().is_book_coming()?)
+        let (groups, list) = (self.groups(), teams::all_staff(&by));
+        Ok(groups.is_member(&list)? && (groups.is_record_awaited(&list)? || self.staff().is_book_coming()?))
     }
 
     /// The mailbox whose followers hear when the book changes.
@@ -265,7 +266,6 @@ impl Staff<'_> {
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
         tx.groups().review_exposure(&(&gone | &back))?;
-        tx.groups().add_deferred(&back)?;
         tx.groups().hear_of_return(&come)?;
         tx.groups().trust_any(&come)
     }
