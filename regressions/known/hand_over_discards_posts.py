@@ -11,7 +11,7 @@ import sys
 import time
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, op, run, settle
+from rig import Machine, admit, found, run, settle
 
 MIRRORED = "--mirrored" in sys.argv
 _, _, storage = found(storage=10 if MIRRORED else 5)
