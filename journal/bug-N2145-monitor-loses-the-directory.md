@@ -1,6 +1,6 @@
 # The monitor lost a directory whose nodes were all replaced
 
-Status: partly fixed
+Status: fixed
 
 **Found** by the tester of the operator's tools (a model), on real processes. Repeating `monitor-key` did not help.
 
@@ -8,8 +8,9 @@ Status: partly fixed
 
 **Fix.** A monitor's folder notes new directory nodes from the signed map whenever it looks. `monitor-key` writes the file again.
 
-**Left.** A monitor that does not look between the admission and the last retirement still needs `monitor-key` again. It looks every 5 s, and the tester's script was quicker than that. With 8 s between the steps it followed.
+**Second fix.** A monitor that did not look meanwhile stayed blind. Now any folder that reaches no directory node asks six other nodes for their maps, and follows the newest if a new directory node answers.
+Nodes give the monitor's key their map, as the directory did already.
 
-**Cost.** One download of the map for each such change.
+**Cost.** One download of the map for each such change, and six every 3 s while no directory node answers. A folder that has missed the replacement of every node in the network still needs `monitor-key` or `network find`.
 
-**Test.** `regressions/operator/monitor_follows_the_directory`, which failed without the fix. `idle_monitor_loses_the_directory` is expected to fail.
+**Tests.** `regressions/operator/monitor_follows_the_directory` and `idle_monitor_loses_the_directory`, which each failed without its fix.

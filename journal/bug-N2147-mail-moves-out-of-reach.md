@@ -1,6 +1,6 @@
 # Mail moves to storage nodes that no middle reaches
 
-Status: partly fixed
+Status: fixed
 
 **Found** by the tester of the operator's tools (a model), on real processes. Five new storage nodes were firewalled from the middles only. `status --wait` passed, and `retire` let the five old ones go. No mail could be sent or fetched.
 
@@ -8,9 +8,9 @@ Status: partly fixed
 
 **Fix.** `retire` uses the status's test, as in [N2149](bug-N2149-retire-leaves-unlinked-middles.md).
 
-**Cost.** None.
+**Second fix.** Shards still moved to such nodes as they joined. Now each middle reports the storage nodes to which it has no link. A node gets no place, and replaces nobody, until some middle has one.
+The exception is a swarm that could not otherwise have five copies.
 
-**Left.** Shards still move to such nodes when they join, and for 20 s neither the status nor `retire` knows. The mail is kept, but waits for the firewall to open.
-A fix needs middles to report the links that they have, and each move to wait for that. It has not been tried.
+**Cost.** A new node waits for one middle's dial and report. Before every node runs 0.6.0, middles do not say, and nothing waits.
 
-**Tests.** `tests::departures::the_members_that_relays_reach_…` in `swarmpost-directory`. `open_n2147_…` there is expected to fail.
+**Tests.** `regressions/operator/mail_moves_out_of_reach`, which failed without the second fix. In `swarmpost-directory`, `the_members_that_relays_reach_…` and `no_mail_moves_to_a_node_that_no_middle_reaches_…`.

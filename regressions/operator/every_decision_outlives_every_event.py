@@ -75,16 +75,47 @@ DECISIONS = [
     eviction("retired-site", lambda: ("--site", "retired-site")),
     ("network replace-key", tuple, lambda: is_refused("stolen")),
 ]
-# These change nothing, or change what a restore must bring back as it was, since mail may be nowhere else.
+# A restore of every node brings the roster back as it was, since mail may be nowhere else. These hold through all the rest.
+ROSTER = [
+    ("network admit", lambda: (newcomer("admitted"),), lambda: has_state("admitted", "active")),
+    ("network renumber", lambda: (moved("renumbered"),), lambda: listed("renumbered")),
+    ("node retire", lambda: ("--host", "retired"), lambda: not listed("retired")),
+    ("node declare-lost", lambda: ("--host", stopped("lost")), lambda: has_state("lost", "lost")),
+]
+# These decide nothing, or are themselves the recovery from an event.
 OTHERS = {
-    "network": "init admit renumber find log new-history start-over invite set status sites monitor accept-loss help",
-    "node": "init run list show retire ok-to-stop ready declare-lost help",
+    "network": "init find log new-history start-over invite set status sites monitor accept-loss help",
+    "node": "init run list show ok-to-stop ready help",
     "network set": "--dir --timeout --yes --home --json",
 }
 
 
 def passes():
     return [line["pass"] for line in look("pass", "network", "pass", "list")]
+
+
+def has_state(host, state):
+    return [line["state"] for line in look("node", "node", "list") if line["host"] == host] == [state]
+
+
+def newcomer(name):
+    (machine := Machine(name, "relay", site="a")).start()
+    return machine.folder
+
+
+def stopped(name):
+    machines[name].stop()
+    return name
+
+
+def moved(name):
+    machine = machines[stopped(name)]
+    settings, former = machine.folder / "node.toml", machine.address
+    machine.address = Machine("unused", "relay").address
+    settings.write_text(settings.read_text().replace(former, machine.address))
+    run("config", "check", "--dir", machine.folder, program=machine.program).must()
+    machine.start()
+    return machine.folder
 
 
 def rename(names, suffix):
@@ -112,7 +143,11 @@ def restore(some):
 
 
 def the_upgrade():
-    upgrade(one for name, one in machines.items() if one.program == OLD and not name.startswith(("seized", "retired")))
+    upgrade(
+        one
+        for name, one in machines.items()
+        if one.program == OLD and not name.startswith(("seized", "retired", "lost"))
+    )
 
 
 def an_older_folder():
@@ -137,7 +172,7 @@ def a_whole_restore():
     rename(["by-host"], "-2")
 
 
-known = {command for command, *_ in DECISIONS}
+known = {command for command, *_ in DECISIONS + ROSTER}
 for command, others in OTHERS.items():
     offered = re.findall(
         r"(?m)^ {6}(--[a-z-]+)" if "set" in command else r"(?m)^  ([a-z][a-z-]*) ", run(*command.split(), "--help").out
@@ -147,6 +182,7 @@ for command, others in OTHERS.items():
 
 directory, relays, storage = found(storage=6, relays=9, sites=("a", "b", "c"), program=OLD)
 names = [f"{fate}-{way}" for fate in ("by", "seized", "retired") for way in ("number", "host", "site")]
+names += ["renumbered", "retired", "lost"]
 named = [Machine(name, "relay", OLD, site=name if name.endswith("site") else "a") for name in names]
 machines = {machine.name: machine for machine in directory + relays + storage + named}
 op("network", "admit", *(machine.folder for machine in named), program=OLD).must()
@@ -165,13 +201,14 @@ for name in ("older", "stolen"):
 
 upgrade(directory[:1])
 rename([name for name in names if name.endswith("host")], "-2")
-op("node", "retire", *(first_numbers[name] for name in names if name.startswith("retired"))).must()
-for command, arguments, _ in DECISIONS:
+op("node", "retire", *(first_numbers[name] for name in names if name.startswith("retired-"))).must()
+for command, arguments, _ in ROSTER + DECISIONS:
     op(*command.split(), *arguments()).must()
 
 for event in [settle] if CONTROL else [the_upgrade, an_older_folder, a_restored_directory, new_names, a_whole_restore]:
     say(event.__name__)
     event()
-    if undone := [f"{command} (row {row})" for row, (command, _, holds) in enumerate(DECISIONS, 1) if not holds()]:
+    rows = DECISIONS if event is a_whole_restore else DECISIONS + ROSTER
+    if undone := [f"{command} (row {row})" for row, (command, _, holds) in enumerate(rows, 1) if not holds()]:
         verdict(False, f"after {event.__name__}, these are undone: {', '.join(undone)}")
-verdict(True, f"{len(DECISIONS)} decisions held through every event")
+verdict(True, f"{len(DECISIONS + ROSTER)} decisions held through every event")

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{Extras, NodeId, ShardId, WallTime};
+use swarmpost_base::{Extra, Extras, NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
@@ -123,6 +123,12 @@ pub struct Hindrances {
     pub is_stalled: bool,
 }
 
+/// Among a middle's extras: the highest number that its map has given a node, and the storage nodes to which it has no link
+/// just now, in order.
+pub const UNREACHED: Extra<(u32, Vec<NodeId>)> = Extra::new(1);
+/// Among a storage node's extras, while a log that it has set aside may hold mail that no shard has.
+pub const HANDING_OVER: Extra<()> = Extra::new(2);
+
 /// A relay's usual round trip to each other site. `None` for one that is silent.
 pub type RoundTrips = BTreeMap<SiteId, Option<Duration>>;
 
@@ -147,7 +153,7 @@ pub enum Call {
         /// Where the caller listens.
         address: SocketAddr,
     },
-    /// From the operator, to any node. Answered by an optional [`Description`], which no other key gets.
+    /// From the operator or the monitor, to any node. Answered by an optional [`Description`], which no other key gets.
     Describe,
     /// From the operator, to any node. Answered by a `Result<(), String>`, once the list is stored.
     Renumber(Renumbering),

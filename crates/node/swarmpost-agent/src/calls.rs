@@ -31,10 +31,14 @@ impl<R: Role> Agent<R> {
                 }
                 Bytes::new()
             }
-            Ok(Call::Describe) => encode_call(&(caller == self.operator()).then(|| Description {
-                network_file: self.genesis.to_toml(),
-                update: self.network.update_for_node(0),
-            })),
+            Ok(Call::Describe) => {
+                encode_call(&(caller == self.operator() || Some(caller) == self.network.roster.monitor).then(
+                    || Description {
+                        network_file: self.genesis.to_toml(),
+                        update: self.network.update_for_node(0),
+                    },
+                ))
+            }
             Ok(Call::Renumber(list)) => match self.renumber(now, list, Some(call), out) {
                 true => return,
                 false => encode_call(&Err::<(), _>("the list is not signed by this network's operator")),

@@ -31,7 +31,7 @@ const ANSWERED_BY: Duration = Duration::from_secs(1);
 type LogEnd = (u64, Option<(u64, u64)>);
 
 /// The part of a report that is worth sending at once when it changes.
-type Standing = ((bool, Hindrances), Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
+type Standing = (([bool; 2], Hindrances), Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
 
 pub(crate) struct Liaison {
     /// From the network file, until there is a map.
@@ -151,7 +151,7 @@ impl Liaison {
     pub fn look(
         &mut self,
         now: Moment,
-        service: (bool, Hindrances),
+        service: ([bool; 2], Hindrances),
         shards: &[ShardReport],
         random: &mut Random,
     ) -> Option<NodeId> {

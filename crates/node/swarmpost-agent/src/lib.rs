@@ -396,6 +396,9 @@ impl<R: Role> Service for Agent<R> {
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
                 self.pass_addresses_on(peer, out);
+                if self.is_link_awaited(peer) {
+                    self.liaison.report_now(now.moment);
+                }
                 if self.is_directory(peer) {
                     self.progress.all().iter().for_each(|frame| send(out, peer, frame));
                 }

@@ -1,9 +1,11 @@
 //! What a node tells the directory.
 
-use swarmpost_base::{Extras, Now};
+use swarmpost_base::{Extras, NodeId, Now};
 use swarmpost_map::{Duty, NodeRole, WebKey};
 use swarmpost_service::{Action, Role};
-use swarmpost_wire::report::{Control, FEATURE_LEVEL, Hindrances, NodeReport, Progress, RoleReport};
+use swarmpost_wire::report::{
+    Control, FEATURE_LEVEL, HANDING_OVER, Hindrances, NodeReport, Progress, RoleReport, UNREACHED,
+};
 use swarmpost_wire::testimony::{SIGNATURE, TESTIMONY_LEVEL, Testimony};
 
 use crate::{Agent, progress, send};
@@ -45,9 +47,15 @@ impl<R: Role> Agent<R> {
         }
         let RoleReport { ready, shards, metrics } = self.role_report(now);
         let is_overloaded = self.overload.look(now.moment, &metrics);
+        let hands_over = self.role.as_ref().is_some_and(|role| role.is_handing_over(now));
         let hindrances =
             self.role.as_ref().map(|role| role.hindrances(now, &self.network, &shards)).unwrap_or_default();
-        let to = self.liaison.look(now.moment, (ready, hindrances.clone()), &shards, &mut self.random);
+        let to = self.liaison.look(
+            now.moment,
+            ([ready, hands_over], hindrances.clone()),
+            &shards,
+            &mut self.random,
+        );
         self.tell_progress(to.is_some(), out);
         if let Some(to) = to {
             let report = NodeReport {
@@ -79,7 +87,7 @@ impl<R: Role> Agent<R> {
             if hindrances != Hindrances::default() {
                 send(out, to, &Control::Hindrances(hindrances));
             }
-            send(out, to, &self.with_extras(report));
+            send(out, to, &self.with_extras(report, hands_over));
             let round_trips = self.soundings.report(now.moment);
             if !round_trips.is_empty() {
                 send(out, to, &Control::RoundTrips(round_trips));
@@ -93,14 +101,34 @@ impl<R: Role> Agent<R> {
         }
     }
 
-    fn with_extras(&self, mut report: NodeReport) -> Control {
+    fn with_extras(&self, mut report: NodeReport, hands_over: bool) -> Control {
         if self.network.roster.policy.feature_level < TESTIMONY_LEVEL {
             return Control::Report(Box::new(report));
         }
         // The directory keeps them in this order.
         report.shards.sort_by_key(|copy| copy.shard);
-        let extras =
+        let mut extras =
             Extras::default().with(SIGNATURE, &Testimony::of(&report).sign(&self.key, &self.genesis.salt));
+        if hands_over {
+            extras.set(HANDING_OVER, &());
+        }
+        if self.is_middle() {
+            let storage = self.network.roster.with_role(NodeRole::Storage).map(|(node, _)| node);
+            let unreached = storage.filter(|&node| !self.gossip.is_connected(node)).collect();
+            extras.set(UNREACHED, &(self.network.roster.nodes_admitted, unreached));
+        }
         Control::ReportWith(Box::new(report), extras)
+    }
+
+    fn is_middle(&self) -> bool {
+        self.me.is_some_and(|me| self.network.roster.duty(me) == Some(Duty::Middle))
+    }
+
+    /// Whether the directory may be waiting to hear of this link, before it gives `peer` any mail.
+    pub(crate) fn is_link_awaited(&self, peer: NodeId) -> bool {
+        self.is_middle()
+            && self.network.roster.founded
+            && self.role_of(peer) == Some(NodeRole::Storage)
+            && !self.network.map.swarms.values().any(|members| members.contains(&peer))
     }
 }

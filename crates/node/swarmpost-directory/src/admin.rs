@@ -301,6 +301,11 @@ impl Inquiry {
         self.silence = Some(format!("{}: {error}", contact.address));
     }
 
+    /// Whether every node that was tried has been silent.
+    pub fn is_unheard(&self) -> bool {
+        self.put_off.is_none() && !self.is_leaderless
+    }
+
     /// There is nobody left to ask.
     pub fn give_up(self) -> AdminError {
         let leaderless = self.is_leaderless.then(|| "it has no leader that is ready".to_owned());

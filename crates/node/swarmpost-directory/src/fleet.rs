@@ -444,12 +444,6 @@ pub(crate) struct ShardView<'a> {
     pub bytes: u64,
 }
 
-impl ShardView<'_> {
-    pub fn votes(&self, node: NodeId) -> bool {
-        self.config.is_some_and(|config| config.voters.contains(&node))
-    }
-}
-
 pub(crate) fn lower_median(mut all: Vec<Duration>) -> Option<Duration> {
     all.sort_unstable();
     all.get(all.len().checked_sub(1)? / 2).copied()

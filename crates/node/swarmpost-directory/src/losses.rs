@@ -2,8 +2,8 @@
 
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Founder, History, Roster, ShardPlan};
-use swarmpost_wire::report::{CopyHealth, Order, ShardReport};
+use swarmpost_map::{Founder, History, NodeState, Roster, ShardPlan};
+use swarmpost_wire::report::{CopyHealth, HANDING_OVER, Order, ShardReport};
 
 use crate::{fleet::Fleet, state::Draft};
 
@@ -95,6 +95,20 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
         .filter(is_due)
         .map(|(shard, _)| Order::AcceptLoss { shard })
         .collect()
+}
+
+/// Whether `node` last said that it has a log from before a loss, whose mail it has yet to offer.
+pub(crate) fn is_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
+    let is_given_up =
+        roster.nodes.get(&node).is_none_or(|it| it.state == NodeState::Lost && !fleet.is_up(node));
+    let is_former = |copy: &ShardReport| {
+        roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| copy.history < plan.history)
+            && !copy.health.is_unreadable()
+    };
+    let last = fleet.last_sighting(node).filter(|_| !is_given_up);
+    last.is_some_and(|last| {
+        last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former)
+    })
 }
 
 /// Whether damage has cut the founder's log since it was chosen, so that another node's is better.

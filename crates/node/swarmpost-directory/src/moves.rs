@@ -221,11 +221,13 @@ impl Draft {
     }
 
     /// The holders that can serve a shard. One that is merely away stays, so that a restart changes no worker's map.
+    ///
+    /// One that is being filled cannot, though it may be `listed` for the swarm's other shards.
     fn servers(&self, shard: usize, view: &ShardView<'_>, settled: bool, listed: &[NodeId]) -> Vec<NodeId> {
         let plan = &self.roster.shards[shard];
         let serves = |node: &NodeId| {
             self.roster.nodes.get(node).is_some_and(|record| record.state != NodeState::Lost)
-                && (settled || listed.contains(node) || view.votes(*node))
+                && (settled || view.config.map_or(listed, |config| &config.voters).contains(node))
         };
         let servers: Vec<_> = plan.holders.iter().copied().filter(serves).collect();
         if servers.is_empty() { plan.holders.clone() } else { servers }

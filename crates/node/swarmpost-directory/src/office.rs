@@ -21,7 +21,7 @@ use crate::state::{GENESIS_VERSION, State};
 use crate::status::some;
 use crate::steward::Steward;
 use crate::updates::Updates;
-use crate::{decisions, founding, losses, survey, warrant};
+use crate::{decisions, founding, losses, reach, survey, warrant};
 
 /// Every node hashes the whole map for each version, so the gap between versions grows with the fleet.
 const GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -436,7 +436,8 @@ impl Office {
                 // Its replacement may have been admitted a moment ago.
                 Err(_)
                     if matches!(waiting.asked.request, Request::Retire(_))
-                        && self.fleet.expects_a_newcomer() => {}
+                        && (self.fleet.expects_a_newcomer()
+                            || reach::expects_a_link(&state.network, &self.fleet, reach::DIALLED_BY)) => {}
                 Err(reason) => {
                     answer(cx, waiting.asked.call, &Answer::Refused(reason));
                     return false;

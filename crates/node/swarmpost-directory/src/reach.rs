@@ -1,13 +1,16 @@
-//! Which running nodes are of no use to workers, because of their addresses or their links.
+//! Which running nodes are of no use to workers, because of their addresses, their links or their release.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::NodeId;
-use swarmpost_map::{Duty, Map, NodeRole, Roster};
+use swarmpost_map::{Duty, Map, Network, NodeRole, Roster};
+use swarmpost_wire::report::UNREACHED;
 
 use crate::fleet::Fleet;
 
+/// A new node's address has been tried by now, even if a firewall drops the attempt.
+pub(crate) const DIALLED_BY: Duration = Duration::from_secs(5);
 /// A relay tries a node that has long been away only every fifteen seconds, and then has to report.
 pub(crate) const LINKED_BY: Duration = Duration::from_secs(20);
 
@@ -36,5 +39,39 @@ pub(crate) fn cut_off(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<Nod
         running(Duty::Read).chain(running(Duty::Send)).filter(|&guard| reaches_none(guard, &middles));
     let unreached = (members.iter().copied())
         .filter(|&member| !middles.is_empty() && middles.iter().all(|&middle| is_parted(middle, member)));
-    undiallable(roster, fleet).into_iter().chain(dead_ends).chain(guards).chain(unreached).collect()
+    let spares =
+        unreached_spares(map, roster, fleet).into_iter().filter(|&node| fleet.up_for(node) >= LINKED_BY);
+    undiallable(roster, fleet)
+        .into_iter()
+        .chain(dead_ends)
+        .chain(guards)
+        .chain(unreached)
+        .chain(spares)
+        .collect()
+}
+
+/// The running storage nodes in no swarm to which no middle has a link yet. A middle of 0.5.0 does not say.
+pub(crate) fn unreached_spares(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
+    let middles = map.relays_with(Duty::Middle).filter(|(node, _)| roster.founded && fleet.is_up(*node));
+    let mut said = middles.map(|(node, _)| fleet.last_sighting(node)?.extras.get(UNREACHED)).peekable();
+    let storage = roster.with_role(NodeRole::Storage).map(|(node, _)| node);
+    let mut spares = BTreeSet::from_iter(storage.filter(|&node| fleet.is_up(node) && said.peek().is_some()));
+    map.swarms.values().flatten().for_each(|member| _ = spares.remove(member));
+    for word in said {
+        spares.retain(|node| {
+            word.as_ref()
+                .is_some_and(|(last, unreached)| node.0 > *last || unreached.binary_search(node).is_ok())
+        });
+    }
+    spares
+}
+
+/// Whether one of those has been up for less than `wait`.
+pub(crate) fn expects_a_link(Network { map, roster, .. }: &Network, fleet: &Fleet, wait: Duration) -> bool {
+    unreached_spares(map, roster, fleet).iter().any(|&node| fleet.up_for(node) < wait)
+}
+
+/// Whether `node` runs a release that could not apply what the others write.
+pub(crate) fn is_too_old(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
+    fleet.report(node).is_some_and(|report| report.feature_level < roster.policy.feature_level)
 }

@@ -28,13 +28,17 @@ pub(crate) fn reseat(draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters
         |node: &NodeId| voters.contains(node) && fleet.is_up(*node) && (signs(node) || has_deposits(*node));
     // A signer gives way only once all who are to sign can.
     let is_complete = chosen.iter().all(is_at_work);
-    let next = ledger.directory.iter().filter(|node| match chosen.contains(node) {
-        true => signs(node) || is_at_work(node),
-        false => signs(node) && !is_complete && !ledger.leaving.contains(node),
-    });
-    let keys: Vec<_> = next.map(key).collect();
-    // An evicted key goes at once, without waiting for a replacement.
+    // An evicted key goes at once, without waiting for a replacement. So a signer that is leaving may have to stay.
     let has_evicted = signers.keys.iter().any(|&key| roster.departure(key) == Some(Departure::Evicted));
+    let next = |keeps_leavers: bool| {
+        let next = ledger.directory.iter().filter(|node| match chosen.contains(node) {
+            true => signs(node) || is_at_work(node),
+            false if ledger.leaving.contains(node) => signs(node) && keeps_leavers,
+            false => signs(node) && !is_complete,
+        });
+        Vec::from_iter(next.map(key))
+    };
+    let keys = next(has_evicted && next(false).len() < DIRECTORY_NODES_MIN - 1);
     let differs = keys != signers.keys && keys.len() >= DIRECTORY_NODES_MIN - usize::from(has_evicted);
     ledger.next_signers = differs.then_some(Signers { epoch: signers.epoch + 1, keys });
 }

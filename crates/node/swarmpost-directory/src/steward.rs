@@ -14,7 +14,7 @@ use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
 use crate::slow_sites::SlowSites;
 use crate::state::Draft;
-use crate::{reach, seating};
+use crate::{losses, reach, seating};
 
 /// Joins and departures come in batches. Planning for half a batch would copy shards that the other half moves again.
 const QUIET: Duration = Duration::from_millis(1500);
@@ -26,8 +26,6 @@ const UNPLANNED_MAX: Duration = Duration::from_secs(30);
 const FOUNDING_GRACE: Duration = Duration::from_secs(30);
 /// How long a node stays after the map stops naming it, for requests that were made on the map before.
 const DRAIN: Duration = Duration::from_secs(3);
-/// A new node's address has been tried by now, even if a firewall drops the attempt.
-const DIALLED_BY: Duration = Duration::from_secs(5);
 
 /// The timers behind the decisions. A new leader starts them again.
 #[derive(Default)]
@@ -153,6 +151,7 @@ impl Steward {
                 });
             }
         }
+        unneeded.retain(|&node| !losses::is_handing_over(node, roster, fleet));
         self.unneeded_since.retain(|node, _| unneeded.contains(node));
         for node in unneeded {
             if fleet.now() - *self.unneeded_since.entry(node).or_insert(fleet.now()) >= DRAIN {
@@ -164,7 +163,7 @@ impl Steward {
 }
 
 impl Draft {
-    /// The storage nodes that a plan may use: those that are staying, and are up or have a place.
+    /// The storage nodes that a plan may use: those that are staying, and have a place or could serve one.
     pub fn candidates(&self, fleet: &Fleet) -> BTreeMap<NodeId, Candidate> {
         let placed: BTreeSet<_> = self.ledger.layout.swarms.values().flatten().collect();
         let staying =
@@ -178,7 +177,17 @@ impl Draft {
                 Candidate { host, site: self.roster.site_of_host(host), disk_bytes, up: fleet.is_up(node) },
             )
         });
-        all.filter(|(node, candidate)| candidate.up || placed.contains(node)).collect()
+        let mut all: BTreeMap<_, _> = all.collect();
+        all.retain(|node, it| {
+            placed.contains(node) || it.up && !reach::is_too_old(*node, &self.roster, fleet)
+        });
+        let (unreached, mut reached) = (reach::unreached_spares(&self.map, &self.roster, fleet), all.clone());
+        reached.retain(|node, _| placed.contains(node) || !unreached.contains(node));
+        // A copy that readers cannot reach is better than none.
+        let is_gone =
+            |node: &&NodeId| self.roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
+        let hosts = BTreeSet::from_iter(reached.values().map(|candidate| candidate.host));
+        if hosts.len() < SWARM_MEMBERS_MIN && placed.iter().any(is_gone) { all } else { reached }
     }
 
     pub fn weights(&self, fleet: &Fleet) -> Vec<Weight> {
@@ -237,7 +246,7 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
                 && hosts.values().filter(|other| **other == duty).count() >= DUTY_HOSTS_MIN;
             // Its replacements may have died since its retirement was granted, or have been too new to have been dialled.
             let cut_off = reach::cut_off(map, roster, fleet);
-            let works = |other| fleet.up_for(other) >= DIALLED_BY && !cut_off.contains(&other);
+            let works = |other| fleet.up_for(other) >= reach::DIALLED_BY && !cut_off.contains(&other);
             if is_listed_enough
                 && (!fleet.is_up(node) || founding::hosts_with(roster, duty, works) >= DUTY_HOSTS_MIN)
             {

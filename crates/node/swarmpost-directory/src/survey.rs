@@ -42,6 +42,7 @@ pub(crate) fn status(
         ready: false,
         settled: roster.founded
             && !planning
+            && !reach::expects_a_link(network, fleet, reach::LINKED_BY)
             && ledger.leaving.is_empty()
             && ledger.next_signers.is_none()
             && shards.iter().all(|shard| shard.moving.is_none()),

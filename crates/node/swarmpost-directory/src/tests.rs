@@ -9,7 +9,7 @@ use swarmpost_base::{Moment, NodeId, Now, ShardId, SigningKey, WallTime, codec};
 use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::testing::{node_key, node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
-use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport};
+use swarmpost_wire::report::{CopyHealth, HANDING_OVER, NodeReport, ShardReport, UNREACHED};
 use swarmpost_wire::testimony::{SIGNATURE, Testimony};
 
 use crate::admin::{Request, Response};
@@ -31,6 +31,9 @@ struct Bench {
     steward: Steward,
     now: Moment,
     silent: BTreeSet<NodeId>,
+    /// By any middle.
+    unreached: Vec<NodeId>,
+    handing_over: Option<NodeId>,
     /// Each shard's true configuration.
     configs: Vec<ShardReport>,
     feature_level: fn(NodeId) -> u32,
@@ -53,9 +56,19 @@ impl Bench {
         let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], shards, cards).unwrap();
         let state = State::genesis(&genesis);
         let fleet = Fleet::new(Moment(0), &state.network.roster, shards);
-        let (steward, now, silent, configs) = Default::default();
-        let mut bench =
-            Self { state, fleet, steward, now, silent, configs, feature_level: |_| 1, free_bytes: 1 << 40 };
+        let (steward, now, silent, unreached, handing_over, configs) = Default::default();
+        let mut bench = Self {
+            state,
+            fleet,
+            steward,
+            now,
+            silent,
+            unreached,
+            handing_over,
+            configs,
+            feature_level: |_| 1,
+            free_bytes: 1 << 40,
+        };
         bench.run(1);
         let found = |(shard, plan): (u32, &ShardPlan)| ShardReport {
             shard: ShardId(shard),
@@ -95,7 +108,12 @@ impl Bench {
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
         };
         let signature = Testimony::of(&report).sign(&node_key(node), &[0; 32]);
-        self.fleet.hear(Now::new(self.now, WallTime(0)), node, report).extras.set(SIGNATURE, &signature);
+        let extras = &mut self.fleet.hear(Now::new(self.now, WallTime(0)), node, report).extras;
+        extras.set(SIGNATURE, &signature);
+        extras.set(UNREACHED, &(u32::MAX, self.unreached.clone()));
+        if self.handing_over == Some(node) {
+            extras.set(HANDING_OVER, &());
+        }
     }
 
     fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {

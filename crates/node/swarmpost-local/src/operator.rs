@@ -36,12 +36,14 @@ pub struct Operator {
     directory: Vec<Contact>,
     /// Unless a request has gone unanswered since.
     last_to_answer: Option<Contact>,
+    /// Whether the last request reached no directory node at all.
+    pub is_adrift: bool,
 }
 
 impl Operator {
     /// An operator with no folder.
     pub fn new(key: SigningKey, genesis: Genesis) -> Self {
-        Self { directory: genesis.directory(), last_to_answer: None, key, genesis }
+        Self { directory: genesis.directory(), last_to_answer: None, is_adrift: false, key, genesis }
     }
 
     /// Whether `folder` holds an operator's files, or part of them. What a killed [`Operator::save`] left does not count.
@@ -200,6 +202,7 @@ impl Operator {
     }
 
     async fn inquire(&mut self, request: &Request) -> Result<Response, AdminError> {
+        self.is_adrift = false;
         let (key, mut inquiry) = (&self.key, Inquiry::new(request));
         let call = |contact, bytes| swarmpost_net::call(key, contact, bytes);
         let mut answer = match self.last_to_answer.take() {
@@ -223,6 +226,7 @@ impl Operator {
                 Err(error) => inquiry.note_silence(contact, &error),
             }
         }
+        self.is_adrift = answer.is_none() && inquiry.is_unheard();
         let (contact, response) = answer.ok_or_else(|| inquiry.give_up())?;
         self.directory.retain(|known| *known != contact);
         self.directory.insert(0, contact);

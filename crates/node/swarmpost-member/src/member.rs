@@ -469,6 +469,10 @@ impl Role for Member {
         leaders.filter(|(_, leader)| leader.has_claim_of_loss(now.moment)).map(|(id, _)| id).collect()
     }
 
+    fn is_handing_over(&self, now: Now) -> bool {
+        self.hand_over.is_pending(now.moment, &self.shards)
+    }
+
     fn hindrances(&self, now: Now, network: &Network, copies: &[ShardReport]) -> Hindrances {
         let (mut all, Shards { held, replicas, .. }) = (Hindrances::default(), &self.shards);
         let led = copies.iter().filter(|copy| copy.leads_in_term.is_some());

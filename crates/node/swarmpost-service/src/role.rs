@@ -54,6 +54,10 @@ pub trait Role {
     fn hindrances(&self, _now: Now, _network: &Network, _copies: &[ShardReport]) -> Hindrances {
         Hindrances::default()
     }
+    /// Whether it has yet to offer the mail of a log that was set aside.
+    fn is_handing_over(&self, _now: Now) -> bool {
+        false
+    }
     /// The operator is about to rely on its next report.
     fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.

@@ -49,7 +49,11 @@ async fn merge(session: &mut Session, is_restored: bool, is_owing: &mut bool) ->
     while let Response::Deposits(news) = session.operator.ask(&Request::Deposits(seen.clone())).await?
         && !news.is_empty()
     {
-        let is_kept = keep(session, &news).is_ok();
+        let is_kept = keep(session, &news)
+            .inspect_err(|error| {
+                session.output.note(format!("Sign-outs cannot be noted in this folder: {error:#}"))
+            })
+            .is_ok();
         for (shard, theirs) in news {
             let lacking = Vec::from_iter(&read(session, shard).0 - &theirs.0);
             *is_owing |= lacking.iter().any(|one| is_restored || !theirs.has_mailbox_of(one));

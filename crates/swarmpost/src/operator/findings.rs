@@ -330,7 +330,7 @@ impl Findings {
             (!node.up && !lost(node) && node.disk_failure.is_none())
                 .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
         });
-        list(Degraded, "too_old", "too old to read the map, so upgrade it", &|node| {
+        list(Degraded, "too_old", "too old for this network, so upgrade it", &|node| {
             let is_old = |release: &&str| {
                 ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|old| release.starts_with(old))
                     || release.starts_with("0.5.") && status.policy.feature_level >= TESTIMONY_LEVEL

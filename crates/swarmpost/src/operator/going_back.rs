@@ -49,6 +49,12 @@ pub fn note_map(session: &Session, network: &Network) {
     }
 }
 
+/// Has a monitor's `folder` count `network` as seen, so that it knows more nodes than the directory's.
+pub fn give_map(folder: &Path, network: &Network) -> anyhow::Result<()> {
+    let (_lock, path) = (files::lock_folder(folder)?, folder.join(MAP_FILE));
+    if path.exists() { Ok(()) } else { files::rewrite(&path, &network.update_for_node(0)) }
+}
+
 fn read_map(session: &Session) -> Option<Network> {
     map_at(session, &session.folder.join(MAP_FILE)).ok()?
 }

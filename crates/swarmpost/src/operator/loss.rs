@@ -158,7 +158,7 @@ pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow:
 
 async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |shard| shard.swarm == id).await?;
-    let status = stop_blocked_shards(&mut session, status, id, confirmed).await?;
+    let status = stop_blocked_shards(&mut session, status, Some(id), confirmed).await?;
     let swarm = swarms::find(&status, id)?;
     let shards: Vec<_> = swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard).collect();
     if shards.is_empty() {
@@ -185,9 +185,9 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
     check_none_is_left(swarm.shards.iter().copied())
 }
 
-/// Shards that damage has blocked still save mail, so those are given up only by their swarm's name.
 async fn in_all_swarms(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |_| true).await?;
+    let status = stop_blocked_shards(&mut session, status, None, confirmed).await?;
     let stranded =
         |swarm: &Swarm<'_>| Vec::from_iter(swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard));
     let mut swarms = swarms::all(&status);
@@ -220,25 +220,33 @@ fn newcomers<'a>(shard: &'a ShardStatus, status: &'a Status) -> impl Iterator<It
     status.swarms.iter().filter(move |swarm| Some(swarm.swarm) == to).flat_map(|swarm| &swarm.members)
 }
 
-/// Stops the shards of swarm `id` that damage has blocked, and returns the status once they are stranded.
+/// Stops the shards that damage has blocked, in one swarm or in all, and returns the status once they are stranded.
 async fn stop_blocked_shards(
     session: &mut Session,
     status: Status,
-    id: SwarmId,
+    only: Option<SwarmId>,
     confirmed: bool,
 ) -> anyhow::Result<Status> {
     let status = Status { unmended: Hindrances::ask(session, &status).await.unmended, ..status };
-    let shards = status.shards.iter().filter(|shard| shard.swarm == id).map(|shard| shard.shard);
-    let blocked: Vec<_> = shards.filter(|&shard| status.is_blocked_by_damage(shard)).collect();
+    let shards = status.shards.iter().filter(|shard| only.is_none_or(|id| shard.swarm == id));
+    let stranded = Vec::from_iter(shards.clone().map(|it| it.shard).filter(|&it| status.is_stranded(it)));
+    let shards = shards.filter(|shard| status.is_blocked_by_damage(shard.shard));
+    let (blocked, swarms): (Vec<_>, BTreeSet<_>) = shards.map(|shard| (shard.shard, shard.swarm)).unzip();
     if blocked.is_empty() {
         return Ok(status);
     }
     if !confirmed {
+        if !stranded.is_empty() {
+            session.output.note(format!(
+                "Saved mail in {} would be lost too, unless a running member holds it.",
+                words::some(stranded)
+            ));
+        }
         return Err(Exit::Refused.because(format!(
-            "entries of {} in {id} are damaged in every running copy. Bring back any disk that may have them.\n\
+            "entries of {} in {} are damaged in every running copy. Bring back any disk that may have them.\n\
              Otherwise the mail in those entries is lost for good, and no mail is taken until five members have been filled again. \
              To accept that, add --yes.",
-            words::some(&blocked)
+            words::some(&blocked), words::some(swarms)
         )));
     }
     session.ask(Request::AcceptLoss(blocked.clone())).await?;

@@ -24,6 +24,7 @@ mod recovery;
 mod released;
 mod reseating;
 mod restart;
+mod seeking;
 mod session;
 mod setup;
 mod sites;

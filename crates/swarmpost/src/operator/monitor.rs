@@ -62,7 +62,7 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
     session.merge(Exit::Unreachable).await?;
     let setting = Setting::Monitor(Some(files::read_key(&key_file)?.public()));
     session.decide([session.facts.rulings().set(setting)]).await?;
-    session.remember().await?;
+    going_back::give_map(folder, &session.remember().await?)?;
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
 }

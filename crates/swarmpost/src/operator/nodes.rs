@@ -252,7 +252,7 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
         if shown.replace(progress) != Some(progress) {
             (since, explained) = (Instant::now(), false);
             let text = match progress {
-                (0, _) => "Retiring: no shards to hand over; waiting for the map to change.".to_owned(),
+                (0, _) => "Retiring: no shards to hand over; waiting for the map to change, or for mail from before a loss.".to_owned(),
                 (shards, _) => format!(
                     "Retiring: {} to hand over, {} to copy.",
                     words::count(shards, "shard"),

@@ -18,6 +18,7 @@ use crate::{exit::Exit, output::Output};
 
 pub const MONITOR_KEY_FILE: &str = "monitor.key";
 const RETRY_GAP: Duration = Duration::from_millis(200);
+const SEARCH_GAP: Duration = Duration::from_secs(3);
 /// Members give up on an election after five seconds, and say so.
 const ELECTION_WAIT: Duration = Duration::from_secs(6);
 
@@ -196,8 +197,13 @@ impl Session {
         let mut directory = status.nodes.iter().filter(|node| node.role == NodeRole::Directory);
         if directory.any(|node| !known.contains(&Contact { key: node.key, address: node.address }))
             && let Ok(network) = self.network().await
-            && let Err(error) = self.follow_directory(&network)
         {
+            self.try_to_follow_directory(&network);
+        }
+    }
+
+    pub fn try_to_follow_directory(&mut self, network: &Network) {
+        if let Err(error) = self.follow_directory(network) {
             self.output
                 .note(format!("The directory's new nodes cannot be noted in {NETWORK_FILE}: {error:#}"));
         }
@@ -215,7 +221,7 @@ impl Session {
         mut attempt: impl AsyncFnMut(&mut Operator) -> Result<T, AdminError>,
     ) -> anyhow::Result<T> {
         let mut trouble = AdminError::Unavailable("no answer came in time".to_owned());
-        let timeout = self.timeout;
+        let (timeout, mut next_search) = (self.timeout, Instant::now());
         let attempts = async {
             loop {
                 match attempt(&mut self.operator).await {
@@ -227,6 +233,10 @@ impl Session {
                     }
                     Err(AdminError::Refused(reason)) => return Err(Exit::Refused.because(reason)),
                     Err(error) => trouble = error,
+                }
+                if self.operator.is_adrift && Instant::now() >= next_search {
+                    self.seek_directory().await;
+                    next_search = Instant::now() + SEARCH_GAP;
                 }
                 tokio::time::sleep(RETRY_GAP).await;
             }

@@ -115,7 +115,8 @@ pub async fn set(
     session.merge(Exit::Unknown).await?;
     let before = session.network().await?;
     if let Some(wanted) = retention.filter(|_| !confirmed) {
-        let present = before.roster.policy.retention;
+        // Another folder's longer retention may be among the facts, and not yet in a signed map.
+        let present = session.ruled_roster().await?.policy.retention;
         if wanted < present {
             return Err(Exit::Refused.because(format!(
                 "mail now waits for {}. All that is older than {} would be deleted, read or not. To accept that, add --yes.",

@@ -1,6 +1,7 @@
 //! Who may leave, who takes their place, and what is remembered of them.
 
-use swarmpost_base::{NodeId, Now, SigningKey, WallTime};
+use swarmpost_base::{NodeId, Now, ShardId, SigningKey, WallTime};
+use swarmpost_map::testing::node_key;
 use swarmpost_map::{Contact, Duty, NodeCard, NodeRole};
 
 use super::{Bench, FIRST_STORAGE, card};
@@ -179,16 +180,76 @@ fn the_members_that_relays_reach_neither_retire_nor_all_stop() {
     assert!(bench.decide(Some(Request::Retire(vec![reached[0]]))).is_err());
 }
 
-#[test]
-#[should_panic(expected = "mail moves to a node that no middle reaches")]
-fn open_n2147_no_mail_moves_to_a_node_that_no_middle_reaches() {
-    let mut bench = Bench::new(5, 1);
-    let newcomer = admit(&mut bench, card(100, NodeRole::Storage));
+/// Admits a sixth storage node, and sees that it gets no mail and replaces nobody.
+fn admit_useless_node(bench: &mut Bench) -> NodeId {
+    let newcomer = admit(bench, card(FIRST_STORAGE + 5, NodeRole::Storage));
     for _ in 0..30 {
-        middles(&bench).into_iter().for_each(|middle| bench.fleet.hear_unlinked(middle, vec![newcomer]));
-        bench.decide(None).unwrap();
-        let plan = &bench.state.network.roster.shards[0];
-        assert!(!plan.target.contains(&newcomer), "mail moves to a node that no middle reaches");
         bench.run(1);
+        assert!(!bench.state.network.roster.shards[0].target.contains(&newcomer));
+        assert!(bench.decide(Some(Request::Retire(vec![NodeId(FIRST_STORAGE)]))).is_err());
     }
+    newcomer
+}
+
+#[test]
+fn no_mail_moves_to_a_node_that_no_middle_reaches_unless_a_copy_is_missing() {
+    for is_one_lost in [false, true] {
+        let mut bench = Bench::new(5, 1);
+        bench.unreached.push(NodeId(FIRST_STORAGE + 5));
+        let newcomer = admit_useless_node(&mut bench);
+        match is_one_lost {
+            true => _ = bench.evict(&[NodeId(FIRST_STORAGE)]).unwrap(),
+            false => bench.unreached.clear(),
+        }
+        bench.run(5);
+        assert!(bench.state.network.roster.shards[0].target.contains(&newcomer));
+    }
+}
+
+#[test]
+fn no_mail_moves_to_a_node_of_an_earlier_release() {
+    let mut bench = Bench::new(5, 1);
+    bench.feature_level = |node| if node.0 < FIRST_STORAGE + 5 { 4 } else { 3 };
+    bench.run(1);
+    admit_useless_node(&mut bench);
+}
+
+#[test]
+fn workers_are_sent_to_the_voters_of_the_last_shard_to_move() {
+    let mut bench = Bench::new(5, 4);
+    let old = bench.configs[0].voters.clone();
+    bench.admit(15..20);
+    bench.run(1);
+    bench.decide(Some(Request::Retire(old.clone()))).unwrap();
+    bench.run(10);
+    bench.finish_moves();
+    bench.configs[0].learners = std::mem::replace(&mut bench.configs[0].voters, old.clone());
+    bench.run(5);
+    let map = &bench.state.network.map;
+    assert!(old.iter().all(|voter| map.members(ShardId(0)).contains(voter)));
+    assert!(old.contains(&map.shards[0].leader));
+}
+
+#[test]
+fn a_stalled_retirement_keeps_no_evicted_key_signing() {
+    let mut bench = Bench::new(5, 1);
+    bench.state.ledger.leaving.insert(NodeId(2));
+    bench.evict(&[NodeId(3)]).unwrap();
+    let next = bench.state.ledger.next_signers.map(|next| next.keys);
+    assert_eq!(next, Some([1, 2].map(|node| node_key(NodeId(node)).public()).into()));
+}
+
+#[test]
+fn a_retiring_node_stays_until_it_has_handed_over_what_it_set_aside() {
+    let mut bench = Bench::new(8, 1);
+    let spare = (FIRST_STORAGE..).map(NodeId).find(|node| !bench.configs[0].voters.contains(node)).unwrap();
+    bench.handing_over = Some(spare);
+    bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+    bench.run(10);
+    bench.silent.insert(spare);
+    bench.run(30);
+    assert!(bench.state.network.roster.nodes.contains_key(&spare));
+    (bench.handing_over, bench.silent) = Default::default();
+    bench.run(5);
+    assert!(!bench.state.network.roster.nodes.contains_key(&spare));
 }

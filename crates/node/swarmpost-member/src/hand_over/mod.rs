@@ -124,6 +124,12 @@ impl HandOver {
         self.task = None;
     }
 
+    /// Whether a log is left, other than one that could not be read.
+    pub fn is_pending(&self, now: Moment, shards: &Shards) -> bool {
+        let logs = shards.replicas.set_aside_logs().unmarked();
+        logs.iter().any(|(_, name)| self.tried.get(name).is_none_or(|due| *due <= now))
+    }
+
     pub fn awaits(&self, ticket: Ticket) -> bool {
         self.task.as_ref().is_some_and(|task| matches!(task.step, Step::Sent(own, _) if own == ticket))
     }

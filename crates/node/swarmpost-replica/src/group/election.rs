@@ -77,6 +77,11 @@ impl Election {
         self.unplaced.clear();
     }
 
+    /// Whether a candidate has won its trial, and votes are being written.
+    pub fn is_under_way(&self) -> bool {
+        self.backed.is_some() || self.campaign.as_ref().is_some_and(|campaign| !campaign.trial)
+    }
+
     /// Who voted for this node.
     pub fn take_supporters(&mut self) -> BTreeMap<NodeId, Standing> {
         self.campaign.take().map(|campaign| campaign.granted).unwrap_or_default()

@@ -78,8 +78,14 @@ impl ShardCopy {
     pub(super) fn is_stranded(&self, node: &Node, now: Moment) -> bool {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
         self.can_elect_nobody(node, now)
+            && !self.is_only_slow()
             && !self.disk.is_refusing
             && rule::is_majority(&self.membership, has_room)
+    }
+
+    /// Slow disks can draw an election out for minutes, with nothing lost.
+    fn is_only_slow(&self) -> bool {
+        self.election.is_under_way() || !self.is_all_synced()
     }
 
     /// Whether it has no quorum, and awaits nobody who could make one.
@@ -123,7 +129,7 @@ impl ShardCopy {
             Wait::Tombstones(buried)
         } else if !self.has_enough_voters(node) {
             Wait::Members(node.settings.voters_min)
-        } else if self.is_leader() {
+        } else if self.is_leader() || self.is_only_slow() {
             Wait::Voters(Vec::new())
         } else {
             Wait::VotersFull

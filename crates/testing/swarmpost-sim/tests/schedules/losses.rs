@@ -428,3 +428,19 @@ fn a_swarm_goes_on_with_two_backups_from_a_new_historys_first_moments_and_a_thir
         world.heal();
     }
 }
+
+#[test]
+fn disks_that_are_too_slow_for_an_election_are_no_loss_to_accept() {
+    for (seed, delay) in [(0, 4), (1, 6), (2, 4), (3, 9)] {
+        let mut world = World::new(seed, Layout { storage: 5, shards: 12, ..Layout::default() });
+        for node in world.nodes(NodeRole::Storage) {
+            world.power_cut(node);
+            world.slow_disk(node, seconds(delay));
+            world.start(node);
+        }
+        for _ in 0..90 {
+            world.run(seconds(1));
+            assert!(world.status().shards.iter().all(|shard| shard.outlook != Outlook::Stranded));
+        }
+    }
+}

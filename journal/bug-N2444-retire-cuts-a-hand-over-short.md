@@ -1,0 +1,13 @@
+# N2444: `retire` ends a node in the middle of its hand-over
+
+Status: fixed
+
+**Found by** the tester of the operator's tools (a model), on real processes. A member returned after `accept-loss`, and was retired. Up to 22,100 of 60,000 saved texts never came.
+
+**Cause.** No report said that a node had logs to hand over.
+
+**Fix.** Reports say so. A retiring node stays while its last report does, or shows a copy from before a loss.
+
+**Cost.** A retirement waits for the hand-over, and so for those shards' leaders. A log that cannot be read holds nothing up. `evict`, or `declare-lost` for a node that is off, ends the wait.
+
+**Test.** `regressions/operator/retire_cuts_a_hand_over_short`, which failed without the fix, and `a_retiring_node_stays_until_it_has_handed_over_…` in `swarmpost-directory`.
