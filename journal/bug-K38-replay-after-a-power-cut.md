@@ -15,6 +15,15 @@ This replaces a first fix, in which a middle synced before its own refusals. Tha
 
 **Left.** A read, or a write that was not refused, can be opened a second time after a power cut. It does what the worker's own retry would, and the relay cannot open the answer.
 
+**Why that is left.** A second look, on paper. Suppose that a node answers an onion before any write of its has reached the disk. After a power cut, its disk is that of a node which never saw the onion.
+It must then open that onion again, or reject every onion that is sealed to its key. So there are three ways:
+
+| Way | What it breaks |
+|---|---|
+| An fsync before every answer | Reads would stop at a node whose disk is full or hung. A swarm's disks fill together, and reading and dropping is what frees them. With a way round for that case, the gap is back |
+| A new onion key after each unclean stop, with the old one erased | After a power cut no mail would flow until the directory had published it, and no worker's stored map would work |
+| A challenge, which the worker answers with a fresh onion | Every worker of 0.5.0 or earlier. It fits only a new version of the onion format |
+
 **Second fix.** A full or failing disk dropped the onion's tag, and the member refused all the same. After one failed fsync, the next refusal also took the record for synced.
 A refusal now writes its own onion's tag again, and is given only if that write and its fsync succeed. So that a full disk can still say so, 128 KiB are kept in reserve and spent a page at a time.
 The test is `a_replay_is_rejected_after_a_power_cut_once_…`, in `swarmpost-onion`.

@@ -54,6 +54,7 @@ fn the_guide_leads_through_a_move_to_new_machines_and_each_runbook_from_an_older
     // The operator's machine is lost. The backup's file names only nodes that are gone, and the key alone will do.
     site.copy("backup/operator.key", "operator.key");
     site.write("network.toml", &first_file);
+    std::fs::remove_file(site.path("map-seen")).unwrap();
     site.fails("network status --timeout 2s", 5, "network find");
     site.ok(&format!("network find {}", site.address(24, 0)));
     site.settle();

@@ -493,7 +493,11 @@ fn assert_cover_looks_real(syncs: &[&[Message]]) {
     let [cover, real] = writers.map(|(writer, _)| {
         let since = world.sightings().len();
         finish(&mut world, writer);
-        seen_by_guard(&world, writer, since)
+        let [mut requests, replies] = seen_by_guard(&world, writer, since);
+        // A file's parts race the texts before it, real or not. Its head comes last.
+        let (_, before_head) = requests.split_last_mut().unwrap();
+        before_head.sort_by_key(|bytes| *bytes > 45_000);
+        [requests, replies]
     });
     assert!(cover == real && real[0].iter().sum::<usize>() > 45_000, "{cover:?} {real:?}");
     world.crash_worker(sender);
