@@ -11,7 +11,7 @@ from os import environ
 from pathlib import Path
 
 from fleet import Machine, found, numbers, op, run, say, settle
-from local_network import CONTROL, NET, PROGRAM, ROOT, each, need, verdict
+from local_network import CONTROL, NET, PROGRAM, ROOT, each, need, verdict, within
 
 OLD = environ.get("SWARMPOST_0_5")
 need(OLD, "$SWARMPOST_0_5 names no build")
@@ -115,6 +115,7 @@ def moved(name):
     settings.write_text(settings.read_text().replace(former, machine.address))
     run("config", "check", "--dir", machine.folder, program=machine.program).must()
     machine.start()
+    need(within(30, lambda: not run("network", "find", machine.address).code), "the moved node never answered")
     return machine.folder
 
 
