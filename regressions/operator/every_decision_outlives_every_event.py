@@ -77,7 +77,7 @@ DECISIONS = [
 ]
 # A restore of every node brings the roster back as it was, since mail may be nowhere else. These hold through all the rest.
 ROSTER = [
-    ("network admit", lambda: (newcomer("admitted"),), lambda: has_state("admitted", "active")),
+    ("network admit", lambda: (started(newcomer),), lambda: has_state("admitted", "active")),
     ("network renumber", lambda: (moved("renumbered"),), lambda: listed("renumbered")),
     ("node retire", lambda: ("--host", "retired"), lambda: not listed("retired")),
     ("node declare-lost", lambda: ("--host", stopped("lost")), lambda: has_state("lost", "lost")),
@@ -98,8 +98,8 @@ def has_state(host, state):
     return [line["state"] for line in look("node", "node", "list") if line["host"] == host] == [state]
 
 
-def newcomer(name):
-    (machine := Machine(name, "relay", site="a")).start()
+def started(machine):
+    machine.start()
     return machine.folder
 
 
@@ -166,6 +166,7 @@ def a_restored_directory():
 
 
 def a_whole_restore():
+    newcomer.stop()  # It has no backup, and would bring the later map back.
     restore(list(machines.values()))
     op("network", "new-history", "--yes", "--timeout", "60s").must()
     if op("node", "evict", "--host", "by-host-3", "--yes").code != 3:
@@ -200,6 +201,7 @@ settle().must()
 for name in ("older", "stolen"):
     shutil.copytree(NET, ROOT / name)
 
+newcomer = Machine("admitted", "relay", site="a")
 upgrade(directory[:1])
 rename([name for name in names if name.endswith("host")], "-2")
 op("node", "retire", *(first_numbers[name] for name in names if name.startswith("retired-"))).must()
