@@ -69,13 +69,6 @@ impl Dates {
         codec::decode(&record.record.extras.iter().find(|(kind, _)| *kind == LOCK_EXTRA)?.1).ok()
     }
 
-    /// These, as if `overruled` had never parted from `lock`.
-    pub(crate) fn without(mut self, overruled: &Lock, lock: &Lock) -> Self {
-        let has = |lock: &Lock, key| lock.moves().any(|one| one.key == key);
-        self.keys.retain(|&(key, _)| has(lock, key) || !has(overruled, key));
-        if overruled.rescue() == lock.rescue() { self } else { Self::default() }
-    }
-
     /// These, once `lock` is in force. What was held up or is put back counts from when its maker says it was made.
     pub fn with(mut self, lock: &Lock, offered: Offered) -> Self {
         let date =

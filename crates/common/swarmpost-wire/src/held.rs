@@ -12,7 +12,7 @@ use crate::keeping::Keeping;
 use crate::lock::{LOCK_EXTRA, Lock};
 use crate::mail::Era;
 use crate::overruled::CARRIED;
-use crate::postmarks::{PostmarkKey, Postmarks};
+use crate::postmarks::{Postmark, PostmarkKey, overrules};
 use crate::record::{
     HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
     SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, TURNS, Turn,
@@ -284,22 +284,22 @@ impl Held {
         offer: &Lock,
         offered: Offered,
     ) -> Result<Option<Put>, RecordError> {
-        self.put_postmarked(mailbox, (offer, &Postmarks::default()), offered, None)
+        self.put_postmarked(mailbox, (offer, None), offered, None)
     }
 
-    /// The same for an offer with postmarks, at a shard that may have the `key` to them.
+    /// The same for an offer with a postmark, at a shard that may have the `key` to it.
     pub fn put_postmarked(
         &self,
         mailbox: &MailboxId,
-        (offer, shown): (&Lock, &Postmarks),
+        (offer, shown): (&Lock, Option<Postmark>),
         offered: Offered,
         key: Option<PostmarkKey>,
     ) -> Result<Option<Put>, RecordError> {
-        let (lock, postmarks) = (self.lock(), self.record.as_ref().map(Postmarks::of).unwrap_or_default());
-        let shown = key.map(|key| shown.checked(offer, &key)).unwrap_or_default();
-        let overruled = lock.as_ref().filter(|lock| shown.overrule(offer, (lock, &postmarks)));
+        let (lock, postmark) = (self.lock(), self.record.as_ref().and_then(Postmark::of));
+        let shown = shown.filter(|shown| key.is_some_and(|key| key.has_made(shown, offer)));
+        let is_first = lock.as_ref().is_none_or(|lock| overrules((offer, shown), (lock, postmark)));
         let next = match &lock {
-            Some(lock) if overruled.is_some() => Some(offer.merged(lock)),
+            Some(_) if is_first => Some(offer.clone()),
             Some(lock) => Some(lock.merged(offer)).filter(|next| next != lock),
             // No lock replaces a group's record, whose founder may no longer be an admin.
             None if self.record.is_some() => return Err(RecordError::Forged),
@@ -311,14 +311,13 @@ impl Held {
             return Err(RecordError::Forged);
         }
         let undated = || Some(Dates::default().with(lock.as_ref()?, Offered { by: None, ..offered }));
-        let mut dates = self.record.as_ref().and_then(Dates::of).or_else(undated).unwrap_or_default();
-        if let Some(overruled) = overruled {
-            dates = dates.without(overruled, &next);
-        }
-        let known = Vec::from_iter(lock.iter().map(|lock| (lock, &postmarks)).chain([(offer, &shown)]));
-        let postmarks =
-            Postmarks::gathered(&next, &known, key.zip(Some(offered.at).filter(|at| *at != UNKNOWN_TIME)));
-        let record = next.record(mailbox, number, &dates.with(&next, offered), &postmarks);
+        let (dates, postmark) = if is_first {
+            let new = || Some(key.filter(|_| offered.at != UNKNOWN_TIME)?.mark(offer, offered.at));
+            (Dates::default(), shown.or_else(new))
+        } else {
+            (self.record.as_ref().and_then(Dates::of).or_else(undated).unwrap_or_default(), postmark)
+        };
+        let record = next.record(mailbox, number, &dates.with(&next, offered), postmark);
         Ok(Put::pieces(&record, Vec::new(), Vec::new()).pop())
     }
 
@@ -330,7 +329,7 @@ impl Held {
         key: Option<PostmarkKey>,
     ) -> Option<Put> {
         let (lock, offered) = (Lock::of(record)?, Offered { at: UNKNOWN_TIME, by: None });
-        let merged = self.put_postmarked(mailbox, (&lock, &Postmarks::of(record)), offered, key).ok()??;
+        let merged = self.put_postmarked(mailbox, (&lock, Postmark::of(record)), offered, key).ok()??;
         let is_later = record.record.number > self.id.number && Lock::of(&merged.record) == Some(lock);
         if is_later { Put::pieces(record, Vec::new(), Vec::new()).pop() } else { Some(merged) }
     }

@@ -9,7 +9,7 @@ use swarmpost_base::{MailboxId, PublicKey, Signature, SigningKey, WallTime, code
 
 use crate::dates::Dates;
 use crate::held::Slots;
-use crate::postmarks::{POSTMARKS_EXTRA, Postmarks};
+use crate::postmarks::{POSTMARK_EXTRA, Postmark};
 use crate::record::{Record, SUMS, SignedRecord};
 
 /// The most moves in one term. The next takes the phrase.
@@ -199,18 +199,6 @@ impl Lock {
         next
     }
 
-    /// Its pin and then each move, as bytes that tell it from any other.
-    pub(crate) fn steps(&self) -> Vec<Vec<u8>> {
-        let moves = self.moves.iter().map(|signed| codec::encode(&(self.rescue(), self.term, signed)));
-        std::iter::once(codec::encode(&self.rescue())).chain(moves).collect()
-    }
-
-    /// The place of the step at which the two are rivals, if they are.
-    pub(crate) fn parting_from(&self, other: &Self) -> Option<usize> {
-        let place = self.steps().iter().zip(other.steps()).position(|(own, theirs)| *own != theirs);
-        place.filter(|&place| place == 0 || self.term == other.term)
-    }
-
     /// The lock that `record` is, if any. Check [`Lock::is_authentic`] unless it comes from the swarm's own log.
     pub fn of(record: &SignedRecord) -> Option<Self> {
         record.has_extra(LOCK_EXTRA).then(|| codec::decode_versioned(VERSION, &record.record.body).ok())?
@@ -222,10 +210,10 @@ impl Lock {
         mailbox: &MailboxId,
         number: u32,
         dates: &Dates,
-        postmarks: &Postmarks,
+        postmark: Option<Postmark>,
     ) -> SignedRecord {
         let mut extras = vec![(LOCK_EXTRA, codec::encode(dates).into())];
-        extras.extend((!postmarks.is_empty()).then(|| (POSTMARKS_EXTRA, codec::encode(postmarks).into())));
+        extras.extend(postmark.map(|postmark| (POSTMARK_EXTRA, codec::encode(&postmark).into())));
         SignedRecord::unsigned(Record {
             number,
             reader: self.reader(mailbox),

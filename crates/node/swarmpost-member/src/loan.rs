@@ -1,4 +1,4 @@
-//! Full disks can keep a shard from logging the locks that come back. Each member then borrows the directory's deposits,
+//! Full disks can keep members from logging the locks that come back. Each member then borrows the directory's deposits,
 //! and judges its readers by those. It keeps them in memory, and asks again after a restart.
 
 use std::collections::BTreeSet;

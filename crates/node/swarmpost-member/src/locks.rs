@@ -9,7 +9,7 @@ use swarmpost_replica::Replicas;
 use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Age;
-use swarmpost_wire::postmarks::{PostmarkKey, Postmarks};
+use swarmpost_wire::postmarks::{Postmark, PostmarkKey};
 
 use crate::custody::Custody;
 use crate::ledger::Ledger;
@@ -65,7 +65,7 @@ pub fn with_deposits<'a, 'b>(
     let mut held = Cow::Borrowed(held);
     let mut records = Vec::from_iter(deposits.into_iter().filter_map(|deposit| deposit.open(mailbox)));
     // A shard that has lost its key can check no postmark, and the first of two rivals then stays.
-    records.sort_by_cached_key(Postmarks::of);
+    records.sort_by_cached_key(Postmark::of);
     for record in records {
         if let Some(put) = held.put_back(mailbox, &record, postmark_key(custody, mailbox)) {
             held.to_mut().apply(&put);

@@ -7,7 +7,7 @@ use rand::RngExt;
 use swarmpost_base::{Extras, MailboxId, MessageId, Moment, PublicKey, ShardId};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_map::{EpochName, Map};
-use swarmpost_wire::custody::{EPOCHS, EXPIRED, STUB, Stub};
+use swarmpost_wire::custody::{EPOCH_NAMES, EPOCHS, EXPIRED, STUB, Stub};
 use swarmpost_wire::link::{LinkId, Priority};
 use swarmpost_wire::mail::{self, ItemId, Op, Refusal, Reply};
 
@@ -31,13 +31,15 @@ pub(crate) struct Word {
     pub extras: Extras,
     /// On a page: the shard's.
     epoch: Option<EpochName>,
-    /// That of the member's map.
+    /// That of the member's map, or 0 if the reply does not say.
     map_version: u64,
 }
 
 impl Word {
     pub(crate) fn of(Request { mailbox, checked, reader, .. }: &Request) -> Self {
-        let (epoch, map_version) = (reader.epoch().map(EpochName), reader.map_version());
+        // A reply that fills its frame has no padding to name them in.
+        let epoch = reader.epoch().map(EpochName).or_else(|| reader.extras().get(EPOCH_NAMES)?.pop());
+        let map_version = reader.map_version();
         Self { mailbox: *mailbox, named: *checked, extras: reader.extras().clone(), epoch, map_version }
     }
 
@@ -120,7 +122,7 @@ impl Custodian {
     ) -> Result<()> {
         let (Some(map), Some(word)) = (network.map().map(), report.word()) else { return Ok(()) };
         let held = network.map().version();
-        if word.map_version < held
+        if (1..held).contains(&word.map_version)
             && let Some(epoch) = word.epoch.or_else(|| Some(word.extras.get(EPOCHS)?.current()))
         {
             tx.custody(map).hear_from_behind(&word.mailbox, epoch)?;
@@ -135,14 +137,15 @@ impl Custodian {
             tx.custody(map).hear(&word.mailbox, named, epochs, word.map_version < held)?;
         }
         if owner == Owner::Reader(tx.identity().mailbox()) {
-            if self.take_new_link() && word.map_version > held {
+            let is_new_link = self.take_new_link();
+            if is_new_link && word.map_version > held {
                 self.awaits_map_until = Some(now + MAP_WAIT_MAX);
             }
             let before = self.own_epoch;
             self.own_epoch = word.epoch.or(before).or(Some(EpochName::default()));
             if word.epoch.is_some() && self.own_epoch != before {
                 let may_be_published =
-                    word.map_version > held || word.map_version == held && before.is_some();
+                    word.map_version > held || word.map_version == held && before.is_some() && !is_new_link;
                 self.compare_at = Some(if may_be_published { now + PUBLISHING_TIME } else { now });
             }
         }

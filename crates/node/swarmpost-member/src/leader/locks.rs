@@ -4,7 +4,7 @@ use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::dates::Offered;
 use swarmpost_wire::lock::Lock;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
-use swarmpost_wire::postmarks::Postmarks;
+use swarmpost_wire::postmarks::Postmark;
 
 use super::{Desk, Verdict};
 use crate::locks::{is_unsettled, may_lack_lock, postmark_key};
@@ -28,7 +28,7 @@ impl Desk<'_> {
     pub(super) fn judge_lock(
         &mut self,
         mailbox: &MailboxId,
-        offer: (&Lock, &Postmarks),
+        offer: (&Lock, Option<Postmark>),
         by: Option<PublicKey>,
     ) -> Verdict {
         // These rules are in the log ahead of the lock, and a member that does not know their level stops there.

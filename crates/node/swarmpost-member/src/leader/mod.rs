@@ -25,7 +25,7 @@ use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::mail::{Era, Lane, NotSaved, Op, Refusal, Reply};
-use swarmpost_wire::postmarks::POSTMARKS;
+use swarmpost_wire::postmarks::POSTMARK;
 
 use self::allowance::Allowance;
 pub use self::backlog::NodeBacklog;
@@ -258,11 +258,7 @@ impl Desk<'_> {
             }
             Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::PutRival(receipt, put) => self.judge_rival(mailbox, receipt, put, request.signer()),
-            Op::Lock(offer) => Ok(self.judge_lock(
-                mailbox,
-                (offer, &extras.get(POSTMARKS).unwrap_or_default()),
-                request.signer(),
-            )),
+            Op::Lock(offer) => Ok(self.judge_lock(mailbox, (offer, extras.get(POSTMARK)), request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Find(heads) => self.judge_find(mailbox, heads),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),

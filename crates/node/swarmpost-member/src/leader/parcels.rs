@@ -58,6 +58,7 @@ impl Desk<'_> {
         if *number > 0 && self.is_recovering(mailbox) {
             return Err(Refusal::Busy { retry_after_ms: 0 }.into());
         }
+        self.open_deposits(mailbox)?;
         let held = self.held(mailbox);
         let is_ahead = *number > held.id().number && !held.is_lock();
         if is_ahead && self.may_get_records_back() {
@@ -68,7 +69,7 @@ impl Desk<'_> {
             Some(tag) => held.descends_from(RecordId { number: *number, tag }),
             None => *number <= held.id().number,
         };
-        if is_ahead || is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
+        if !is_ahead && (is_in_line || held.is_lock() || held.check_post(None, None).is_ok()) {
             let parts = self.parts_of(mailbox, item)?;
             self.append(mailbox, item, parts)?;
         }

@@ -75,7 +75,9 @@ impl Source<'_> {
 
     /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.
     pub fn is_certain(&mut self) -> Result<bool, Failure> {
-        let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| mailbox == *self.mailbox);
+        // A member that says that the locks are not back must not merely be behind.
+        let is_wanted =
+            |entry: &[u8]| self.awaits_locks || Command::concerns(entry, |mailbox| mailbox == *self.mailbox);
         match self.replicas.freshness_since(
             self.now,
             self.shard,

@@ -171,10 +171,9 @@ impl Replicas {
         self.working(group).map(ShardCopy::history)
     }
 
-    /// Whether a group lacks room because of full disks, and not only because members are away.
-    pub fn is_short_of_room(&self, now: Now, group: GroupId) -> bool {
-        !self.has_room(now, group)
-            && self.working(group).is_some_and(|group| group.has_full_voter(&self.node))
+    /// Whether some voter that runs has a full disk.
+    pub fn has_full_voter(&self, group: GroupId) -> bool {
+        self.working(group).is_some_and(|group| group.has_full_voter(&self.node))
     }
 
     /// Whether this node's copy counts in full.

@@ -205,14 +205,8 @@ fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_b
     assert_eq!(named, [own, theirs, world.address(admin).0]);
 }
 
-#[test]
-fn a_member_that_returns_before_a_groups_record_hands_its_posts_over_once_that_is_back() {
-    let mut world = super::losses::network(230);
-    let (group, [admin, author]) = team(&mut world, 0);
-    post(&mut world, author, group, "post");
-    world.disconnect_workers();
-    world.sync(&[author]);
-    world.disconnect_workers();
+/// The swarm's loss is accepted while one member is off, which then comes back.
+fn lose_and_return(world: &mut World) {
     let (members, shard) = (world.nodes(NodeRole::Storage), swarmpost_base::ShardId(0));
     world.kill(members[0]);
     members[1..].iter().for_each(|&node| world.destroy(node));
@@ -224,8 +218,38 @@ fn a_member_that_returns_before_a_groups_record_hands_its_posts_over_once_that_i
     world.run(Duration::from_secs(30));
     world.start(members[0]);
     world.run(Duration::from_secs(60));
+}
+
+#[test]
+fn a_member_that_returns_before_a_groups_record_hands_its_posts_over_once_that_is_back() {
+    let mut world = super::losses::network(230);
+    let (group, [admin, author]) = team(&mut world, 0);
+    post(&mut world, author, group, "post");
+    world.disconnect_workers();
+    world.sync(&[author]);
+    world.disconnect_workers();
+    lose_and_return(&mut world);
     super::losses::attend(&mut world, &[admin]);
     world.run(Duration::from_secs(30));
     world.sync(&[admin]);
     assert_eq!(texts(&world, admin, group), ["post"]);
+}
+
+#[test]
+fn a_post_whose_record_stays_away_is_left_for_its_author_to_send_again() {
+    let mut world = super::losses::network(234);
+    world.insist(world.setting(swarmpost_facts::Setting::Retention(Duration::from_secs(400))));
+    let (group, [admin, reader, removed]) = team(&mut world, 0);
+    world.disconnect_workers();
+    remove(&mut world, admin, group, removed);
+    post(&mut world, admin, group, "post");
+    world.sync(&[admin]);
+    world.disconnect_workers();
+    lose_and_return(&mut world);
+    for wait in [260, 1] {
+        world.sync(&[reader]);
+        world.run(Duration::from_secs(wait));
+    }
+    [admin, admin, reader].into_iter().for_each(|worker| super::losses::attend(&mut world, &[worker]));
+    assert_eq!(texts(&world, reader, group), ["post"]);
 }

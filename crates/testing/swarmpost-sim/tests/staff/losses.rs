@@ -311,17 +311,11 @@ fn a_shard_takes_deposits_that_come_late_though_it_has_no_lock_or_no_room() {
 
 #[test]
 fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_owners_lock() {
-    for (is_pinned, witness) in
-        [false, true].into_iter().flat_map(|it| ["owner", "contact", "folder"].map(|by| (it, by)))
-    {
+    for witness in ["owner", "contact", "folder"] {
         let (mut org, [contact]) = Org::of(81, 1);
         let owner = device(&mut org.world);
         org.write(owner, org.world.address(contact).0, "hello");
         org.write(contact, org.world.address(owner).0, "hello");
-        if is_pinned {
-            org.world.command(owner, |tx| tx.pin_phrase()).unwrap();
-            org.try_sync(owner);
-        }
         let (backups, thief) = (org.world.back_up_swarms(), org.seize(owner));
         assert!(org.sign_out(owner, false));
         org.try_sync(contact);
@@ -329,18 +323,14 @@ fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_
         org.world.restore_swarms(&backups);
         org.world.settle();
 
-        if is_pinned {
-            assert!(org.sign_out(thief, false));
-        } else {
-            let key = org.world.look(thief, |tx| tx.keys()).signing_key().clone();
-            let (mailbox, op) = (MailboxId(key.public()), Op::Lock(Lock::pinned(&key, key.public()).into()));
-            let shard = org.shard_of(owner);
-            org.world.wait_for("the thief's pin", PATIENCE, |world| {
-                let request = Request { mailbox, op: op.clone() };
-                let exchange = world.ask(world.leader(shard).unwrap(), request, Some(&key));
-                world.finish(exchange) == [Reply::RecordPut]
-            });
-        }
+        let key = org.world.look(thief, |tx| tx.keys()).signing_key().clone();
+        let (mailbox, op) = (MailboxId(key.public()), Op::Lock(Lock::pinned(&key, key.public()).into()));
+        let shard = org.shard_of(owner);
+        org.world.wait_for("the thief's pin", PATIENCE, |world| {
+            let request = Request { mailbox, op: op.clone() };
+            let exchange = world.ask(world.leader(shard).unwrap(), request, Some(&key));
+            world.finish(exchange) == [Reply::RecordPut]
+        });
         org.world.run(Duration::from_secs(20));
         assert!(org.can_fetch(thief));
         match witness {
@@ -348,7 +338,7 @@ fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_
             "contact" => org.try_sync(contact),
             _ => org.give_back(&deposits),
         }
-        assert!(!org.can_fetch(thief), "pinned: {is_pinned}, by the {witness}");
+        assert!(!org.can_fetch(thief), "by the {witness}");
         [thief, owner].into_iter().for_each(|device| org.try_sync(device));
         assert!(!org.can_fetch(thief) && org.can_fetch(owner) && org.access(owner) == Access::SignedIn);
     }

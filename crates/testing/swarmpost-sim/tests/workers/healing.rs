@@ -232,6 +232,20 @@ fn lost_mail_goes_before_new_mail_though_the_map_tells_nothing_and_the_operator_
 }
 
 #[test]
+fn a_sync_notices_a_restore_however_long_the_shards_list_of_epochs_is() {
+    let (mut world, sender, reader) = pair(36, 5);
+    for _ in 0..10 {
+        let backup = world.backup_everything();
+        (0..2).for_each(|_| reboot(&mut world));
+        let id = text(&mut world, sender, reader);
+        finish(&mut world, sender);
+        restore(&mut world, &backup);
+        finish(&mut world, sender);
+        assert_eq!(times_saved(&world, sender, id), 2);
+    }
+}
+
+#[test]
 fn a_sender_whose_map_is_of_a_lost_future_heals_at_a_sync_and_only_once() {
     let (mut world, sender, reader) = pair(5, 5);
     let backup = world.backup_everything();

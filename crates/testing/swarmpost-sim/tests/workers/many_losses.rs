@@ -45,9 +45,17 @@ fn random_runs_of_losses_bring_back_what_was_waiting_and_nothing_else() {
     }
 }
 
+impl Drop for Story {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.told.join("; "));
+        }
+    }
+}
+
 impl Story {
     fn run(&mut self) {
-        let mut backup = self.world.backup_everything();
+        let (mut backup, mut is_undeclared) = (self.world.backup_everything(), false);
         for _ in 0..STEPS {
             let (kind, world) = (self.world.random().random_range(0..12), &mut self.world);
             let mut tell = |what: &str| self.told.push(what.to_owned());
@@ -77,6 +85,11 @@ impl Story {
                 }
                 9 | 10 => {
                     tell("burn");
+                    // A device that holds a lost map would never hear of the new swarm.
+                    if std::mem::take(&mut is_undeclared) {
+                        world.start_new_history();
+                        world.settle();
+                    }
                     burn(world, self.reader);
                     backup = world.backup_everything();
                     self.change(Fate::Waiting, Fate::Lost);
@@ -85,6 +98,7 @@ impl Story {
                 _ => {
                     tell("restore");
                     restore(world, &backup);
+                    is_undeclared = true;
                     // No backup here has any mail.
                     self.change(Fate::Waiting, Fate::Lost);
                     self.change(Fate::JustExpired, Fate::MayGoAgain);
@@ -120,11 +134,7 @@ impl Story {
             let before = std::mem::replace(times, times_saved(&self.world, self.sender, *id));
             let went_again = *times > before;
             let is_right = *fate == Fate::MayGoAgain || went_again == (*fate == Fate::Lost);
-            assert!(
-                is_right,
-                "message {place} was {fate:?}; went again: {went_again}; {}",
-                self.told.join("; ")
-            );
+            assert!(is_right, "message {place} was {fate:?}; went again: {went_again}");
             match *fate {
                 _ if went_again => *fate = Fate::Waiting,
                 Fate::MayGoAgain => *fate = Fate::JustExpired,

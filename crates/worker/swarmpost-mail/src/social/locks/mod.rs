@@ -233,7 +233,7 @@ impl Locks<'_> {
         match (op, refusal) {
             // If there is more to offer by now, the look finds that.
             (Op::Lock(_), None) => {
-                self.note_postmarks_shown(&person)?;
+                self.note_postmark_shown(&person)?;
                 self.set_errand(person, Some(Errand::Confirm))?
             }
             // The mailbox has a record of another kind, and will never take a lock.
