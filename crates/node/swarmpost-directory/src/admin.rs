@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, SigningKey, codec};
 use swarmpost_facts::{Decision, Fact};
-use swarmpost_map::{Contact, Duty, Endorsement, History, Network, NodeCard, PassRecord, Roster};
+use swarmpost_map::{Contact, Duty, Endorsement, History, Network, NodeCard, NodeRole, PassRecord, Roster};
 use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
@@ -16,6 +16,7 @@ pub use crate::site_status::SiteStatus;
 pub use crate::status::{
     CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };
+use crate::warrant::WARRANT_LEVEL;
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;
@@ -357,6 +358,16 @@ impl Request {
             _ => return self.clone(),
         };
         Self::Warranted(Fact::timeless(key, salt, &decision), codec::encode(self).into())
+    }
+
+    /// What must be asked first while signers may know [`Decision::Seat`], and not [`Decision::Admit`].
+    pub fn seats(&self, key: &SigningKey, network: &Network) -> Option<Self> {
+        let (Self::Admit(cards) | Self::AdmitAs(_, cards)) = self else { return None };
+        let seated = cards.iter().filter(|card| card.role == NodeRole::Directory);
+        let seat = |card: &NodeCard| Fact::timeless(key, &network.map.salt, &Decision::Seat(card.contact));
+        let facts = Vec::from_iter(seated.map(seat));
+        (!facts.is_empty() && network.roster.policy.feature_level == WARRANT_LEVEL)
+            .then_some(Self::Merge(facts))
     }
 
     /// Reads a request, and takes off its warrant.

@@ -15,7 +15,7 @@ pub(crate) use self::fleet::may_retire;
 use crate::state::{Draft, State};
 
 /// The feature level of the first release that asks for warrants.
-const WARRANT_LEVEL: u32 = 5;
+pub(crate) const WARRANT_LEVEL: u32 = 5;
 /// Far more than a directory skips. Near the last number, no version could follow.
 const VERSIONS_AHEAD_MAX: u64 = 1_000_000;
 

@@ -192,6 +192,9 @@ impl Operator {
     pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
         if request.needs_warrant() {
             let network = self.network().await?;
+            if let Some(seats) = request.seats(&self.key, &network) {
+                self.inquire(&seats).await?;
+            }
             match self.inquire(&request.warranted(&self.key, &self.genesis.salt, &network)).await {
                 // A directory that awaits its upgrade wants none.
                 Err(AdminError::Refused(reason)) if reason.starts_with(UNREADABLE) => {}

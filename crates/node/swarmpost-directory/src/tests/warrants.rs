@@ -75,3 +75,14 @@ fn open_k38_no_signer_takes_the_leaders_word_that_a_node_is_lost() {
     let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
     assert!(lacking.is_some(), "a running node is called lost");
 }
+
+#[test]
+fn signers_of_feature_level_5_get_the_warrant_that_they_know() {
+    let (mut bench, card) = (Bench::new(5, 1), card(100, NodeRole::Directory));
+    bench.feature_level = |_| 5;
+    bench.run(1);
+    let seats =
+        Request::Admit(vec![card.clone()]).seats(&SigningKey::from_seed([1; 32]), &bench.state.network);
+    bench.decide(seats).unwrap();
+    assert!(bench.state.decided.rulings.seats(card.contact));
+}
