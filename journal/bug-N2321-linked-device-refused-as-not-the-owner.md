@@ -8,7 +8,6 @@ Status: fixed
 
 **Cause.** The first guess, a member that judged by an old lock, was wrong: members refuse only with a proof that they are up to date.
 A new device asks for its lock and its mail together, and signs the fetch with the address's key. If that refusal came before the lock, the engine kept it as final, though it now had the right key.
-A device that stayed connected would have got no mail until it was told to fetch.
 
 **Fix.** The refusal holds only for the record under which it was given.
 

@@ -1,14 +1,16 @@
 //! Full disks can keep members from logging the locks that come back. Each member then borrows the directory's deposits,
-//! and judges its readers by those. It keeps them in memory, and asks again after a restart.
+//! and judges its readers by those. It keeps them in its runtime folder, which outlives the process.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_base::{Moment, NodeId, ShardId, codec};
+use swarmpost_disk::Disk;
 use swarmpost_map::Network;
 use swarmpost_wire::deposits::{Change, Deposits, NEWS, Slip, Stock};
 use swarmpost_wire::keeping::Age;
 
+const VERSION: u8 = 1;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub struct Loan {
@@ -23,8 +25,11 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub fn new(age: Age, ticket: u64) -> Self {
-        let (deposits, heard, next_question) = Default::default();
+    pub fn new(age: Age, ticket: u64, runtime: &(dyn Disk + 'static), shard: ShardId) -> Self {
+        let kept = runtime.read(&path(shard)).ok().flatten();
+        let deposits =
+            kept.and_then(|bytes| codec::decode_versioned(VERSION, &bytes).ok()).unwrap_or_default();
+        let (heard, next_question) = Default::default();
         Self { age, deposits, is_complete: false, ticket, heard, next_question }
     }
 
@@ -47,10 +52,14 @@ impl Loan {
         !silent.is_empty()
     }
 
-    pub fn hear(&mut self, from: NodeId, answer: &Slip<Stock>) {
+    pub fn hear(&mut self, from: NodeId, answer: &Slip<Stock>, runtime: &(dyn Disk + 'static)) {
         if answer.ticket == self.ticket {
             self.heard.insert(from);
-            self.deposits.0.extend(answer.body.deposits.0.iter().cloned());
+            if !answer.body.deposits.0.is_subset(&self.deposits.0) {
+                self.deposits.0.extend(answer.body.deposits.0.iter().cloned());
+                // The next process asks again in any case.
+                runtime.replace(&path(answer.shard), &codec::encode_versioned(VERSION, &self.deposits)).ok();
+            }
         } else if answer.ticket == NEWS {
             self.forget(from);
         }
@@ -62,4 +71,8 @@ impl Loan {
             self.next_question = Moment::default();
         }
     }
+}
+
+fn path(shard: ShardId) -> String {
+    format!("deposits/{}", shard.0)
 }

@@ -117,7 +117,14 @@ impl Member {
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
             me,
-            shards: Shards::new(replicas, index, network, now, Random::from_rng(random)),
+            shards: Shards::new(
+                replicas,
+                index,
+                disks.runtime.clone(),
+                network,
+                now,
+                Random::from_rng(random),
+            ),
             queue: Queue::default(),
             openers: Openers::default(),
             respite: Respite::default(),

@@ -5,6 +5,7 @@ use std::{io, mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId};
+use swarmpost_disk::Disk;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
@@ -54,6 +55,7 @@ pub struct Shards {
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
     pub ration: Ration,
+    runtime: Arc<dyn Disk>,
     random: Random,
 }
 
@@ -61,6 +63,7 @@ impl Shards {
     pub fn new(
         replicas: Replicas,
         index: Arc<dyn Index>,
+        runtime: Arc<dyn Disk>,
         network: NetworkId,
         now: Now,
         random: Random,
@@ -82,6 +85,7 @@ impl Shards {
             unfinished: BTreeSet::new(),
             next_retry: None,
             ration: Ration::default(),
+            runtime,
             random,
         }
     }
@@ -218,7 +222,8 @@ impl Shards {
         {
             let age = locks::age(cx.network, &self.replicas, id);
             shard.loan.take_if(|loan| loan.age != age);
-            let loan = shard.loan.get_or_insert_with(|| Loan::new(age, self.random.random()));
+            let loan =
+                shard.loan.get_or_insert_with(|| Loan::new(age, self.random.random(), &*self.runtime, id));
             is_unfinished |= loan.ask(cx.now.moment, cx.network, id, &mut self.slips);
         }
         if is_unfinished {
@@ -231,7 +236,7 @@ impl Shards {
     pub fn hear_stock(&mut self, from: NodeId, answer: Slip<Stock>) {
         let Some(shard) = self.held.get_mut(&answer.shard) else { return };
         self.due.insert(answer.shard);
-        shard.loan.iter_mut().for_each(|loan| loan.hear(from, &answer));
+        shard.loan.iter_mut().for_each(|loan| loan.hear(from, &answer, &*self.runtime));
         if let Some(leader) = &mut shard.leader {
             leader.depositor.hear(from, answer);
         }

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
+use swarmpost_map::{Epochs, Network};
 use swarmpost_replica::Lead;
 use swarmpost_service::{Context, Running};
 use swarmpost_wire::custody::EPOCHS;
@@ -44,6 +45,13 @@ pub struct OldMail {
     /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
     pub item: Item,
+}
+
+/// Whether posts still wait for their records. A member that restarts meanwhile offers its whole log again, so this ends well
+/// before the rest of that mail expires.
+pub fn awaits_records(epochs: &Epochs, network: &Network) -> bool {
+    let wait = network.roster.policy.retention / 2;
+    epochs.last_loss().is_some_and(|loss| network.roster.time().since(loss.began) < wait)
 }
 
 #[derive(Default)]
@@ -166,9 +174,15 @@ impl HandOver {
         }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
-        let lives = cx.network.map.lives();
+        let (lives, has_rested) = (cx.network.map.lives(), self.resting_since.contains_key(&name));
+        let is_too_late = !awaits_records(&epochs, cx.network);
         task.step = Step::Reading(cx.start_job(move || {
+            let is_marked_in_part = folder.is_marked_in_part(&name);
+            if has_rested && !is_marked_in_part {
+                folder.mark_in_part(&name)?;
+            }
             let log = match log {
+                None if is_marked_in_part && is_too_late => None,
                 None => match folder.open(shard, &name) {
                     Err(swarmpost_log::Error::Unreadable(_)) => None,
                     found => found?.map(|(log, _)| OldLog::new(log)),

@@ -7,7 +7,7 @@ use swarmpost_wire::record::RecordId;
 
 use super::judge::Stop;
 use super::{Asker, Desk, Held};
-use crate::hand_over::{OldMail, Parcel};
+use crate::hand_over::{OldMail, Parcel, awaits_records};
 use crate::ledger::Fault;
 use crate::peer::Outcome;
 
@@ -41,12 +41,6 @@ impl Desk<'_> {
         }
     }
 
-    /// A member that restarts offers its whole log again. So this wait ends well before the rest of that mail expires here.
-    fn may_get_records_back(&self) -> bool {
-        let loss = self.custody().and_then(|custody| custody.epochs.last_loss());
-        loss.is_some_and(|loss| self.network.roster.time().since(loss.began) < self.rules().retention / 2)
-    }
-
     /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(
         &mut self,
@@ -61,7 +55,7 @@ impl Desk<'_> {
         self.open_deposits(mailbox)?;
         let held = self.held(mailbox);
         let is_ahead = *number > held.id().number && !held.is_lock();
-        if is_ahead && self.may_get_records_back() {
+        if is_ahead && self.custody().is_some_and(|custody| awaits_records(&custody.epochs, self.network)) {
             // Stored now, it could be passed by a reader who cannot open it yet.
             return Err(Refusal::Stale.into());
         }

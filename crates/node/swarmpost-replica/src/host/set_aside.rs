@@ -13,6 +13,8 @@ use crate::{GroupId, History, Settings};
 pub const SET_ASIDE: &str = "set-aside";
 /// An empty file in the folder of a log whose group has all that it wants of it.
 pub const MARK: &str = "handed-over";
+/// The same while the group lacks only some posts, which it cannot take yet.
+const PART_MARK: &str = "handed-over-in-part";
 
 /// The set-aside folder. It may go to any thread.
 #[derive(Clone)]
@@ -52,6 +54,16 @@ impl SetAside {
             Found::Copy { log, recorded, .. } => Some((log, recorded.identity.history)),
             Found::Nothing | Found::Foreign(_) => None,
         })
+    }
+
+    /// Notes that only posts are left which the group cannot take yet. Blocks.
+    pub fn mark_in_part(&self, name: &str) -> io::Result<()> {
+        self.disk.replace(&format!("{SET_ASIDE}/{name}/{PART_MARK}"), &[])
+    }
+
+    /// Whether that has been noted. Blocks.
+    pub fn is_marked_in_part(&self, name: &str) -> bool {
+        self.disk.size(&format!("{SET_ASIDE}/{name}/{PART_MARK}")).is_ok()
     }
 
     /// Notes that the group has all that it wants of this log. Blocks.

@@ -253,3 +253,22 @@ fn a_post_whose_record_stays_away_is_left_for_its_author_to_send_again() {
     [admin, admin, reader].into_iter().for_each(|worker| super::losses::attend(&mut world, &[worker]));
     assert_eq!(texts(&world, reader, group), ["post"]);
 }
+
+#[test]
+fn a_member_that_is_off_while_its_posts_wait_hands_nothing_over_twice() {
+    let mut world = super::losses::network(235);
+    world.insist(world.setting(swarmpost_facts::Setting::Retention(Duration::from_secs(300))));
+    let (group, [author, reader]) = team(&mut world, 0);
+    let (late, to) = (world.nodes(NodeRole::Storage)[0], world.address(reader).0);
+    world.disconnect_workers();
+    [group, to].into_iter().for_each(|to| _ = post(&mut world, author, to, "expired"));
+    world.sync(&[author]);
+    world.disconnect_workers();
+    lose_and_return(&mut world);
+    world.kill(late);
+    world.run(Duration::from_secs(400));
+    world.start(late);
+    world.run(Duration::from_secs(30));
+    world.sync(&[reader]);
+    assert!(texts(&world, reader, world.address(author).0).is_empty());
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rand::RngExt;
 use swarmpost_base::MailboxId;
 use swarmpost_client::Event;
 use swarmpost_client::social::testing::{backup_of, copies_mailbox, take_backup};
@@ -249,14 +250,14 @@ fn a_timer_that_is_set_after_a_new_device_wrote_leaves_that_message_alone() {
 fn a_device_that_is_linked_after_a_sign_out_reads_whether_its_lock_or_a_refusal_comes_first() {
     let (mut org, [owner]) = Org::of(78, 1);
     assert!(org.sign_out(owner, false));
-    for lost in 1..=4 {
+    for _ in 0..12 {
         let new = joined(&mut org, owner).unwrap();
-        let (members, mut reads) = (org.world.nodes(NodeRole::Storage), 0);
+        let (members, mut losses) = (org.world.nodes(NodeRole::Storage), org.world.random().random::<u16>());
         org.world.filter_frames(move |_, to, frame| {
             let is_read =
                 members.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. }));
-            reads += u32::from(is_read);
-            !is_read || reads != lost
+            losses >>= u16::from(is_read);
+            !is_read || losses % 2 == 0
         });
         org.try_sync(new);
         assert!(org.world.engine(new).is_fetched().unwrap());

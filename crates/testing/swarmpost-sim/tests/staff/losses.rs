@@ -306,6 +306,14 @@ fn a_shard_takes_deposits_that_come_late_though_it_has_no_lock_or_no_room() {
         assert!(org.can_fetch(thief));
         org.give_back(&deposits);
         assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+
+        org.world.nodes(NodeRole::Directory).into_iter().for_each(|node| org.world.kill(node));
+        for node in org.world.nodes(NodeRole::Storage) {
+            org.world.kill(node);
+            org.world.start(node);
+            org.world.run(Duration::from_secs(3));
+        }
+        assert!(!org.is_open_now(thief), "after restarts");
     }
 }
 
@@ -342,6 +350,27 @@ fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_
         [thief, owner].into_iter().for_each(|device| org.try_sync(device));
         assert!(!org.can_fetch(thief) && org.can_fetch(owner) && org.access(owner) == Access::SignedIn);
     }
+}
+
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn open_n2524_a_reboot_forgets_no_sign_out_that_was_put_back_on_full_disks() {
+    let (mut org, [_]) = Org::of(77, 1);
+    let (owner, backups) = (device(&mut org.world), org.world.back_up_swarms());
+    let thief = org.seize(owner);
+    assert!(org.sign_out(owner, false));
+    let deposits = org.collect_deposits();
+    org.world.restore_swarms(&backups);
+    org.world.settle();
+    let storage = org.world.nodes(NodeRole::Storage);
+    storage[..3].iter().for_each(|node| org.world.set_free_space(*node, Some(0)));
+    org.world.run(Duration::from_secs(20));
+    org.give_back(&deposits);
+    assert!(!org.is_open_now(thief));
+    org.world.nodes(NodeRole::Directory).into_iter().for_each(|node| org.world.kill(node));
+    org.world.reboot_cleanly(storage[4]);
+    org.world.run(Duration::from_secs(20));
+    assert!(!org.is_open_now(thief), "the thief reads");
 }
 
 /// `LOSS_SEEDS=0..500` runs more.
