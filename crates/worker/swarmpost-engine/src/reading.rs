@@ -15,7 +15,6 @@ use swarmpost_mail::{Event, Followed, Result, Tx};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, SHOWN_IN};
 use swarmpost_wire::link::{LinkId, Priority};
 use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Page, Range, Refusal, Reply, Span};
-use swarmpost_wire::record::Known;
 
 use self::open::Open;
 use self::slices::Slice;
@@ -63,8 +62,6 @@ pub(crate) struct Reading {
     finished: Option<(LinkId, Moment)>,
     /// A refusal that trying again will not cure.
     pub stuck: Option<Refusal>,
-    /// The record that the refused request named. Another brings another key.
-    stuck_under: Option<Known>,
 }
 
 impl Reading {
@@ -83,7 +80,6 @@ impl Reading {
             wanted_since,
             finished: None,
             stuck: None,
-            stuck_under: None,
         }
     }
 
@@ -161,9 +157,6 @@ impl Reading {
 
     /// Starts again if the cursor has gone back, or the group's record has changed.
     pub(crate) fn restart_if_outdated(&mut self, network: &mut Network, now: Moment, stored: &Followed) {
-        if self.stuck == Some(Refusal::NotOwner) && self.stuck_under != stored.record {
-            self.fetch(self.wanted_since.unwrap_or(now));
-        }
         let is_outdated =
             |open: &Open| open.cursor.number > stored.cursor.number || open.fetch.record != stored.record;
         if self.streams().any(|stream| stream.opens().any(is_outdated)) {
@@ -473,9 +466,7 @@ impl Reading {
                 self.close(network);
                 self.fetch(self.wanted_since.unwrap_or(now));
             }
-            Failure::Declined(refusal) if is_final(&refusal) => {
-                (self.stuck, self.stuck_under) = (Some(refusal), open.fetch.record)
-            }
+            Failure::Declined(refusal) if is_final(&refusal) => self.stuck = Some(refusal),
             _ => {}
         }
         Ok(())

@@ -247,7 +247,7 @@ fn a_timer_that_is_set_after_a_new_device_wrote_leaves_that_message_alone() {
 }
 
 #[test]
-fn a_device_that_is_linked_after_a_sign_out_reads_whether_its_lock_or_a_refusal_comes_first() {
+fn a_device_that_is_linked_after_a_sign_out_is_never_refused_however_late_its_lock_comes() {
     let (mut org, [owner]) = Org::of(78, 1);
     assert!(org.sign_out(owner, false));
     for _ in 0..12 {
@@ -260,7 +260,10 @@ fn a_device_that_is_linked_after_a_sign_out_reads_whether_its_lock_or_a_refusal_
             !is_read || losses % 2 == 0
         });
         org.try_sync(new);
-        assert!(org.world.engine(new).is_fetched().unwrap());
+        let refusal = Refusal::NotOwner.to_string();
+        let is_refusal =
+            |event: &Event| matches!(event, Event::FetchFailed { cause, .. } if *cause == refusal);
+        assert!(org.world.engine(new).is_fetched().unwrap() && !org.world.events(new).iter().any(is_refusal));
         org.world.heal_network();
     }
 }

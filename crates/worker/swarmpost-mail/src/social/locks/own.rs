@@ -204,8 +204,13 @@ impl Locks<'_> {
 
     pub(super) fn holds_up_reading(self) -> Result<bool> {
         Ok(self.0.is_lock_open()?
-            && (self.own()?.is_restoring || self.key_in_force()?.is_none())
+            && (self.own()?.is_restoring || self.lacks_own_lock()? || self.key_in_force()?.is_none())
             && !self.0.locks_await_upgrade()?)
+    }
+
+    /// Whether it was linked after a move, and has yet to see the lock. The address's key would only be refused.
+    fn lacks_own_lock(self) -> Result<bool> {
+        Ok(!self.own()?.seeds.is_empty() && self.own_lock()?.is_none())
     }
 
     /// The key that the swarm lets read, if this device has it.
