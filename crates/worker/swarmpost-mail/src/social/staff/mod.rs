@@ -255,6 +255,11 @@ impl Staff<'_> {
                 new.addresses().filter(|address| new.active() != Some(*address) && !was_out(address)),
             );
             back.extend(new.active().filter(was_out));
+            let is_ruled_anew = old.as_ref().is_some_and(|old| old.ruling != new.ruling);
+            if let Some(holder) = new.holder.as_ref().filter(|_| is_ruled_anew && new.active().is_none()) {
+                // They may have been reinstated in between, so the revocation has a new date.
+                self.want_dates(holder.address)?;
+            }
             come.extend(new.active().filter(|_| old.as_ref().and_then(Entry::active) != new.active()));
             if let Some(holder) = &new.holder
                 && tx.locks().hear_moves(holder.address, &holder.moves)?
