@@ -26,6 +26,8 @@ const OTHERS_OPEN_MAX: usize = 32;
 /// Notices that are looked at besides the stalled ones, which must not hold up the rest.
 const NOTICES_FRESH_MAX: usize = 64;
 const NOTICES_STALLED_MAX: usize = 4096;
+/// After so many, a list that is called stale may not be changing at all, and is left to rest.
+const RACES_MAX: u8 = 3;
 /// Up to 1,024 members.
 const SHELVES_OF_SMALL_GROUP: u32 = 5;
 /// Some work falls due by the calendar.
@@ -65,6 +67,8 @@ struct Job {
     answered_at: Option<Moment>,
     /// The time drawn for a write that must not show what caused it.
     held_until: Option<Moment>,
+    /// How often another device has changed the list just before that write.
+    races_lost: u8,
     /// A device that only sends opens its read link late, unless it is asked to.
     has_asked_for_link: bool,
     /// See [`Urgency::BesideMail`].
@@ -288,8 +292,10 @@ impl Keeper {
             },
         })?;
         if let Some(Failure::Declined(refusal)) = failure {
-            if matches!(refusal, Refusal::Lost(_)) {
-                // That is news, and no failure. The next request names the swarm's era.
+            let is_race = name == TaskName::List && refusal == Refusal::Stale && job.races_lost < RACES_MAX;
+            job.races_lost += u8::from(is_race);
+            if is_race || matches!(refusal, Refusal::Lost(_)) {
+                // That is news, and no failure. The next write follows the swarm's list, or names its era.
                 network.succeed(&mut job.writes.retry, 0);
             }
             answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?);
@@ -308,7 +314,9 @@ impl Keeper {
             tx.groups().take_receipt(&key, receipt)?;
         }
         match answered {
-            Some(Answered::Done) => (job.is_refused, job.held_until) = (false, None),
+            // The write that lost has been put off once already.
+            Some(Answered::Done) if job.races_lost > 0 && task.request.op.is_read() => job.is_refused = false,
+            Some(Answered::Done) => (job.is_refused, job.held_until, job.races_lost) = (false, None, 0),
             Some(Answered::Refused) => job.is_refused = true,
             _ => {}
         }

@@ -267,3 +267,16 @@ fn a_device_that_is_linked_after_a_sign_out_is_never_refused_however_late_its_lo
         org.world.heal_network();
     }
 }
+
+#[test]
+fn devices_that_write_the_list_at_once_wait_no_longer_than_one_would() {
+    let (mut org, [laptop]) = Org::of(69, 1);
+    let devices = [(); 3].map(|()| restored(&mut org, laptop));
+    for device in devices {
+        org.world.set_online(device, true);
+        org.world.with_engine(device, |engine, now| engine.fetch(now.moment));
+    }
+    org.world.wait_for("every fetch to end", Duration::from_millis(4500), |world| {
+        devices.iter().all(|device| world.engine(*device).is_fetched().unwrap())
+    });
+}
