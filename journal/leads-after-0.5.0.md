@@ -6,3 +6,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 49 times, of which 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - A position still passed in about a dozen rarer wrappings, after [N1891](bug-N1891-position-in-wrappings.md).
+- An admin on 0.5.0 who changes a group may take a sign-out note away, and leave the device in until its owner or that admin syncs.
+- A member from outside the organisation, or a registrar's second device, reads no book before posting.
+- A sign-out note is 31 bytes larger than the bare note for which leavers keep room.
