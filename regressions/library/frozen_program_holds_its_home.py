@@ -1,11 +1,13 @@
-"""A program that a debugger has frozen stops no command on its home, and carries on when it wakes.
+"""A program that a debugger has frozen between writes stops no command on its home, and carries on when it wakes.
 
 The control freezes nothing.
 """
 
 import ctypes
 import os
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 from local_network import CONTROL, ROOT, Worker, need, spawn, up, verdict, within
@@ -24,10 +26,13 @@ need(field.send(office.address, "first") and within(20, lambda: "first" in shown
 
 # Unlike SIGSTOP, no signal undoes this.
 threads = [] if CONTROL else [int(task.name) for task in Path(f"/proc/{program.process.pid}/task").iterdir()]
-frozen = [one for one in threads if ptrace(SEIZE, one, None, None) == ptrace(INTERRUPT, one, None, None) == 0]
-need(CONTROL or frozen, "this machine does not let a process debug its child")
-for thread in frozen:
-    os.waitpid(thread, ALL_THREADS)
+# Holding SQLite's lock keeps the program from being caught inside a write, where nothing can take that from it.
+with closing(sqlite3.connect(office.home / "mail.db", timeout=30)) as store:
+    store.execute("BEGIN IMMEDIATE")
+    frozen = [one for one in threads if ptrace(SEIZE, one, None, None) == ptrace(INTERRUPT, one, None, None) == 0]
+    need(CONTROL or frozen, "this machine does not let a process debug its child")
+    for thread in frozen:
+        os.waitpid(thread, ALL_THREADS)
 sent = office("send", field.address, "during", "--wait")
 followed = field.send(office.address, "second") and within(10, lambda: "second" in shown.read_text())
 for thread in frozen:
