@@ -10,4 +10,6 @@ Status: fixed
 
 **Cost.** A retirement waits for the hand-over, and so for those shards' leaders, and for any group's record that a lost post needs. A log that cannot be read holds nothing up. `evict`, or `declare-lost` for a node that is off, ends the wait.
 
+At first another network's log held a retirement up for good, which the simulator's seeds 22 and 91 showed.
+
 **Test.** `regressions/operator/retire_cuts_a_hand_over_short`, which failed without the fix, and `a_retiring_node_stays_until_it_has_handed_over_…` in `swarmpost-directory`.

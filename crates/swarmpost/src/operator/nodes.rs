@@ -266,6 +266,11 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
             let silent = status.nodes.iter().filter(|node| !node.up && node.state != NodeState::Lost);
             let silent: Vec<_> = silent.map(|node| node.node).collect();
             output.note(match (leaderless.is_empty(), silent.is_empty()) {
+                (true, true) if progress.0 == 0 => {
+                    "Stalled: its replacement may not be working, or it holds posts from before a loss, \
+                    which wait for their groups' members to connect."
+                        .to_owned()
+                }
                 (false, _) => format!("Stalled: {} without a leader.", words::some(leaderless)),
                 (_, false) => format!("Stalled, perhaps on silent nodes: {}.", words::some(silent)),
                 _ => "Stalled: check the receiving nodes' free space with `swarmpost network status`."

@@ -92,10 +92,12 @@ impl HandOver {
         let now = cx.now.moment;
         if self.task.is_none() && now >= self.next_look {
             self.next_look = now + LOOK_GAP;
+            let logs = shards.replicas.set_aside_logs().unmarked();
+            // Another network's log may be of a shard that this one lacks.
+            let foreign = logs.iter().filter(|(shard, _)| shard.0 as usize >= cx.network.map.shards.len());
+            self.tried.extend(foreign.map(|(_, name)| (name.clone(), Moment(u64::MAX))));
             let due = |name: &String| self.tried.get(name).copied().unwrap_or_default();
-            let logs = shards.replicas.set_aside_logs().unmarked().into_iter();
-            let next = logs
-                .filter(|(shard, name)| due(name) <= now && (shard.0 as usize) < cx.network.map.shards.len());
+            let next = logs.into_iter().filter(|(_, name)| due(name) <= now);
             self.task = next.min_by_key(|(_, name)| due(name)).map(|(shard, name)| Task {
                 shard,
                 log: self.resting.remove(&name),
@@ -135,7 +137,9 @@ impl HandOver {
     /// Whether a log is left, other than one that could not be read.
     pub fn is_pending(&self, now: Moment, shards: &Shards) -> bool {
         let logs = shards.replicas.set_aside_logs().unmarked();
-        logs.iter().any(|(_, name)| self.tried.get(name).is_none_or(|due| *due <= now))
+        logs.iter().any(|(_, name)| {
+            self.resting.contains_key(name) || self.tried.get(name).is_none_or(|due| *due <= now)
+        })
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
