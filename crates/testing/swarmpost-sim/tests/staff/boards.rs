@@ -171,3 +171,26 @@ fn a_long_run_of_answers_leaves_the_last_in_force_and_a_thiefs_does_not_bury_it(
     let entry = org.board_on(org.registrar).people.remove(0);
     assert_eq!((entry.note.as_str(), entry.disputed, entry.earlier[0].note.as_str()), ("79", true, "0"));
 }
+
+#[test]
+fn a_call_for_help_that_is_sent_again_after_a_sign_out_and_a_loss_stays_ended() {
+    let (mut org, [amina]) = Org::of(898, 1);
+    org.call_roll();
+    org.visit(amina);
+    let swarms = org.world.back_up_swarms();
+    org.answer(amina, true);
+    assert!(org.sign_out(amina, false));
+    org.answer(amina, false);
+    assert_eq!(org.board_on(org.registrar).counts.safe, 1);
+    org.world.restore_swarms(&swarms);
+    org.world.run(Duration::from_mins(1));
+    org.world.start_new_history();
+    for device in [amina, org.registrar] {
+        org.world.set_receive(device, Receive::Push);
+        org.world.set_online(device, true);
+    }
+    for step in 0..600 {
+        org.world.run(Duration::from_millis(100));
+        assert_eq!(org.calls(org.registrar)[0].in_need, 0, "at step {step}");
+    }
+}

@@ -272,3 +272,15 @@ fn open_k51_lost_mail_that_is_stored_again_after_a_revocation_keeps_its_name() {
     [amina, amina, zoe].into_iter().for_each(|worker| org.try_sync(worker));
     assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, None, "K51");
 }
+
+#[test]
+fn a_second_revocation_by_a_slow_clock_does_not_date_from_the_first() {
+    let mut scene = Scene::new(29);
+    scene.org.order(|tx| tx.revoke_staff("0"));
+    scene.org.order(|tx| tx.reinstate_staff("0"));
+    scene.org.world.run(Duration::from_mins(1));
+    scene.send("before");
+    scene.set_clock(scene.org.registrar, -DAY_MS);
+    scene.org.order(|tx| tx.revoke_staff("0"));
+    scene.check(Doubt::Revoked);
+}

@@ -5,6 +5,7 @@ use swarmpost_base::{MailboxId, NodeId, ShardId};
 use swarmpost_client::social::Doubt;
 use swarmpost_directory::admin::{Request as Order, Response};
 use swarmpost_map::NodeRole;
+use swarmpost_staff::Registry;
 use swarmpost_wire::link::Obstacle;
 use swarmpost_wire::lock::Lock;
 use swarmpost_wire::peer::PeerFrame;
@@ -432,4 +433,37 @@ fn open_n1804_a_restore_of_every_node_undoes_no_sign_out_though_nobody_acts() {
     assert!(org.sign_out(owner, false));
     org.world.restore_swarms(&backups);
     assert!(!org.can_fetch(thief), "the thief reads");
+}
+
+#[test]
+fn a_reader_who_has_a_revocation_before_the_lock_does_goes_on_checking_earlier_mail() {
+    let is_apart = |(org, [amina, zoe]): &(Org, [Worker; 2])| {
+        let book = Registry::of(org.world.engine(org.registrar).store().identity()).organisation().book;
+        let people = [*zoe, org.registrar].map(|worker| org.world.address(worker).mailbox());
+        let (map, list) = (&org.world.network().map, MailboxId(org.key(*zoe, "all-staff")));
+        let home = swarm_of(org, *amina)[0];
+        people.iter().chain(&[book, list]).all(|other| !map.members(map.shard_of(other)).contains(&home))
+    };
+    let (mut org, [amina, zoe]) = (700..).map(|seed| Org::of(seed, 4)).find(is_apart).unwrap();
+    let ([from, to], home) = ([amina, zoe].map(|worker| org.world.address(worker)), swarm_of(&org, amina));
+    org.write(amina, to.0, "before");
+    org.try_sync(zoe);
+    org.world.run(Duration::from_secs(5));
+
+    // The registrar reaches the book, and hangs up before the lock's swarm is back.
+    home.iter().for_each(|node| org.world.kill(*node));
+    org.world.command(org.registrar, |tx| tx.revoke_staff("0")).unwrap();
+    org.world.set_online(org.registrar, true);
+    org.world.run(Duration::from_secs(20));
+    org.world.set_online(org.registrar, false);
+    org.world.run(Duration::from_secs(20));
+    home.iter().for_each(|node| org.world.start(*node));
+    org.world.settle();
+    org.world.set_receive(zoe, Receive::Push);
+    org.world.sync(&[zoe]);
+    assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, Some(Doubt::Unchecked));
+
+    org.try_sync(org.registrar);
+    org.world.run(Duration::from_secs(30));
+    assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, None);
 }

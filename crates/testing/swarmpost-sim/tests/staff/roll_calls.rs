@@ -35,7 +35,7 @@ impl Org {
         self.world.command(worker, |tx| tx.safety_calls().answer(1, &Answer { needs_help, ..HELP })).unwrap();
     }
 
-    fn answer(&mut self, worker: Worker, needs_help: bool) {
+    pub(super) fn answer(&mut self, worker: Worker, needs_help: bool) {
         self.try_sync(worker);
         self.give(worker, needs_help);
         self.visit(worker);

@@ -57,6 +57,7 @@ pub(super) enum Kind {
     Asker,
     RepliesUnchecked,
     TurnedDown,
+    AwaitedDate,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -187,6 +187,8 @@ impl Locks<'_> {
         let me = self.0.identity().address();
         let mut errands = ERRANDS.some(self.0, ERRANDS_AT_ONCE)?;
         errands.extend(self.errand(&me)?.map(|errand| (me, errand)));
+        let mut awaited = self.0.staff().awaited()?;
+        awaited.retain(|person| errands.iter().all(|(other, _)| other != person));
         let own = if self.holds_up_reading()? { Urgency::Reading } else { Urgency::Plain };
         let urgency = |person, errand| match errand {
             _ if person == me => own,
@@ -196,13 +198,14 @@ impl Locks<'_> {
         Ok(errands
             .into_iter()
             .map(|(person, errand)| (TaskName::Lock(person), urgency(person, errand)))
+            .chain(awaited.into_iter().map(|person| (TaskName::Lock(person), Urgency::Optional)))
             .collect())
     }
 
     pub(super) fn task(self, person: Address) -> Result<Option<Task>> {
         let task = |op, doubts| Some(Task::other(TaskName::Lock(person), person.mailbox(), op, None, doubts));
         Ok(match (self.errand(&person)?, self.of(&person)?) {
-            (None, _) => None,
+            (None, _) if !self.0.staff().awaited()?.contains(&person) => None,
             (Some(Errand::Offer), Some(lock)) => {
                 let key = self.maker_of_news(&person, &lock)?;
                 Some(Task::other(TaskName::Lock(person), person.mailbox(), Op::Lock(lock.into()), key, 0))
@@ -224,7 +227,10 @@ impl Locks<'_> {
                 .then_some(key)
         } else {
             let is_registrar = lock.employer().is_some_and(|by| by.registrar == me.0);
-            (is_registrar && is_new(lock.ruling().made_at())).then(|| tx.identity().signing_key().clone())
+            let made_at = lock.ruling().made_at();
+            // If this clock is behind the last ruling, the serial only follows that one's, and is no time.
+            let is_news = is_new(made_at) || made_at > tx.wall() && tx.staff().has_order_for(person)?;
+            (is_registrar && is_news).then(|| tx.identity().signing_key().clone())
         })
     }
 
@@ -279,7 +285,8 @@ impl Locks<'_> {
             }
             (None, ours) => ours,
         };
-        let Some(lock) = lock else { return self.settle(person, None).map(|()| Answered::Done) };
+        let looked = || Ok(if tx.staff().note_look(person)? { Answered::Again } else { Answered::Done });
+        let Some(lock) = lock else { return self.settle(person, None).and_then(|()| looked()) };
         let lock = tx.staff().with_ruling(&person, lock)?;
         let seen =
             record.map_or((RecordId::default(), person.0), |signed| (signed.id(), signed.record.reader));
@@ -293,7 +300,7 @@ impl Locks<'_> {
         match errand {
             Some(Errand::Offer | Errand::Confirm) if awaits_mirror => Ok(Answered::Again),
             Some(Errand::Look(wanted)) if doubts.is_some_and(|asked| asked != wanted) => Ok(Answered::Done),
-            _ => self.settle(person, Some(&lock)).map(|()| Answered::Done),
+            _ => self.settle(person, Some(&lock)).and_then(|()| looked()),
         }
     }
 

@@ -115,8 +115,7 @@ impl SafetyCalls<'_> {
     pub(super) fn judge(self, heard: &Heard) -> Result<Verdict> {
         let (tx, person) = (self.0, &heard.person);
         let mut verdict = self.verdict(person, &self.weigh(heard)?)?;
-        verdict.is_unchecked |=
-            !heard.replies.is_empty() && tx.locks().is_open(person)? && !tx.staff().is_dated(person)?;
+        verdict.is_unchecked |= !heard.replies.is_empty() && tx.staff().is_being_dated(person)?;
         Ok(verdict)
     }
 

@@ -15,6 +15,10 @@ use crate::{Result, Row};
 const DATES: Table<Dated> = Table::new(Kind::Dates);
 /// Those who have written to this device, and whose locks have yet to show what the book says of them.
 const UNDATED: Table<Address> = Table::new(Kind::Undated);
+/// Those of them whose lock was read too soon, with how often. The book can have a revocation before the lock does.
+const AWAITED: Table<(Address, u8)> = Table::new(Kind::AwaitedDate);
+/// After so many, the lock is read only whenever the book is.
+const VAIN_LOOKS_MAX: u8 = 12;
 /// Within each sender: their letters under a key that is not known, each with whether their lock has been asked for since.
 const NEW_KEYS: Table<(MessageId, bool)> = Table::new(Kind::NewKeys);
 
@@ -91,7 +95,7 @@ impl Staff<'_> {
     ) -> Result<Option<Doubt>> {
         let has_word_of = |key| Ok(self.0.db.seen().contains(&endorsement(from, id, &key))?);
         Ok(match self.doubt_by_known_dates(from, saved, has_word_of)? {
-            Some(_) if self.0.locks().is_open(from)? && !self.is_dated(from)? => Some(Doubt::Unchecked),
+            Some(_) if self.is_being_dated(from)? => Some(Doubt::Unchecked),
             Some(Doubt::SignedOut)
                 if NEW_KEYS.within(self.0, from.as_bytes()).get(self.0, &id.0)?.is_some() =>
             {
@@ -187,6 +191,31 @@ impl Staff<'_> {
         }
         UNDATED.put(self.0, person.as_bytes(), &person)?;
         if self.0.locks().is_open(&person)? { Ok(()) } else { self.0.locks().look(person) }
+    }
+
+    pub(in crate::social) fn is_being_dated(self, person: &Address) -> Result<bool> {
+        let is_asked = self.0.locks().is_open(person)? || AWAITED.get(self.0, person.as_bytes())?.is_some();
+        Ok(is_asked && !self.is_dated(person)?)
+    }
+
+    /// Hears that a lock has been read. Returns whether it lacks a revocation, and is to be read again soon.
+    pub(in crate::social) fn note_look(self, person: Address) -> Result<bool> {
+        let (tx, subject) = (self.0, person.as_bytes());
+        if person == tx.identity().address()
+            || UNDATED.get(tx, subject)?.is_none()
+            || !self.has_revoked(&person)?
+            || self.is_dated(&person)?
+        {
+            return AWAITED.remove(tx, subject).map(|()| false);
+        }
+        let looks = AWAITED.get(tx, subject)?.map_or(1, |(_, looks)| looks.saturating_add(1));
+        AWAITED.put(tx, subject, &(person, looks)).map(|()| looks < VAIN_LOOKS_MAX)
+    }
+
+    /// Those whose locks are to be read again. They do not count as open, so nothing else waits for them.
+    pub(in crate::social) fn awaited(self) -> Result<Vec<Address>> {
+        let all = AWAITED.all(self.0)?.into_iter();
+        Ok(all.filter(|(_, looks)| *looks < VAIN_LOOKS_MAX).map(|(person, _)| person).collect())
     }
 
     pub(super) fn want_dates_again(self) -> Result<()> {

@@ -96,6 +96,11 @@ impl Staff<'_> {
         ORDERS.remove(self.0, fold(id).as_bytes())
     }
 
+    pub(in crate::social) fn has_order_for(self, address: &Address) -> Result<bool> {
+        let Some(Person { entry, .. }) = self.person_at(address)? else { return Ok(false) };
+        Ok(ORDERS.get(self.0, fold(&entry.id).as_bytes())?.is_some())
+    }
+
     pub(super) fn is_in_book(self, id: &str) -> Result<bool> {
         Ok(UNPUBLISHED.get(self.0, fold(id).as_bytes())?.is_none())
     }
