@@ -284,3 +284,17 @@ fn a_second_revocation_by_a_slow_clock_does_not_date_from_the_first() {
     scene.org.order(|tx| tx.revoke_staff("0"));
     scene.check(Doubt::Revoked);
 }
+
+#[test]
+fn a_reader_who_misses_a_reinstatement_goes_by_the_second_revocation() {
+    let mut scene = Scene::new(28);
+    scene.org.order(|tx| tx.revoke_staff("0"));
+    let [from, to] = [scene.amina, scene.zoe].map(|worker| scene.org.world.address(worker).0);
+    scene.org.write(scene.amina, to, "a mistake");
+    for doubt in [Some(Doubt::Revoked), None] {
+        scene.org.try_sync(scene.zoe);
+        assert_eq!(scene.org.line(scene.zoe, from, "a mistake").unwrap().doubt, doubt);
+        scene.org.order(|tx| tx.reinstate_staff("0"));
+        scene.org.order(|tx| tx.revoke_staff("0"));
+    }
+}
