@@ -272,7 +272,7 @@ impl Devices<'_> {
         let mut facts = Vec::from_iter(tx.groups().all_facts()?.facts().rev().cloned());
         facts.retain(|fact| !matches!(fact, Fact::Presence(_) | Fact::Device(_)));
         facts.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Facts(some.into())));
-        for person in tx.locks().latest_keys()?.into_keys() {
+        for person in tx.locks().latest_keys()?.into_keys().chain(tx.staff().revoked()?) {
             self.carry_moves(person, changes)?;
         }
         unless_damaged(tx.checked_epochs().map(Some))?

@@ -236,6 +236,8 @@ impl Devices<'_> {
                         .for_each(|it| changes.push(&Change::SafetyCall(it)));
                 }
                 Some(Owed::Need(call, person)) => {
+                    // Their replies are weighed by these.
+                    self.carry_moves(person, &mut changes)?;
                     for shared in tx.safety_calls().share_heard(call, person)? {
                         changes.push(&Change::SafetyCall(shared));
                     }
@@ -328,7 +330,7 @@ impl Devices<'_> {
             | Change::Read(..)
             | Change::Timer(..)
             | Change::LateTimer(..)
-            | Change::SafetyCall(Shared::Call(_) | Shared::Heard(..))
+            | Change::SafetyCall(Shared::Call(_) | Shared::Judged(..) | Shared::Heard(..))
             | Change::Missed => true,
             Change::OnlyFor(_) | Change::Conversation(..) | Change::Moves(..) => is_history,
             Change::LongText(_, of, _) => is_history || of.author == self.0.identity().address(),

@@ -96,7 +96,7 @@ impl Devices<'_> {
     /// Writes what is known of a sender's sign-outs.
     pub(super) fn carry_moves(self, person: Address, to: &mut Changes) -> Result<()> {
         let moves = self.0.locks().moves(&person)?;
-        if moves.latest().is_some() {
+        if moves.latest().is_some() || self.0.staff().revoked_since(&person)?.is_some() {
             to.push(&Change::Moves(person, moves, self.0.staff().dated(&person)?));
         }
         Ok(())

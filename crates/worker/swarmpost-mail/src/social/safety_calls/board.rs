@@ -136,8 +136,11 @@ impl SafetyCalls<'_> {
         // Few are in question, and weighing each person's replies would make a large board slow.
         let mut in_question = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
         in_question.extend(tx.locks().open()?);
-        let is_revoked = |person: &Address| staff.get(person).is_some_and(|it| it.active() != Some(*person));
-        let judge = |heard: Heard| match in_question.contains(&heard.person) || is_revoked(&heard.person) {
+        let is_revoked = |person: &Address| match staff.get(person) {
+            Some(entry) => Ok(entry.active() != Some(*person)),
+            None => tx.staff().is_revoked_unlisted(person),
+        };
+        let judge = |heard: Heard| match in_question.contains(&heard.person) || is_revoked(&heard.person)? {
             true => self.judge(&heard).map(|verdict| (verdict, heard)),
             false => Ok((Verdict::unquestioned(&heard), heard)),
         };
@@ -185,7 +188,7 @@ impl SafetyCalls<'_> {
         {
             let given = verdict.shown.as_ref();
             let answer = given.map(|given| given.answer()).unwrap_or_default();
-            let revoked = is_revoked(&heard.person);
+            let revoked = is_revoked(&heard.person)?;
             let earlier = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
             people.push(BoardEntry {
                 state: *state,

@@ -119,7 +119,16 @@ impl Staff<'_> {
     /// By their lock. After a reinstatement it holds until a sign-out that came between has been dated.
     pub(in crate::social) fn revoked_since(self, person: &Address) -> Result<Option<WallTime>> {
         let Some(since) = self.dated(person)?.dates.revoked else { return Ok(None) };
-        Ok((self.has_revoked(person)? || !self.is_dated(person)?).then_some(since))
+        let holds =
+            self.has_revoked(person)? || !self.is_dated(person)? || self.is_revoked_unlisted(person)?;
+        Ok(holds.then_some(since))
+    }
+
+    /// Whether a backup or another device has said that they are revoked, and this device has yet to get the book.
+    pub(in crate::social) fn is_revoked_unlisted(self, person: &Address) -> Result<bool> {
+        Ok(self.dated(person)?.dates.revoked.is_some()
+            && self.person_at(person)?.is_none()
+            && (self.0.summary()?.last_sync.is_none() || self.is_book_coming()?))
     }
 
     fn doubt_by_known_dates(

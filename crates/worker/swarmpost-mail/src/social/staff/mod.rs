@@ -244,7 +244,7 @@ impl Staff<'_> {
     /// Acts on rows that have changed, each with what it was.
     fn follow(self, changed: &[(Option<Entry>, Entry)]) -> Result<()> {
         let (tx, mut gone, mut come, mut moved) = (self.0, BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let (mut back, mut ruled_out) = (BTreeSet::new(), BTreeSet::new());
+        let mut back = BTreeSet::new();
         for (old, new) in changed {
             let was_out = |address: &Address| {
                 old.as_ref().is_some_and(|old| {
@@ -254,10 +254,6 @@ impl Staff<'_> {
             gone.extend(
                 new.addresses().filter(|address| new.active() != Some(*address) && !was_out(address)),
             );
-            // This device may have missed a reinstatement, so that the date which it has is of an earlier revocation.
-            let is_news =
-                |it: &Address| old.as_ref().is_some_and(|old| old.ruling_for(it) != new.ruling_for(it));
-            ruled_out.extend(new.addresses().filter(|it| new.active() != Some(*it) && is_news(it)));
             back.extend(new.active().filter(was_out));
             let is_ruled_anew = old.as_ref().is_some_and(|old| old.ruling != new.ruling);
             if let Some(holder) = new.holder.as_ref().filter(|_| is_ruled_anew && new.active().is_none()) {
@@ -271,7 +267,7 @@ impl Staff<'_> {
                 moved.insert(holder.address);
             }
         }
-        (&gone | &ruled_out).union(&moved).try_for_each(|person| self.want_dates(*person))?;
+        gone.union(&moved).try_for_each(|person| self.want_dates(*person))?;
         tx.groups().put_out(&gone)?;
         tx.groups().follow_moves(&moved)?;
         tx.groups().review_exposure(&(&gone | &back))?;

@@ -107,7 +107,7 @@ impl Staff<'_> {
         let is_dated_before = self.dated(address)?.dates.revoked.is_some_and(|since| since <= time);
         Ok(entry.is_some_and(|entry| {
             entry.former.contains(address) || entry.ruling.serial <= time.0 / 1000 || is_dated_before
-        }))
+        }) || is_dated_before && self.is_revoked_unlisted(address)?)
     }
 
     /// The name of somebody whom the organisation vouches for.
