@@ -1,5 +1,5 @@
 """After a `drop`, a caller's other devices are told of calls for help (H4). The laptop that fetches and drops one is still on
-0.5.0, and the phone has been upgraded.
+0.5.0, and the phone has been upgraded. Then the laptop is upgraded too, and must keep its board.
 
 --control: the laptop has been upgraded too.
 """
@@ -32,4 +32,8 @@ laptop("fetch").must()
 laptop("drop").must()
 settle(laptop, phone)
 states = [it("roll-call", "board").must().lines("board_entry")[0]["state"] for it in (laptop, phone)]
-verdict(states == ["needs_help"] * 2, f"the laptop's board and the phone's say {states}")
+upgraded = Worker.__call__(laptop, "roll-call", "board").must().lines("board_entry")[0]
+verdict(
+    [*states, upgraded["state"]] == ["needs_help"] * 3 and upgraded["note"] == "at the clinic",
+    f"the laptop's board and the phone's say {states}, and the upgraded laptop's {upgraded['state']}",
+)
