@@ -1,0 +1,24 @@
+"""A directory node that was lost through the upgrade, and returns on 0.5.0, rejoins. Promises: R8, O2.
+Control: it returns upgraded."""
+
+import os
+
+from fleet import found, op, run
+from local_network import CONTROL, PROGRAM, each, need, verdict, within
+
+need(OLD := os.environ.get("SWARMPOST_0_5"), "$SWARMPOST_0_5 names no build")
+(*others, late), relays, storage = found(program=OLD)
+late.stop()
+need(within(30, lambda: not run("node", "declare-lost", "--host", late.name, program=OLD).code), "it is not lost")
+for one in others:
+    one.stop()
+    one.start(PROGRAM)
+    op("node", "ready", "--host", one.name, "--wait", "40s").must()
+each(lambda one: (one.stop(), one.start(PROGRAM)), relays + storage)
+need(
+    within(60, lambda: any(it["feature_level"] > 4 for it in run("network", "set", "--json").lines("settings"))),
+    "the upgrade did not end",
+)
+late.start(PROGRAM if CONTROL else OLD)
+code = op("node", "ready", "--host", late.name, "--wait", "20s").code
+verdict(code == 0, f"`node ready` exits {code}")
