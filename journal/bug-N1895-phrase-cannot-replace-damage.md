@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** As before, a damaged store is set aside with its unsent mail.
 
-**Test.** "the phrase replaces a damaged store or key" in `browser/app-stores.test.js`, with four kinds of damage.
+**Test.** "the phrase replaces a damaged store or key" in `browser/app-stores.test.js`, with five kinds of damage.

@@ -54,6 +54,7 @@ test("the phrase replaces a damaged store or key", async (context) => {
   /** @type {[string, RegExp, (file: Buffer) => unknown][]} */
   const damages = [
     ["the key", /^key\.db\0/, (file) => zeroTable(file, "key")],
+    ["its header", /^key\.db\0/, (file) => file.fill(0, 0, HEADER_BYTES)],
     ["the messages", /^mail-\w+\.db\0/, (file) => zeroTable(file, "messages")],
     ["a header of zeros", /^mail-\w+\.db\0/, (file) => file.fill(0, 0, HEADER_BYTES)],
     ["a header of ones", /^mail-\w+\.db\0/, (file) => file.fill(255, 0, HEADER_BYTES)],

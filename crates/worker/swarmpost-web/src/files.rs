@@ -65,7 +65,7 @@ impl Files {
 
     /// Null before joining.
     pub fn account(&self) -> Result<JsValue, JsError> {
-        give(&key()?.map(|(file, is_phrase_written)| Account {
+        give(&self.key()?.map(|(file, is_phrase_written)| Account {
             has_passphrase: matches!(Identity::from_key_file(&file, None), Err(KeyFileError::Locked)),
             is_phrase_written,
         }))
@@ -73,7 +73,7 @@ impl Files {
 
     /// Gives a ticket: the key in the form that the other methods take, which needs no passphrase.
     pub fn unlock(&self, passphrase: Option<String>) -> Result<Vec<u8>, JsError> {
-        let (file, _) = key()?.ok_or_else(|| failure("this browser has joined no network"))?;
+        let (file, _) = self.key()?.ok_or_else(|| failure("this browser has joined no network"))?;
         Ok(ticket_of(&Identity::from_key_file(&file, passphrase.as_deref())?))
     }
 
@@ -82,10 +82,8 @@ impl Files {
         let founder = check(&take(&founding)?)?;
         let name = store_name(&founder.identity);
         let is_here = self.pool.contains(&name).map_err(failure)?;
-        let (is_taken, is_key_damaged) = match key() {
-            Err(Error::Damaged(_)) => {
-                (self.pool.names().map_err(failure)?.iter().any(|name| name.starts_with("mail-")), true)
-            }
+        let (is_taken, is_key_damaged) = match self.key() {
+            Err(Error::Damaged(_)) => (self.has_store(), true),
             key => (key?.is_some(), false),
         };
         if is_taken && !is_here {
@@ -103,7 +101,11 @@ impl Files {
 
     /// Sets, changes or removes it.
     pub fn set_passphrase(&self, ticket: &[u8], passphrase: Option<String>) -> Result<(), JsError> {
-        self.keep_key(&identity_of(ticket)?, passphrase, key()?.is_some_and(|(_, is_written)| is_written))
+        self.keep_key(
+            &identity_of(ticket)?,
+            passphrase,
+            self.key()?.is_some_and(|(_, is_written)| is_written),
+        )
     }
 
     /// The 24 words.
@@ -124,6 +126,20 @@ impl Files {
     pub(crate) fn store(&self, ticket: &[u8]) -> Result<Store, JsError> {
         let identity = identity_of(ticket)?;
         Ok(open(&store_name(&identity), identity)?)
+    }
+
+    fn key(&self) -> Result<Option<(Vec<u8>, bool)>, Error> {
+        // The key's table is made before any store, so even a founding that was cut short has left it.
+        if self.has_store() && is_empty("key.db")? {
+            return Err(Error::Damaged("its key is gone".into()));
+        }
+        Ok(keys()?
+            .query_row("SELECT file, is_phrase_written FROM key", [], |row| row.try_into())
+            .optional()?)
+    }
+
+    fn has_store(&self) -> bool {
+        self.pool.names().is_ok_and(|names| names.iter().any(|name| name.starts_with("mail-")))
     }
 
     fn keep_key(
@@ -164,10 +180,6 @@ fn keys() -> Result<Connection, Error> {
     let keys = connect("key.db")?;
     keys.execute_batch("CREATE TABLE IF NOT EXISTS key (one INTEGER PRIMARY KEY, file, is_phrase_written)")?;
     Ok(keys)
-}
-
-fn key() -> Result<Option<(Vec<u8>, bool)>, Error> {
-    Ok(keys()?.query_row("SELECT file, is_phrase_written FROM key", [], |row| row.try_into()).optional()?)
 }
 
 pub(crate) fn check(founding: &Founding) -> Result<Founder, JsError> {
