@@ -123,9 +123,7 @@ impl Host {
         };
         let _runtime = runtime.enter();
         owner::take_back(home, host, |taken| {
-            let mut store = home.store(options.store_mode)?;
-            store.renew_identity(driver.core.engine.store().identity().clone());
-            let core = core_of(store, options, true)?;
+            let core = core_of(home.for_owner().store(options.store_mode)?, options, true)?;
             let marks = Some(MarkFile::of(home.path()));
             let (mut new, inbox) = Driver::new(core, options.clone(), callers, marks, self.changes.clone());
             new.events = driver.events.take();

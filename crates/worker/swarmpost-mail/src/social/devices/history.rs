@@ -15,6 +15,8 @@ use crate::{MessageRef, Result, Row, State, stored};
 /// The first and last of the rows that are left for the history that linking brings. What of it the mailboxes no longer
 /// hold is older than all that they do, and comes later.
 const HISTORY_ROWS: Setting<(Row, Row)> = Setting::new("rows for history");
+/// Set once that history has come to mail which a mailbox still held. What was sent after that is not older.
+const HISTORY_HAS_CAUGHT_UP: Setting<()> = Setting::new("history has caught up");
 
 /// Where a message that comes from another store stands.
 #[derive(Clone, Copy, PartialEq)]
@@ -140,6 +142,9 @@ impl Devices<'_> {
             false => tx.received_row(conversation, reference(record))?,
         };
         if let Some(row) = here {
+            if stands == Stands::InHistory {
+                tx.set_setting(HISTORY_HAS_CAUGHT_UP, &())?;
+            }
             return self.update(row, &carried);
         } else if tx.has_deleted(conversation, record)? {
             return Ok(());
@@ -154,7 +159,9 @@ impl Devices<'_> {
                 Ok(())
             };
         }
-        self.add(&carried, stands)?;
+        let is_recent =
+            is_sent && stands == Stands::InHistory && tx.setting(HISTORY_HAS_CAUGHT_UP)?.is_some();
+        self.add(&carried, if is_recent { Stands::Next } else { stands })?;
         tally.messages += 1;
         tally.unsent += u64::from(!carried.is_done);
         Ok(())
