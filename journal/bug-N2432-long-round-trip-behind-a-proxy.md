@@ -8,8 +8,8 @@ Status: fixed
 
 **Fix.** A handshake by TCP now runs for up to 40 s, even if its dial has given up. A dial waits twice as long as the last such handshake took, up to its usual limit for a relay that has answered.
 
-Waiting 40 s whenever a connection is accepted would be simpler, but a hung relay accepts connections too. Taking the handshake's time for the link's would let one hang slow every later knock, which was [N1920](bug-N1920-mute-guard-after-a-hang.md). Neither was built.
+Waiting 40 s whenever a connection is accepted would be simpler, but a hung relay accepts connections too. Taking the handshake's time for the link's would let one hang slow every later knock, which was [N1920](bug-N1920-mute-guard-after-a-hang.md). Neither was built. At first a handshake also ran on after another way had won, which only wasted bytes on the slowest links.
 
-**Cost.** A handshake that loses its race is finished before it is dropped, which wastes the rest of its few kilobytes. After a hang, one dial to a silent relay may last up to 40 s.
+**Cost.** A connection to a hung relay stays open for longer. After a hang, one dial to a silent relay may last up to 40 s.
 
 **Test.** `regressions/links/long_round_trip_behind_a_proxy`, at 14 s. The mail came after 32 s, and without the fix it had not come after 200.

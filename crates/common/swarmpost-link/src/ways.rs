@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::{PublicKey, Random};
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Obstacle, Target};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::client::TlsStream;
@@ -71,6 +72,7 @@ impl Dial {
         let mut ways = ways(target, tcp).into_iter().peekable();
         let (mut running, mut obstacle) = (JoinSet::new(), None);
         let (began, mut started) = (Instant::now(), Instant::now());
+        let has_given_up = watch::Sender::new(false);
         loop {
             let readings = *lock(&self.meter.link);
             let [stalled_after, silence_max, dial_wait] =
@@ -98,9 +100,10 @@ impl Dial {
             };
             if started.elapsed() >= wait {
                 let Some((_, way)) = ways.next() else {
+                    has_given_up.send_replace(true);
                     return Err(Obstacle::Silence);
                 };
-                running.spawn(self.clone().connect(way));
+                running.spawn(self.clone().connect(way, has_given_up.subscribe()));
                 started = Instant::now();
                 continue;
             }
@@ -122,7 +125,7 @@ impl Dial {
         Self { meter: Arc::new(Meter::new(self.meter.device.clone())), ..self.clone() }
     }
 
-    async fn connect(self, way: Way) -> Result<Connected, Obstacle> {
+    async fn connect(self, way: Way, has_given_up: watch::Receiver<bool>) -> Result<Connected, Obstacle> {
         match way {
             Way::Quic(guard) => {
                 let socket = Hopping::new(self.sockets.clone(), guard.address, self.meter.clone());
@@ -137,15 +140,18 @@ impl Dial {
                 Ok(Connected { wire, key: guard.key, by_quic: Some(guard), is_all_clear })
             }
             Way::Tcp(guard) => {
-                self.chain(Some(guard.key), move |sockets| sockets.connect(guard.address)).await
+                self.chain(Some(guard.key), has_given_up, move |sockets| sockets.connect(guard.address)).await
             }
-            Way::Name(name) => self.chain(None, move |sockets| sockets.connect_by_name(&name)).await,
+            Way::Name(name) => {
+                self.chain(None, has_given_up, move |sockets| sockets.connect_by_name(&name)).await
+            }
         }
     }
 
     async fn chain(
         self,
         key: Option<PublicKey>,
+        mut has_given_up: watch::Receiver<bool>,
         connect: impl Fn(&dyn Sockets) -> Connecting + Send + 'static,
     ) -> Result<Connected, Obstacle> {
         let dialled_at = Instant::now();
@@ -153,9 +159,13 @@ impl Dial {
         lock(&self.udp).has_host_answered = true;
         lock(&self.meter.device).patience.note_answer(dialled_at.elapsed());
         let (start, dial) = (Instant::now(), self.clone());
-        // It outlives a dial that gives up, since only a late answer can show that the next must wait longer.
+        // It outlives only a dial that meets silence, where a late answer can show that the next must wait longer.
         let handshake = tokio::spawn(async move {
-            let stream = tokio::time::timeout(DIAL_WAIT, dial.secure(stream, key)).await??;
+            let stream = tokio::select! {
+                biased;
+                true = async { has_given_up.wait_for(|&it| it).await.is_err() } => return Err(std::io::ErrorKind::Interrupted.into()),
+                stream = tokio::time::timeout(DIAL_WAIT, dial.secure(stream, key)) => stream??,
+            };
             lock(&dial.meter.device).patience.handshake_time = start.elapsed();
             Ok(stream)
         });
