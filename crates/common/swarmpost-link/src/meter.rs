@@ -48,7 +48,7 @@ pub struct Readings {
     is_guard_there: bool,
     sent_when_heard: u64,
     /// When a full packet last crossed, since the handshake.
-    transferred_at: Option<Instant>,
+    pub transferred_at: Option<Instant>,
 }
 
 impl Readings {

@@ -63,6 +63,11 @@ pub async fn race(link: Dial, guard: Contact, strain: Strain) -> Outcome {
         return Outcome::Lost;
     };
     let handshake = start.elapsed() - rtt;
+    // A transfer that has ended leaves no queue, so TCP's quickness shows nothing, and filler would be wasted.
+    let last_packet = lock(&link.meter.link).transferred_at;
+    if last_packet.zip(strain.shared_rtt).is_some_and(|(at, shared)| at.elapsed() > 2 * shared) {
+        return Outcome::Lost;
+    }
     if !is_policed
         && rtt < QUEUELESS
         && time_to_win(HANDSHAKE_BYTES) >= JITTER
