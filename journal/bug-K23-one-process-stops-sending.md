@@ -27,7 +27,7 @@ That costs a wait of 1 s, or up to 16 for a follower, and the stopped command ru
 **What one owner took away.** In 0.4.0 a frozen program held a home only if it was inside a write. In 0.5.0 a frozen `Client` held it at any time.
 Inside a write that cannot be helped, short of killing the program, since nothing else takes SQLite's lock from it (`open_k23_…`).
 Outside one, a caller now waits 8 s, takes SQLite's lock, and removes `owner.lock`. Each write checks for that once it has the lock. The woken program takes the home back with a new engine, new links and none of its former callers.
-The lock file says whether its owner makes that check, so a program of 0.5.0 is left alone. It costs one `stat` for each call and write. The test is `regressions/library/frozen_program_holds_its_home`. Its first version froze the program just after mail had come, and on a busy machine caught it inside a write in 2 runs of 6.
+The lock file says whether its owner makes that check, so a program of 0.5.0 is left alone. It costs one `stat` for each call and write. The test is `regressions/library/frozen_program_holds_its_home`. Its first version froze the program just after mail had come, and on a busy machine caught it inside a write in 2 runs of 6. That stays as `program_frozen_at_any_moment`, which may fail.
 Taking the lock alone is not safe. The woken engine would settle attempts that the next owner had made again, and could call saved mail refused.
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.

@@ -28,7 +28,8 @@ need(field.send(office.address, "first") and within(20, lambda: "first" in shown
 threads = [] if CONTROL else [int(task.name) for task in Path(f"/proc/{program.process.pid}/task").iterdir()]
 # Holding SQLite's lock keeps the program from being caught inside a write, where nothing can take that from it.
 with closing(sqlite3.connect(office.home / "mail.db", timeout=30)) as store:
-    store.execute("BEGIN IMMEDIATE")
+    if __name__ == "__main__":
+        store.execute("BEGIN IMMEDIATE")
     frozen = [one for one in threads if ptrace(SEIZE, one, None, None) == ptrace(INTERRUPT, one, None, None) == 0]
     need(CONTROL or frozen, "this machine does not let a process debug its child")
     for thread in frozen:
