@@ -604,57 +604,36 @@ Each entry argues why the rest is a limit.
 
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| By the search of 0.5.0 | 45 | 14 | 6 |
-| Since | 42 | 6 | 11 |
+| By the search of 0.5.0 | 55 | 10 | 0 |
+| Since | 120 | 4 | 3 |
 
-The older bugs above are not counted. Fixes caused twelve of the new ones: N2061, N2203 to N2208, N2220, N2223, N2224, N2226 and N2227. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused 36 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543 and N2544. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
-- [N1808: two full disks and a lost leader stop reads](bug-N1808-full-disks-stop-reads.md)
-- [N1894: files fill a nearly full phone, and texts stop](bug-N1894-files-fill-a-phone.md)
-- [N1895: the phrase cannot replace the web app's damaged store or key](bug-N1895-phrase-cannot-replace-damage.md)
-- [N1898: a batch calls saved mail unsaved once it has disappeared](bug-N1898-batch-calls-erased-mail-unsaved.md)
-- [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
-- [N1902: after `delete --file`, a second reader never gets the caption](bug-N1902-second-reader-misses-caption.md)
 - [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
-- [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
-- [N2109: a long text that goes with a large file is empty on the sender's other device](bug-N2109-long-text-empty-on-other-device.md)
-- [N2137: an old link replaces the web app's working invite](bug-N2137-old-link-replaces-invite.md)
-- [N2208: a removal takes a name's former holder too](bug-N2208-removal-takes-a-former-holder.md)
-- [N2221: `new-history` puts no sign-out back if another folder ran it first](bug-N2221-second-folder-puts-no-locks-back.md)
-- [N2222: one `group join` waives every later sign-out](bug-N2222-one-join-waives-all.md)
-- [N2223: giving the directory to its reserves looks like a loss of mail](bug-N2223-reseating-looks-like-a-loss.md)
-- [N2224: posts stay held however often the admin connects](bug-N2224-posts-wait-though-admin-connects.md)
-- [N2227: a directory that went to its reserves has no leader on earlier backups](bug-N2227-reseated-directory-on-backups.md)
+- [N2344: a directory node that returns on 0.5.0 cannot rejoin](bug-N2344-old-directory-node-stays-away.md)
 
 **Partly fixed**
 
-- [N1854: an admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
 - [N1804: a restore of every node undoes sign-outs and revocations](bug-N1804-restore-undoes-sign-out.md)
 - [N1806: a returning member handed over mail that had expired](bug-N1806-returning-member-revives-expired-mail.md)
+- [N1808: two full disks and a lost leader stop reads](bug-N1808-full-disks-stop-reads.md)
 - [N1820: a restored backup sent to a name's former address](bug-N1820-backup-sends-to-former-address.md)
 - [N1825: a seized device's timer erased other people's mail](bug-N1825-thiefs-timer-erases-answers.md)
-- [N1828: a backup left out mail that the device showed](bug-N1828-backup-lacks-mail.md)
 - [N1831: exits 2 and 3 followed partial work](bug-N1831-exit-codes-after-partial-work.md)
 - [N1832: mail that was sent during a sign-out was printed as a thief's](bug-N1832-own-mail-called-signed-out.md)
 - [N1835: small faults of backups and linked devices](bug-N1835-small-faults-of-backups-and-links.md)
-- [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
-- [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
-- [N1849: an import revoked up to ten people unasked](bug-N1849-import-revokes-unasked.md)
-- [N1851: a board called people silent who could not answer](bug-N1851-silent-after-a-demotion.md)
 - [N1874: with reserves, losing two of five nodes ended the directory](bug-N1874-two-of-five-end-the-directory.md)
+- [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](bug-N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
-- [N2125: a reminder was called saved with every node off](bug-N2125-unsent-reminder-called-saved.md)
-- [N2134: a block on a device that was behind hid earlier mail there](bug-N2134-lagging-block-hides-earlier-mail.md)
-- [N2145: the monitor lost a directory whose nodes were all replaced](bug-N2145-monitor-loses-the-directory.md)
-- [N2147: mail moves to storage nodes that no middle reaches](bug-N2147-mail-moves-out-of-reach.md)
-- [N2206: after `new-history`, a swarm with full disks served no reads](bug-N2206-full-disks-never-settle-locks.md)
+- [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
+- [N2524: a restart forgot sign-outs that were put back on full disks](bug-N2524-restart-forgets-borrowed-sign-outs.md)
+- [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
 
 **Fixed**
 
-- [N2226: while an admin cannot read, a plain `send` gets no post out](bug-N2226-admins-plain-send-never-leaves.md)
 - [N1801: a second loss hid the first](bug-N1801-second-loss-hides-the-first.md)
 - [N1802: after a loss, a signed-out device read and dropped mail while the mirror was paused](bug-N1802-loss-opens-a-locked-mailbox.md)
 - [N1803: the loss of the only swarm undid a sign-out](bug-N1803-only-swarms-loss-undoes-sign-out.md)
@@ -666,6 +645,7 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N1824: a timer erased mail that a program had yet to take](bug-N1824-timer-erases-a-readers-mail.md)
 - [N1826: `backup` replaced another identity's backup](bug-N1826-backup-replaces-anothers.md)
 - [N1827: restoring a damaged key left a locked home unlocked](bug-N1827-restore-unlocks-a-home.md)
+- [N1828: a backup left out mail that the device showed](bug-N1828-backup-lacks-mail.md)
 - [N1829: a device that was just linked said that nobody had a name](bug-N1829-new-device-knows-no-names.md)
 - [N1830: a `device link` that had failed handed the keys over later](bug-N1830-failed-link-hands-keys-over.md)
 - [N1833: mail that was read by `history`, or as a caption, never disappeared](bug-N1833-history-starts-no-timer.md)
@@ -677,9 +657,14 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N1844: a revocation lost to a fast clock, and was called in force](bug-N1844-revocation-loses-to-a-fast-clock.md)
 - [N1845: an import was "in force" for a team that it could not change](bug-N1845-import-done-but-team-unchanged.md)
 - [N1846: whoever left `all-staff` heard of no revocation](bug-N1846-leaver-of-all-staff.md)
+- [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
+- [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
+- [N1849: an import revoked up to ten people unasked](bug-N1849-import-revokes-unasked.md)
 - [N1850: a call for help stayed owed to a revoked caller](bug-N1850-help-owed-to-a-revoked-caller.md)
+- [N1851: a board called people silent who could not answer](bug-N1851-silent-after-a-demotion.md)
 - [N1852: an admin threw away word of a sign-out](bug-N1852-admin-discards-sign-out.md)
 - [N1853: word of a sign-out expired while the admin was away](bug-N1853-word-of-sign-out-expires.md)
+- [N1854: an admin who only posts shuts nobody out](bug-N1854-admin-who-only-posts.md)
 - [N1855: a lone admin's lost leave closed the group for a newcomer](bug-N1855-lone-leave-closes-for-others.md)
 - [N1870: evicting a site left keys unbarred](bug-N1870-evict-by-site.md)
 - [N1871: in mid-upgrade the map took a format that 0.4.0 cannot read](bug-N1871-unreadable-map.md)
@@ -694,10 +679,14 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N1891: a position left unasked inside markup, email and archives](bug-N1891-position-in-wrappings.md)
 - [N1892: a caption that named a file sent that file](bug-N1892-caption-sent-as-file.md)
 - [N1893: Python's removal of over 200 people skipped a name](bug-N1893-python-skips-a-name.md)
+- [N1894: files fill a nearly full phone, and texts stop](bug-N1894-files-fill-a-phone.md)
+- [N1895: the phrase cannot replace the web app's damaged store or key](bug-N1895-phrase-cannot-replace-damage.md)
 - [N1896: a slow host held every text behind a file](bug-N1896-slow-host-holds-texts.md)
 - [N1897: a message's `path` held another sender's file](bug-N1897-path-holds-anothers-file.md)
+- [N1898: a batch called saved mail unsaved once it had disappeared](bug-N1898-batch-calls-erased-mail-unsaved.md)
 - [N1899: Python's save of a long text raised KeyError](bug-N1899-python-save-of-long-text.md)
 - [N1901: a second tab hid a stored draft, and then overwrote it](bug-N1901-second-tab-overwrites-a-draft.md)
+- [N1902: after `delete --file`, a second reader never got the caption](bug-N1902-second-reader-misses-caption.md)
 - [N1903: "Copy the invite" copied a colleague's personal invite](bug-N1903-wrong-invite-copied.md)
 - [N1920: after its relays hang, a follower now and then waits 9 s](bug-N1920-mute-guard-after-a-hang.md)
 - [N1922: the load's checker raised false alarms of order](bug-N1922-false-alarms-of-order.md)
@@ -709,11 +698,13 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N2106: after seconds of full disks, a removal stayed undone for an hour](bug-N2106-full-mirror-stalls-removal.md)
 - [N2107: `sync` exited with 5 when a batch of copies half fitted](bug-N2107-half-fitting-copies-stall-sync.md)
 - [N2108: each restart of a leader put expiry off by up to 20 minutes](bug-N2108-restarts-delay-expiry.md)
+- [N2109: a long text that went with a large file was empty on the sender's other device](bug-N2109-long-text-empty-on-other-device.md)
 - [N2120: a backup restored nothing from a long caption on](bug-N2120-backup-ends-at-long-caption.md)
 - [N2121: a long text whose file was deleted stopped a linked device](bug-N2121-long-caption-stops-copies.md)
 - [N2122: `group remove --from` skipped people, and said "in force"](bug-N2122-list-drops-names.md)
 - [N2123: a board showed an old position under a new time](bug-N2123-old-position-under-a-new-time.md)
 - [N2124: the page erased a timed text that it had never fetched](bug-N2124-unfetched-text-disappears.md)
+- [N2125: a reminder was called saved with every node off](bug-N2125-unsent-reminder-called-saved.md)
 - [N2126: after a loss, a board said "silent" and not `incomplete`](bug-N2126-board-whole-after-a-loss.md)
 - [N2127: a timer that was set on a slow clock erased earlier mail](bug-N2127-slow-clock-times-earlier-mail.md)
 - [N2128: a backup's name closed another group](bug-N2128-backups-name-closes-a-group.md)
@@ -722,14 +713,18 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N2131: a signed-out phone's call for help was saved, and then discarded](bug-N2131-signed-out-call-for-help-discarded.md)
 - [N2132: the advised `--id` delivered several files twice](bug-N2132-advised-id-repeats-files.md)
 - [N2133: a timed message that failed was erased untold](bug-N2133-failed-timed-mail-goes-untold.md)
+- [N2134: a block on a device that was behind hid earlier mail there](bug-N2134-lagging-block-hides-earlier-mail.md)
 - [N2135: a restored device called a saved post cancelled](bug-N2135-saved-post-stays-cancelled.md)
 - [N2136: a drop kept word of a sign-out from the reader's other device](bug-N2136-drop-hides-a-sign-out.md)
+- [N2137: an old link replaces the web app's working invite](bug-N2137-old-link-replaces-invite.md)
 - [N2140: evicting a host by a name that a restore had undone evicted nobody](bug-N2140-evict-by-undone-name.md)
 - [N2141: a reused name, or a new address, still undid `set-site`](bug-N2141-reused-name-undoes-set-site.md)
 - [N2142: the status was Healthy with all mail in one of three sites](bug-N2142-healthy-with-mail-in-one-site.md)
 - [N2143: a relay that had never started covered its duty](bug-N2143-unstarted-relay-covers-a-duty.md)
 - [N2144: `retire` counted dead directory nodes](bug-N2144-retire-counts-dead-directory-nodes.md)
+- [N2145: the monitor lost a directory whose nodes were all replaced](bug-N2145-monitor-loses-the-directory.md)
 - [N2146: evicting a site before a restored directory could merge left its nodes in](bug-N2146-evict-site-before-the-merge.md)
+- [N2147: mail moves to storage nodes that no middle reaches](bug-N2147-mail-moves-out-of-reach.md)
 - [N2148: `ok-to-stop` let the only reachable members stop](bug-N2148-ok-to-stop-the-last-reached.md)
 - [N2149: `retire` let the only working middles go](bug-N2149-retire-leaves-unlinked-middles.md)
 - [N2200: a name was still taken for the headings of a table](bug-N2200-name-taken-for-headings.md)
@@ -738,6 +733,79 @@ The older bugs above are not counted. Fixes caused twelve of the new ones: N2061
 - [N2203: an enrolled device that was offline kept disappearing mail](bug-N2203-offline-device-erases-nothing.md)
 - [N2204: a reinstatement put a revoked device's timer on earlier answers](bug-N2204-reinstating-erases-answers.md)
 - [N2205: a file was called saved, and hidden by its own text](bug-N2205-lone-text-hides-resent-file.md)
+- [N2206: after `new-history`, a swarm with full disks served no reads](bug-N2206-full-disks-never-settle-locks.md)
 - [N2207: after `new-history`, one swarm's outage stopped another's reads](bug-N2207-outage-stops-another-swarms-reads.md)
+- [N2208: a removal takes a name's former holder too](bug-N2208-removal-takes-a-former-holder.md)
 - [N2220: mail expired while its mailbox waited for its locks](bug-N2220-mail-ages-awaiting-locks.md)
+- [N2221: `new-history` put no sign-out back if another folder ran it first](bug-N2221-second-folder-puts-no-locks-back.md)
+- [N2222: one `group join` waives every later sign-out](bug-N2222-one-join-waives-all.md)
+- [N2223: giving the directory to its reserves looks like a loss of mail](bug-N2223-reseating-looks-like-a-loss.md)
+- [N2224: posts stay held however often the admin connects](bug-N2224-posts-wait-though-admin-connects.md)
 - [N2225: a `drop` that had failed later deleted newer mail](bug-N2225-failed-drop-deletes-later-mail.md)
+- [N2226: while an admin cannot read, a plain `send` gets no post out](bug-N2226-admins-plain-send-never-leaves.md)
+- [N2227: a directory that went to its reserves has no leader on earlier backups](bug-N2227-reseated-directory-on-backups.md)
+- [N2300: a story demanded `refused` of a post that was rightly `unknown`](bug-N2300-story-demands-refused.md)
+- [N2301: a script needed luck to reach a verdict](bug-N2301-script-needs-luck.md)
+- [N2302: a second revocation kept the first one's date](bug-N2302-second-revocation-keeps-first-date.md)
+- [N2320: a lost swarm, a new directory disk and one late node undid a sign-out](bug-N2320-late-directory-node-undoes-sign-out.md)
+- [N2321: a device that was linked after a sign-out could fail its first sync](bug-N2321-linked-device-refused-as-not-the-owner.md)
+- [N2322: deposits that came back after a loss were spread only an hour later](bug-N2322-returned-deposits-wait-an-hour.md)
+- [N2323: a sync could miss a restore, and send no lost mail again](bug-N2323-sync-misses-a-restore.md)
+- [N2340: `accept-loss directory` gives a seat to an evicted node](bug-N2340-reseating-seats-an-evicted-node.md)
+- [N2341: the status takes a slow election for a loss](bug-N2341-slow-election-called-a-loss.md)
+- [N2342: a stalled retirement keeps an evicted key signing](bug-N2342-evicted-key-keeps-signing.md)
+- [N2343: a race can shorten the retention without `--yes`](bug-N2343-race-shortens-retention.md)
+- [N2360: a backup lacked a file that was saved ahead of a backlog](bug-N2360-backup-lacks-file-ahead-of-backlog.md)
+- [N2361: refused copies were uploaded again at every sync](bug-N2361-refused-copies-go-at-every-sync.md)
+- [N2380: a position still left unasked in rarer wrappings](bug-N2380-position-in-rarer-wrappings.md)
+- [N2400: a hand-over threw away posts whose group's record was not back](bug-N2400-hand-over-discards-posts.md)
+- [N2401: mail that a stalled swarm had kept was taken for expired after a loss](bug-N2401-stalled-swarms-loss-is-never-resent.md)
+- [N2402: locks that came back after a loss were not deposited with new directory nodes](bug-N2402-replaced-directory-forgets-sign-out.md)
+- [N2403: mail after a second sign-out was printed as a thief's](bug-N2403-later-mail-called-signed-out.md)
+- [N2404: after the retention was shortened, fresh lost mail was taken for expired](bug-N2404-shorter-retention-cancels-fresh-resend.md)
+- [N2405: damage in every copy stopped a reader under a Healthy status](bug-N2405-damage-everywhere-is-called-healthy.md)
+- [N2406: `accept-loss all` passes over damaged shards](bug-N2406-accept-loss-all-misses-damage.md)
+- [N2420: a reminder sent an order that had been cancelled](bug-N2420-reminder-sends-cancelled-words.md)
+- [N2421: "safe" gave its position to a caller who was never meant](bug-N2421-safe-gives-position-to-other-caller.md)
+- [N2422: a timer erased mail that one of two readers never got](bug-N2422-readers-share-one-place.md)
+- [N2423: after a loss, a `drop` that had failed deleted later mail](bug-N2423-failed-drop-after-a-loss.md)
+- [N2424: deleting a reminder erased the board](bug-N2424-deleting-a-reminder-erases-the-board.md)
+- [N2425: a reinstated caller was told "safe" by somebody who needed help](bug-N2425-stale-safe-reaches-reinstated-caller.md)
+- [N2426: a stranger's fifth call could never be answered](bug-N2426-fifth-call-cannot-be-answered.md)
+- [N2427: a slow host still held a text for minutes](bug-N2427-files-hold-a-text-in-turn.md)
+- [N2428: reinstating did not bring back somebody who had yet to be admitted](bug-N2428-reinstated-invite-stays-rebuffed.md)
+- [N2429: `fetch` took quadratic time over files of one name and content](bug-N2429-same-file-slows-fetch.md)
+- [N2430: a signed-out thief replaced a true note and position](bug-N2430-thief-replaces-a-true-position.md)
+- [N2431: the return after a seizure made the thief's "safe" count](bug-N2431-reinstating-vouches-for-the-thief.md)
+- [N2432: behind a proxy, no mail moved on a round trip of 12 s or more](bug-N2432-long-round-trip-behind-a-proxy.md)
+- [N2433: pressing Edit erased a stored draft](bug-N2433-edit-erases-a-draft.md)
+- [N2434: a thief's timer reached a new device through the list](bug-N2434-thiefs-timer-through-the-list.md)
+- [N2435: a timer erased a held file of which nothing was read](bug-N2435-timer-erases-unread-file.md)
+- [N2436: under a timer, a cancelled call became the latest again](bug-N2436-cancelled-call-returns-by-its-timer.md)
+- [N2440: replacing the directory's nodes dropped the deposits](bug-N2440-new-directory-nodes-lack-sign-outs.md)
+- [N2441: the last shards of a move cannot be read](bug-N2441-last-shards-of-a-move.md)
+- [N2442: after a restart, a shard moved onto five members that all had a hole](bug-N2442-restart-moves-a-shard-onto-holes.md)
+- [N2443: shards move onto nodes of an earlier release](bug-N2443-shards-move-to-old-nodes.md)
+- [N2444: `retire` ends a node in the middle of its hand-over](bug-N2444-retire-cuts-a-hand-over-short.md)
+- [N2445: a status without a directory leader keeps no sign-outs](bug-N2445-leaderless-status-keeps-no-sign-out.md)
+- [N2460: a second revocation by a slow clock dated from the first](bug-N2460-second-revocation-dates-from-the-first.md)
+- [N2480: mail from before a revocation was called revoked for a while](bug-N2480-earlier-mail-called-revoked.md)
+- [N2481: an ended call for help came back after a loss](bug-N2481-ended-call-for-help-returns-after-a-loss.md)
+- [N2482: a fetch timed out when two of a worker's devices wrote the list at once](bug-N2482-list-race-times-a-fetch-out.md)
+- [N2483: TCP was timed with 9 kB of filler after an upload had ended](bug-N2483-filler-after-an-upload.md)
+- [N2500: an addition that was refused later undid a removal](bug-N2500-refused-addition-undoes-removal.md)
+- [N2501: posts reached the revoked if the registrar did not know that it was an admin](bug-N2501-unknowing-registrar-admin.md)
+- [N2502: a delivered message was called unsent when its name had moved](bug-N2502-repeat-called-unsent.md)
+- [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
+- [N2504: a signed-out device read on in a group that was never joined](bug-N2504-unjoined-group-keeps-thief.md)
+- [N2505: a post that was tried again did not read the book again](bug-N2505-retried-post-skips-the-book.md)
+- [N2506: a check of names ended a saved message for good after a loss](bug-N2506-check-ends-saved-mail.md)
+- [N2520: a late hand-over lost a post for good, though its author returned](bug-N2520-late-hand-over-loses-post.md)
+- [N2521: after a restore, a signed-out device undid a sign-out by syncing](bug-N2521-earlier-postmark-undoes-sign-out.md)
+- [N2522: admitting a directory node in mid-upgrade stops all signing](bug-N2522-admission-in-mid-upgrade-stops-signing.md)
+- [N2523: a member that was off while its posts waited handed expired mail over again](bug-N2523-resting-hand-over-revives-mail.md)
+- [N2540: a newly linked device counted a signed-out thief's "safe"](bug-N2540-thiefs-safe-counts-on-a-new-device.md)
+- [N2541: an upgraded device passed over 0.5.0's copies of calls for help](bug-N2541-upgraded-device-drops-copied-calls-for-help.md)
+- [N2542: a restored board counted a revoked thief's "safe"](bug-N2542-restored-board-counts-a-revoked-safe.md)
+- [N2544: a linked device's search put the latest sent mail last](bug-N2544-linked-search-out-of-order.md)
+- [N2545: the web app greeted a worker whose key was lost as a newcomer](bug-N2545-lost-key-greeted-as-newcomer.md)

@@ -1,5 +1,7 @@
 # N1821: a running owner kept the identity that it started with
 
+Status: fixed
+
 - **Found by:** the tester of devices (a model).
 - **How it showed:** Beside the page or a follower, `phrase --forget` said that it was done, and `drop` still destroyed waiting mail. A restored phrase was ignored likewise.
 - **Cause:** Both commands only rewrote the key files.

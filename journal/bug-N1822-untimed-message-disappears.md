@@ -1,5 +1,7 @@
 # N1822: a message written with the timer off was deleted
 
+Status: fixed
+
 - **Found by:** the tester of connectors and files (a model).
 - **How it showed:** Offline: `timer off`, `send`, `timer 5s`, then `sync`. The reader applied its old timer and deleted the message.
 - **Cause:** "Off" was not kept with the message, but taken from what was in force when the letter was sealed.

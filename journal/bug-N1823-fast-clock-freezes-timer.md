@@ -1,5 +1,7 @@
 # N1823: one timer set on a fast clock made later ones count for nothing
 
+Status: fixed
+
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** After one `timer` command with the clock days ahead, each side ignored the other's changes, and mail that was meant to stay was deleted.
 - **Cause:** Each change is dated after the last one. Readers discarded dates over a day ahead, and the writer did not.

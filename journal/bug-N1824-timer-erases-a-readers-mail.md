@@ -1,5 +1,7 @@
 # N1824: a timer erased mail that a program had yet to take
 
+Status: fixed
+
 - **Found by:** the tester of connectors and files (a model).
 - **How it showed:** A follower with a token was killed, and came back after a sender's timer had run out. It got 1 of 5 reports, with no warning.
 - **Cause:** A timer starts when a line is in the pipe, or when anybody else reads the message. Erasing knew nothing of readers.

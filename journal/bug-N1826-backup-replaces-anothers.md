@@ -1,5 +1,7 @@
 # N1826: `backup` replaced another identity's backup
 
+Status: fixed
+
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** Two homes each ran `backup mail.backup`, and the first file was gone.
 - **Cause:** Any file that began like a backup could be replaced. Its header opens only with the phrase, which a device may lack.

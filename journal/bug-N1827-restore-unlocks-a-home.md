@@ -1,5 +1,7 @@
 # N1827: restoring a damaged key left a locked home unlocked
 
+Status: fixed
+
 - **Found by:** a model, in the project's own documents.
 - **How it showed:** With both key files damaged or gone, `restore` wrote the key without a passphrase.
 - **Cause:** Only an intact key file could say that the home was locked.

@@ -1,5 +1,7 @@
 # N1829: a device that was just linked said that nobody had a name
 
+Status: fixed
+
 - **Found by:** a model, in the project's own documents.
 - **How it showed:** `send NAME` before the first `sync` said that no contact or group had that name.
 - **Cause:** The device had yet to read its list.

@@ -1,5 +1,7 @@
 # N1830: a `device link` that had failed handed the keys over later
 
+Status: fixed
+
 - **Found by:** the tester of devices (a model).
 - **How it showed:** The command exited with 5, and the next `sync` sent the keys.
 - **Cause:** The link was queued, and nothing took it back.

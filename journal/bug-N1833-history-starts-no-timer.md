@@ -1,5 +1,7 @@
 # N1833: mail that was read by `history`, or as a caption, never disappeared
 
+Status: fixed
+
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** After `sync` and `history`, or a `fetch` that printed a held file's caption, the message stayed.
 - **Cause:** Only read marks, and printing a whole message, started a timer.

@@ -1,5 +1,7 @@
 # N1834: a backup carried a deletion to a device in use
 
+Status: fixed
+
 - **Found by:** the tester of devices (a model).
 - **How it showed:** A message was deleted on a phone, whose backup was added to a laptop. The laptop never fetched the message.
 - **Cause:** Every home took a backup's list of what was deleted.

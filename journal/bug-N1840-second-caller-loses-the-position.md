@@ -1,5 +1,7 @@
 # N1840: answering one caller erased another's note and position
 
+Status: fixed
+
 **Found by** the tester of staff (a model), on real processes.
 
 **How it showed.** With two calls open, a call for help was saved for both, but one board had no note or position.

@@ -1,5 +1,7 @@
 # N1841: signing a phone out hid its saved call for help
 
+Status: fixed
+
 **Found by** the tester of staff (a model), on real processes.
 
 **How it showed.** A caller who heard of the sign-out before the reply had the person as silent.

@@ -1,5 +1,7 @@
 # N1842: revoking somebody dropped the answers that they had saved
 
+Status: fixed
+
 **Found by** the tester of staff (a model), on real processes.
 
 **How it showed.** The registrar revoked somebody and then fetched. Their saved position, or their "safe", never reached the board.

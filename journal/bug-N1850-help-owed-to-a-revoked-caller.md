@@ -1,5 +1,7 @@
 # N1850: a call for help stayed owed to a revoked caller
 
+Status: fixed
+
 **Found by** the tester of staff (a model), on real processes.
 
 **How it showed.** Every later `sync` exited with 4.

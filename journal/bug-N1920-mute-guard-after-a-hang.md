@@ -32,7 +32,7 @@ The first attempt only bounded the wait. Followers without groups never showed t
 | with only the bound of 2 s | 2,688 | 84 | 3 | 6.8 s |
 | with the fix | 2,688 | 4 | 0 | 3.1 s |
 
-The script itself then passed 187 runs of 187, 30 at once, at load averages of up to 330.
+The script itself then passed 187 runs of 187, 30 at once, at load averages of up to 330. A later series had [five runs with no verdict](leads-after-0.5.0.md), and then 202 passes in a row.
 
 **Cost.** One ping on a slow TCP link. A link whose true round trip is over 2 s is probed once it comes up. Where it is over 3.5 s, a new follower may give up its first link and dial again.
 

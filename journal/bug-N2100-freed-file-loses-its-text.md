@@ -1,5 +1,7 @@
 # N2100: freed file loses its text
 
+Status: fixed
+
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 
 **How it showed.** After `delete --file` and a loss, the text that was kept is never sent again, and still shows as saved. It showed in two runs of two, and not without its trigger.

@@ -1,5 +1,7 @@
 # N2120: a backup restored nothing from a long caption on
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** After `delete --file` on a message with over 1 MiB of text, `restore` called a sound backup damaged, and added neither that message nor any later one.
 - **Cause:** Such a record has all of its text, and so made a frame longer than the window in which a backup is read.

@@ -1,5 +1,7 @@
 # N2121: a long text whose file was deleted stopped a linked device
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** After `delete --file` on a message with 190 kB of text, every `sync` exited with 5.
 - **Cause:** The record went into a batch of copies whole, and passed the most that a batch holds.

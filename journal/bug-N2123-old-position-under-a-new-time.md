@@ -1,5 +1,7 @@
 # N2123: a board showed an old position under a new time
 
+Status: fixed
+
 **Found by** the tester of clients (a model), on real processes.
 
 **How it showed.** A worker asked two callers for help, moved, and gave the command again. One board kept the first position, dated by the second command. If only the first caller had been given a position, the new one went to the other.

@@ -1,5 +1,7 @@
 # N2124: the page erased a timed text that it had never fetched
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** In low-data mode a long text showed only as a button, counted as read, and disappeared.
 - **Cause:** A read mark started the timer whatever had come.

@@ -1,5 +1,7 @@
 # N2126: after a loss, a board said "silent" and not `incomplete`
 
+Status: fixed
+
 **Found by** the tester of clients (a model), on real processes.
 
 **How it showed.** A saved call for help was lost in a declared restore. The caller's `sync` told of the loss, and the board did not.

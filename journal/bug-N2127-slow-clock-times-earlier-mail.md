@@ -1,5 +1,7 @@
 # N2127: a timer that was set on a slow clock erased earlier mail
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** A restored device gave a timer to a message that had been written before there was one.
 - **Cause:** A letter without a timer got its conversation's, if two devices' clocks said that it was written later. The fix of N1825 had kept that, for the sake of old releases.

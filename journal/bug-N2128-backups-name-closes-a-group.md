@@ -1,5 +1,7 @@
 # N2128: a backup's name closed another group
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** After `restore --backup`, `group leave NAME --close` closed the group that once had the name.
 - **Cause:** The first fix of N1820 guarded only the ways by which mail is addressed.

@@ -1,5 +1,7 @@
 # N2129: correcting a name kept an earlier address in a group
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** A contact got a new address, and then a corrected name. `group remove` left the lost device in.
 - **Cause:** Only the typed name's earlier owners were looked for.

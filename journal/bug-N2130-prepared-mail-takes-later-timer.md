@@ -1,5 +1,7 @@
 # N2130: mail that waited to be prepared took a later timer
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** A timer was turned on while the page prepared a photo. The photo, and the text behind it, disappeared.
 - **Cause:** A message got its timer on entering the outbox.

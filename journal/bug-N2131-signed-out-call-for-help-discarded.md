@@ -1,5 +1,7 @@
 # N2131: a signed-out phone's call for help was saved, and then discarded
 
+Status: fixed
+
 **Found by** the tester of clients (a model), on real processes.
 
 **How it showed.** The phone had not heard of the sign-out. `need-help --wait` exited with 0, and the board said `has_it`.

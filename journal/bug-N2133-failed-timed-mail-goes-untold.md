@@ -1,5 +1,7 @@
 # N2133: a timed message that failed was erased untold
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** `sync` exited with 0, and the message was gone.
 - **Cause:** Its timer started when it left the outbox, whatever the outcome.

@@ -1,5 +1,7 @@
 # N2135: a restored device called a saved post cancelled
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** A post was queued in the backup, and saved afterwards. The restored device showed it as cancelled for good.
 - **Cause:** Meeting its own post in the mailbox did not change the row.

@@ -1,5 +1,7 @@
 # N2136: a drop kept word of a sign-out from the reader's other device
 
+Status: fixed
+
 - **Found by:** the tester of clients (a model).
 - **How it showed:** That device showed the signed-out device's mail under its owner's name.
 - **Cause:** The word was only a notice in the mailbox.

@@ -1,5 +1,7 @@
 # N2202: a thief's timer survived a backup
 
+Status: fixed
+
 - **Found by:** the tester of this round's fixes (a model).
 - **How it showed:** The reader moved to a new device by a backup, and answered. The answer was erased on both sides.
 - **Cause:** A backup had the timer, but not who set it.

@@ -1,5 +1,7 @@
 # N2203: an enrolled device that was offline kept disappearing mail
 
+Status: fixed
+
 - **Found by:** the tester of this round's fixes (a model).
 - **How it showed:** After one failed `fetch`, mail with a timer of 12 s was there 30 s later.
 - **Cause:** The fix of N1825 made erasing wait for the book or a lock, with no limit.

@@ -1,5 +1,7 @@
 # N2204: a reinstatement put a revoked device's timer on earlier answers
 
+Status: fixed
+
 - **Found by:** the tester of this round's fixes (a model).
 - **How it showed:** Two messages that were saved with no timer were erased after their recipient had been reinstated.
 - **Cause:** A timer whose letter was no longer in doubt was taken afterwards, and given to the answers. That was meant for a letter that was still being checked.

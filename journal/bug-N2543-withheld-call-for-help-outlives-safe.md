@@ -1,6 +1,6 @@
 # N2543: a withheld call for help outlived "safe" on another device
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the fixes to boards (a model), on real processes.
 

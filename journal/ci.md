@@ -58,3 +58,7 @@ Compiling needs 9,300 s of CPU, or five minutes of all cores. After that the tim
 - Two of the audit's plays assumed that nobody notices a restore. Senders now prove it, so posts wait for an admin and the status is degraded. Both expect that now, and a second reader found them as strict.
 - A page's test unchecked a box that was not yet shown, which succeeds at once. It waits for the box now.
 - Beside other builds on twelve cores, the lab's driver ran 1.2 s late, and `smoke` failed. The lab's tests now run ahead of the rest, with their limits unchanged.
+
+## The record's check is not a stage
+
+`regressions/record/check` ran ten times beside other work, and passed once. Two runs met [faults of its own](bug-N1922-false-alarms-of-order.md). The rest showed three bugs of the product, N2480 to N2482. It can become a stage once it passes steadily.

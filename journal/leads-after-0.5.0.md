@@ -5,7 +5,15 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 ## Seen once
 
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 49 times, of which 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
-- A position still passed in about a dozen rarer wrappings, after [N1891](bug-N1891-position-in-wrappings.md).
+- Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
+
+## Read in the code
+
 - An admin on 0.5.0 who changes a group may take a sign-out note away, and leave the device in until its owner or that admin syncs.
 - A member from outside the organisation, or a registrar's second device, reads no book before posting.
 - A sign-out note is 31 bytes larger than the bare note for which leavers keep room.
+- The status stays Healthy while a version of the map cannot get its signatures.
+- A device's proof of a restore may miss a backup that was taken just after a recovery.
+- A repeat's stub may revive expired mail, and a text that is sent again alone may block its file's hand-over.
+- After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.
+- A restored board is not `incomplete` before its first sync, and a backup restores a `withheld` answer as `queued`.
