@@ -38,6 +38,7 @@ class Letter:
     saved: float = NEVER
     withdrawn: bool = False
     given_up: bool = False
+    send_code: int | None = None
 
     @property
     def text(self) -> str:
@@ -236,6 +237,7 @@ class Person:
         if seconds and answer.code == 0:
             letter.saved = now()
         letter.withdrawn = answer.code == 2
+        letter.send_code = answer.code
         return letter
 
     def deliver(self, to: "Person | str") -> Letter:

@@ -307,15 +307,16 @@ def forked_record(town: Town, _: random.Random) -> None:
     # Nobody declared the loss, so both who saw it wait for every admin, even after the merge.
     merged = ann.send("team", 5)
     town.expect(merged.saved == NEVER, "an admin who saw an undeclared loss holds her posts")
+    allowed = [(3, ["refused"])]
+    if held.send_code == 4:  # Her `send` ended before it heard the refusal.
+        allowed.append((4, ["unknown"]))
     for admin in (ann, bob):
         synced = cat.run("sync")
-        # It is unknown if her `send` ended before the swarm had refused it.
         states = [line["state"] for line in cat.run("outbox").lines if "state" in line]
         town.expect(
-            (synced.code, states) in [(3, ["refused"]), (4, ["unknown"])]
-            and "group vouch" in synced.said,
+            (synced.code, states) in allowed and "group vouch" in synced.said,
             "a post waits until every admin has vouched",
-            f"{synced.code}, {states}: {synced.said}",
+            f"{held.send_code}, then {synced.code}, {states}: {synced.said}",
         )
         admin.catch_up()
         admin.change("vouch", "team")

@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The story gives that post's `send` five seconds. If those end while the post is on its way, no answer shows that it was refused, so it must stay `unknown`. The product was right.
 Eight members with held posts sent them over a link with a delay of 0.4 s, with timeouts from 1 to 8 s. One was left `unknown`, and its `sync` exited with 4.
 
-**Fix.** The story takes 3 for a refused post and 4 for an unknown one. It now also checks that the post is in the outbox, and that the reason is the admins' word.
+**Fix.** The story takes 3 for a refused post and 4 for an unknown one, but only if its `send` had exited with 4 too. A second reader saw that the first fix let a refused post turn unknown. It now also checks that the post is in the outbox, and that the reason is the admins' word.
 
 **Test.** That story.
