@@ -13,6 +13,18 @@ Nor did it know that a repeated `send` may stay in the outbox: one exited 4 a se
 
 **Test.** The record with the four alarms now passes, and every plant is still found. The seven rules that had no plant now have one. The `losses` profile was not run again.
 
+## The first fix excused too much
+
+A second reader (a model) saw that two devices could now disagree unnoticed, though both had read after the same losses, and that any later drop excused a repeat.
+
+Mail that may have moved is now compared between devices that took it between the same two losses. It is excused for coming late, but no longer excuses the mail behind it. A repeat is excused only if its device had not called it saved before the drop began.
+
+Going by when a device first showed a message raised four false alarms in the `losses` profile. One device had taken five posts in commands that were killed, and showed them two restores later. So the checker now needs proof: a row is no older than its device, or than the mail in the rows before it.
+
+That record, with three losses, now raises no alarm of order. With two resent posts swapped on one device it raises 11, where the first fix raised none. All 67 plants are still found. No plant shows the narrower excuses for late mail and for repeats.
+
+It still raises one alarm of "file arrives", with either checker. A device called a long text lost just after a restore had taken it, and then waiting again. Its sender sent it again, and the reader's other devices got it. That was not looked into further.
+
 ## A long text before urgent mail
 
 Another run raised 35 alarms over one pair: a text of 35 kB was stored before a file that was written just ahead of it. The manual lets text overtake a file, but the checker allowed that to a long text only if it was urgent. This one was followed by urgent mail, which takes earlier text with it. The checker now allows just that case.

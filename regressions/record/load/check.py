@@ -218,9 +218,44 @@ class Check:
 
     def may_have_moved(self, device, message):
         """Whether the device first saw it after a loss that may have taken it. Most resends leave no line in the record."""
+        return message in self.at_risk and any(message.written < stop for stop in self.losses_before(device, message))
+
+    def losses_before(self, device, message):
+        """The time of each loss before the device first saw it."""
         seen_at = min(line["at"] for _, line in self.seen[device][message])
-        return message in self.at_risk and any(
-            message.written < loss["stopped"] < seen_at for loss in self.events["loss"]
+        return tuple(loss["stopped"] for loss in self.events["loss"] if loss["stopped"] < seen_at)
+
+    @cached_property
+    def taken_after(self):
+        """The losses before a device took a message, where the record proves that none came between that and its showing.
+
+        A `sync` takes mail and shows none. But no row is older than its device, or than the mail in the rows before it.
+        """
+        proven = {}
+        for device, seen in self.seen.items():
+            earliest = self.devices[device]["at"]
+            for message, _ in sorted(seen.items(), key=lambda pair: pair[1][0][1]["row"]):
+                earliest, losses = max(earliest, message.written), self.losses_before(device, message)
+                if all(stop < earliest for stop in losses):
+                    proven[device, message] = losses
+        return proven
+
+    def comparable(self, device, other, messages):
+        """The lists whose order two devices must share: what cannot have moved, and what both took between two losses."""
+        unmoved, between = [], defaultdict(list)
+        for message in messages:
+            if not self.may_have_moved(device, message) and not self.may_have_moved(other, message):
+                unmoved.append(message)
+            losses = self.taken_after.get((device, message))
+            if losses and losses == self.taken_after.get((other, message)):
+                between[losses].append(message)
+        return [unmoved, *between.values()]
+
+    def may_leave_after(self, message, repeat, time):
+        """A repeated `send` may stay in the outbox until its device says that it is saved."""
+        return time < repeat["t1"] or not any(
+            latest_state(line) == "saved" and (command is repeat or repeat["t1"] < command["t0"]) and line["at"] <= time
+            for command, line in self.states.get((repeat["device"], message), ())
         )
 
     def is_excused(self, message, t0):
@@ -434,10 +469,8 @@ class Check:
             boxes = defaultdict(list)
             for message, sights in seen.items():
                 # A file that is sent again after a drop is stored again, in another place.
-                # Unless its command saw it saved, it may leave the outbox at any later time.
                 is_renewed = message.large and any(
-                    message.written < drop["t1"]
-                    and (drop["t0"] < send["t1"] or send["code"] != 0 or "--wait" not in send["words"])
+                    message.written < drop["t1"] and self.may_leave_after(message, send, drop["t0"])
                     for drop in self.drops[message.to]
                     for send in message.sends[1:]
                 )
@@ -457,11 +490,10 @@ class Check:
                 and (self.retention == NEVER or len(m.sends) == 1)
             ]
             # A device sends lost mail again by itself. That takes a new place, but keeps its sender's order.
-            unmoved = [message for message in order if not self.may_have_moved(device, message)]
             latest = None
-            for message in unmoved:
+            for message in order:
                 self.expect(
-                    not latest or message.saved >= latest.written,
+                    not latest or message.saved >= latest.written or self.may_have_moved(device, message),
                     "C6 saved before written comes first",
                     lambda: (
                         f"{device}: {message} saved at {message.saved} comes after {latest} written at {latest.written}"
@@ -469,10 +501,10 @@ class Check:
                 )
                 latest = message if not latest or message.written > latest.written else latest
             for other, place in places[mailbox].items():
-                common = [message for message in unmoved if message in place]
-                wrong = [(a, b) for a, b in zip(common, common[1:], strict=False) if place[a] > place[b]]
+                lists = self.comparable(device, other, [message for message in order if message in place])
+                wrong = [(a, b) for one in lists for a, b in zip(one, one[1:], strict=False) if place[a] > place[b]]
                 self.expect(not wrong, "C6 C29 one order", f"{device} and {other} differ in {mailbox}: {wrong[:2]}")
-            places[mailbox][device] = {message: index for index, message in enumerate(unmoved)}
+            places[mailbox][device] = {message: index for index, message in enumerate(order)}
             newest = defaultdict(list)
             for message in order:
                 (send, *again) = message.sends
