@@ -129,6 +129,47 @@ fn a_member_who_has_not_heard_and_only_posts_reaches_nobody_who_is_shut_out() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked member reads")]
+fn open_n1847_no_post_reaches_the_revoked_while_the_book_is_silent() {
+    let (mut org, [amina, zoe]) = Org::of(328, 3);
+    let map = org.world.network().map.clone();
+    let swarm = |mailbox| map.placement(map.shard_of(&mailbox)).swarm;
+    // The list's record has the key to the book.
+    let silent = swarm(org.world.look(zoe, |tx| tx.all_staff_mailbox()).unwrap());
+    let key = (0..)
+        .find_map(|number| {
+            let key = claims::found(&mut org, zoe, &format!("friends {number}"), amina);
+            let group = org.world.look(zoe, |tx| swarmpost_client::social::testing::group_mailbox(tx, &key));
+            (swarm(group) != silent).then_some(key)
+        })
+        .unwrap();
+    org.settle(&[zoe, amina]);
+    let revoked = org.shut_out(amina, true);
+    map.swarms[&silent].iter().for_each(|&node| org.world.power_cut(node));
+    org.world.command(zoe, |tx| tx.post(&key, Message::text("secret"), None)).unwrap();
+    org.world.set_online(zoe, true);
+    org.world.run(Duration::from_secs(60));
+    org.world.set_online(zoe, false);
+    map.swarms[&silent].iter().for_each(|&node| org.world.start(node));
+    org.world.run(Duration::from_secs(30));
+    assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
+}
+
+#[test]
+#[should_panic(expected = "the revoked member reads")]
+fn open_n1847_no_post_of_an_outsider_reaches_the_revoked() {
+    let (mut org, [amina]) = Org::of(329, 1);
+    let outsider = device(&mut org.world);
+    let key = claims::found(&mut org, outsider, "friends", amina);
+    org.try_sync(amina);
+    org.world.command(amina, |tx| tx.join_group(&key)).unwrap();
+    let revoked = org.shut_out(amina, true);
+    org.try_sync(outsider);
+    org.post(outsider, key, "secret");
+    assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
+}
+
+#[test]
 fn a_registrar_who_only_announces_shuts_the_device_out() {
     let (mut org, [amina, _]) = Org::of(324, 1);
     let (thief, key) = (org.shut_out(amina, false), org.key(amina, "all-staff"));

@@ -17,11 +17,32 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 const SHORT_WAIT: Duration = Duration::from_secs(2);
 /// A try that is put off for longer is briefed again.
 const FRESH_FOR_MS: u64 = 5000;
+/// A wait that is overrun by more than this was slept through.
+const OVERRUN_MAX: Duration = Duration::from_secs(1);
+
+struct Wait {
+    began: Moment,
+    /// The same by the clock which runs on in a sleep.
+    began_at: WallTime,
+    length: Duration,
+    /// It is renewed only once, so that a machine which always lags still posts.
+    is_renewed: bool,
+}
+
+impl Wait {
+    fn length(&self, is_urgent: bool) -> Duration {
+        if is_urgent { SHORT_WAIT } else { self.length }
+    }
+
+    fn is_slept_through(&self, wall: WallTime, is_urgent: bool) -> bool {
+        Duration::from_millis(self.began_at.0.abs_diff(wall.0)) > self.length(is_urgent) + OVERRUN_MAX
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Briefing {
-    /// The groups whose posts wait, each with when the news counts as late, and when they go regardless.
-    waiting: BTreeMap<MailboxId, [Moment; 2]>,
+    /// The groups whose posts wait.
+    waiting: BTreeMap<MailboxId, Wait>,
     /// Those whose next try may go, each with since when. That is by the clock which runs on in a sleep.
     briefed: BTreeMap<MailboxId, WallTime>,
     /// Those for which the news has yet to be asked for.
@@ -36,8 +57,8 @@ impl Briefing {
                 || tx.groups().mailbox_with_notes(&mailbox.0)?.is_some())
             && !tx.outgoing().ready_heads(&mailbox, 1)?.is_empty();
         if holds && !self.waiting.contains_key(&mailbox) {
-            let wait = if tx.groups().is_news_late()? { SHORT_WAIT } else { WAIT_MAX };
-            self.waiting.insert(mailbox, [now + SHORT_WAIT, now + wait]);
+            let length = if tx.groups().is_news_late()? { SHORT_WAIT } else { WAIT_MAX };
+            self.waiting.insert(mailbox, Wait { began: now, began_at: tx.wall(), length, is_renewed: false });
             self.due.push(mailbox);
         }
         Ok(holds)
@@ -59,6 +80,15 @@ impl Briefing {
         if self.waiting.is_empty() {
             return Ok(Vec::new());
         }
+        let urgent = tx.outgoing().urgent()?;
+        let is_urgent = |group| urgent.iter().any(|(mailbox, _)| *mailbox == group);
+        // Time asleep is no silence of the book's, and an answer from before it is old.
+        for (&group, wait) in &mut self.waiting {
+            if !wait.is_renewed && wait.is_slept_through(tx.wall(), is_urgent(group)) {
+                *wait = Wait { began: now, began_at: tx.wall(), length: WAIT_MAX, is_renewed: true };
+                self.due.push(group);
+            }
+        }
         for group in std::mem::take(&mut self.due) {
             if network.link().is_none() {
                 network.hurry();
@@ -70,18 +100,17 @@ impl Briefing {
             }
             tx.groups().mailbox_with_notes(&group.0)?.iter().for_each(|mailbox| reader.want(now, mailbox));
         }
-        let (urgent, mut ended) = (tx.outgoing().urgent()?, Vec::new());
-        for (&group, &[late_at, ends_at]) in &self.waiting {
+        let mut ended = Vec::new();
+        for (&group, wait) in &self.waiting {
             let is_coming = tx.groups().depends_on_book(&group.0)? && tx.are_revocations_coming()?
                 || tx
                     .groups()
                     .mailbox_with_notes(&group.0)?
                     .is_some_and(|mailbox| reader.is_unread(&mailbox));
-            if !is_coming || late_at <= now {
+            if !is_coming || wait.began + SHORT_WAIT <= now {
                 tx.groups().set_news_late(is_coming)?;
             }
-            let is_urgent = urgent.iter().any(|(mailbox, _)| *mailbox == group);
-            ended.extend((!is_coming || now >= if is_urgent { late_at } else { ends_at }).then_some(group));
+            ended.extend((!is_coming || now >= wait.began + wait.length(is_urgent(group))).then_some(group));
         }
         self.waiting.retain(|group, _| !ended.contains(group));
         self.briefed.extend(ended.iter().map(|group| (*group, tx.wall())));
@@ -89,6 +118,6 @@ impl Briefing {
     }
 
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.waiting.values().flatten().copied()
+        self.waiting.values().flat_map(|wait| [wait.began + SHORT_WAIT, wait.began + wait.length])
     }
 }
