@@ -1,6 +1,6 @@
 # Posts are sealed to a device that their author knows to be shut out
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the documents' caveats, and by the tester of groups (a model), who read that an admin's post does not wait for the new key.
 
@@ -26,3 +26,8 @@ They still posted under the old key, as did all members of a group of over 200. 
 A member of a large group tests each revoked address against the roll.
 
 **Test.** `shut_out::a_member_who_has_not_heard_…`, whose first case had been expected to fail.
+
+## Left
+A post still reaches somebody who is revoked in two cases. Each has a test in `shut_out` that is expected to fail.
+- The book is silent for 10 s, or for 2 s if it was already late or the post is urgent: `open_n1847_no_post_reaches_the_revoked_while_the_book_is_silent`.
+- Its author is outside the organisation, and so cannot read the book: `open_n1847_no_post_of_an_outsider_reaches_the_revoked`.

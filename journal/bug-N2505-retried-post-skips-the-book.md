@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** In an outage, each try of a post to a private group takes two small reads more, unless the device follows its mail.
 
-**Test.** `groups/retried_post_skips_the_book`.
+**Test.** `groups/retried_post_skips_the_book`. It can still fail through [N2310](bug-N2310-wait-for-the-book-ends-in-a-sleep.md).
