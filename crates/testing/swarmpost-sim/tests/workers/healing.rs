@@ -1,5 +1,7 @@
 //! Saved mail that the network loses goes again by itself, once its sender is back.
 
+use std::collections::BTreeSet;
+
 use swarmpost_base::ShardId;
 use swarmpost_client::social::{Line, LineState};
 use swarmpost_client::{Address, Identity, Row, Tx};
@@ -264,6 +266,30 @@ fn a_sender_whose_map_is_of_a_lost_future_heals_at_a_sync_and_only_once() {
 }
 
 #[test]
+#[should_panic(expected = "lost mail does not go again")]
+fn open_k4_a_sender_whose_map_is_of_a_lost_future_heals_a_swarm_that_burns_after_the_restore() {
+    let [declared, undeclared] = [true, false].map(|is_declared| {
+        let (mut world, sender, reader) = pair(5, 5);
+        let backup = world.backup_everything();
+        advance_the_map(&mut world);
+        let id = text(&mut world, sender, reader);
+        finish(&mut world, sender);
+        restore(&mut world, &backup);
+        if is_declared {
+            world.start_new_history();
+            world.settle();
+        }
+        burn(&mut world, reader);
+        world.queue(sender, world.address(reader), Message::text("later"));
+        world.set_online(sender, true);
+        world.run(10 * MINUTE);
+        times_saved(&world, sender, id)
+    });
+    assert_eq!(declared, 2);
+    assert_eq!(undeclared, 2, "lost mail does not go again");
+}
+
+#[test]
 fn a_sender_who_never_reads_learns_of_a_restore_from_any_reply() {
     let (mut world, sender, reader) = pair(6, 5);
     let other =
@@ -489,9 +515,17 @@ fn the_dummy_of_a_long_text_keeps_its_place_too() {
     ]);
 }
 
-/// Two workers send the same messages in the same `syncs`, and one loses them.
+/// No order of requests belongs to cover alone, or to real mail alone.
 fn assert_cover_looks_real(syncs: &[&[Message]]) {
-    let (mut world, sender, reader) = pair(11, 10);
+    // The rarer order comes about once in ten, so a few seeds would miss it on one side.
+    let (cover, real): (BTreeSet<_>, BTreeSet<_>) =
+        (11..107).map(|seed| cover_and_real_requests(seed, syncs)).unzip();
+    assert_eq!(cover, real);
+}
+
+/// Two workers send the same messages in the same `syncs`, and one loses them.
+fn cover_and_real_requests(seed: u64, syncs: &[&[Message]]) -> (Vec<usize>, Vec<usize>) {
+    let (mut world, sender, reader) = pair(seed, 10);
     let members = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
     let unlucky =
         somebody(&mut world, |world, shard| world.network().map.members(shard) != members).address();
@@ -504,10 +538,12 @@ fn assert_cover_looks_real(syncs: &[&[Message]]) {
     }
     world.burn_swarm(shard_of(&world, unlucky));
     world.run(MINUTE);
-    let [cover, real] = writers.map(|(writer, _)| {
+    let seen = writers.map(|(writer, _)| {
         let since = world.sightings().len();
         finish(&mut world, writer);
-        let [mut requests, replies] = seen_by_guard(&world, writer, since);
+        seen_by_guard(&world, writer, since)
+    });
+    let [cover, real] = seen.clone().map(|[mut requests, replies]| {
         // A file's parts race the texts before it, real or not. Its head comes last.
         let (_, before_head) = requests.split_last_mut().unwrap();
         before_head.sort_by_key(|bytes| *bytes > 45_000);
@@ -519,6 +555,7 @@ fn assert_cover_looks_real(syncs: &[&[Message]]) {
     world.sync(&[reader]);
     let mailbox = world.look(reader, |tx| tx.incoming().mailbox(&tx.identity().mailbox()));
     assert_eq!(mailbox.unwrap().cursor.number, 3);
+    seen.map(|[requests, _]| requests).into()
 }
 
 #[test]
