@@ -604,16 +604,19 @@ Each entry argues why the rest is a limit.
 
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| By the search of 0.5.0 | 55 | 10 | 0 |
-| Since | 120 | 4 | 3 |
+| By the search of 0.5.0 | 54 | 11 | 0 |
+| Since | 121 | 4 | 6 |
 
-The older bugs above are not counted. Fixes caused 36 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543 and N2544. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561 and N2562. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
 - [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
 - [N2344: a directory node that returns on 0.5.0 cannot rejoin](bug-N2344-old-directory-node-stays-away.md)
+- [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
+- [N2561: a restored board calls a reinstated worker revoked](bug-N2561-restored-board-revokes-reinstated.md)
+- [N2562: a restored device's backup counts a revoked thief's "safe"](bug-N2562-revoked-safe-in-other-backups.md)
 
 **Partly fixed**
 
@@ -625,12 +628,13 @@ The older bugs above are not counted. Fixes caused 36 of the new ones: N2061, N2
 - [N1831: exits 2 and 3 followed partial work](bug-N1831-exit-codes-after-partial-work.md)
 - [N1832: mail that was sent during a sign-out was printed as a thief's](bug-N1832-own-mail-called-signed-out.md)
 - [N1835: small faults of backups and linked devices](bug-N1835-small-faults-of-backups-and-links.md)
+- [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
 - [N1874: with reserves, losing two of five nodes ended the directory](bug-N1874-two-of-five-end-the-directory.md)
 - [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](bug-N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 - [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
+- [N2310: a post's wait for the book runs out while its program is frozen](bug-N2310-wait-for-the-book-ends-in-a-sleep.md)
 - [N2524: a restart forgot sign-outs that were put back on full disks](bug-N2524-restart-forgets-borrowed-sign-outs.md)
-- [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
 
 **Fixed**
 
@@ -657,7 +661,6 @@ The older bugs above are not counted. Fixes caused 36 of the new ones: N2061, N2
 - [N1844: a revocation lost to a fast clock, and was called in force](bug-N1844-revocation-loses-to-a-fast-clock.md)
 - [N1845: an import was "in force" for a team that it could not change](bug-N1845-import-done-but-team-unchanged.md)
 - [N1846: whoever left `all-staff` heard of no revocation](bug-N1846-leaver-of-all-staff.md)
-- [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
 - [N1848: a misread spreadsheet puts people in the wrong team](bug-N1848-misread-teams.md)
 - [N1849: an import revoked up to ten people unasked](bug-N1849-import-revokes-unasked.md)
 - [N1850: a call for help stayed owed to a revoked caller](bug-N1850-help-owed-to-a-revoked-caller.md)
@@ -809,3 +812,4 @@ The older bugs above are not counted. Fixes caused 36 of the new ones: N2061, N2
 - [N2542: a restored board counted a revoked thief's "safe"](bug-N2542-restored-board-counts-a-revoked-safe.md)
 - [N2544: a linked device's search put the latest sent mail last](bug-N2544-linked-search-out-of-order.md)
 - [N2545: the web app greeted a worker whose key was lost as a newcomer](bug-N2545-lost-key-greeted-as-newcomer.md)
+- [N2560: a device tells a reinstated caller "safe" while its worker needs help](bug-N2560-withheld-safe-sent-during-need.md)

@@ -1,6 +1,6 @@
 # N2543: a withheld call for help outlived "safe" on another device
 
-Status: partly fixed
+Status: open
 
 **Found by** the tester of the fixes to boards (a model), on real processes.
 
@@ -8,8 +8,6 @@ Status: partly fixed
 
 **Cause.** N2425's fix. Other devices hear of an answer only once it is saved, so the phone had nothing to end.
 
-**Fix.** When a copy ends the last call for help that has left, the device ends those that it withholds.
+**Tried.** When a copy ended the last call for help that had left, the device ended those that it withheld. That could send "safe" during a later need, which is [N2560](bug-N2560-withheld-safe-sent-during-need.md). A needless search is the lesser harm, so it was undone. Next to try: decide what to send at the reinstatement, from all that the worker has said.
 
-**Cost.** A device that hears of the reinstatement before the copy still sends the call for help. Both devices then show it, and "safe" ends it.
-
-**Test.** `groups/withheld_need_outlives_safe`.
+**Test.** `groups/withheld_need_outlives_safe`, expected to fail.

@@ -61,4 +61,4 @@ Compiling needs 9,300 s of CPU, or five minutes of all cores. After that the tim
 
 ## The record's check is not a stage
 
-`regressions/record/check` ran ten times beside other work, and passed once. Two runs met [faults of its own](bug-N1922-false-alarms-of-order.md). The rest showed three bugs of the product, N2480 to N2482. It can become a stage once it passes steadily.
+`regressions/record/check` ran ten times beside other work, and passed once. Two runs met [faults of its own](bug-N1922-false-alarms-of-order.md). The rest showed three bugs of the product, N2480 to N2482. It passed its one run after their fixes, and can become a stage once it passes steadily.

@@ -64,3 +64,7 @@ Once `readers_that_take_nothing` ran alone, it ended in 11 s, and its guard peak
 | **freed pages kept for 1 s** | 612, 612, 620 side by side; 619, 629, 702 alone |
 
 What the last costs in page faults is not measured. Every figure for CPU and memory in the manual predates it.
+
+## An assertion in quinn
+
+At a load average of 140, `lanes::links_in_every_lane_…` failed once, on a debug assertion in quinn-proto 0.11.19's `pto_time_and_space`. It asserts that a server's probe timer fires only with packets in flight on the current path. The test changes every worker's address, so the timer was probably the old path's. A release build has no such assertion, and sends a needless probe at worst, by reading. Tests now build that library as releases do. The failure was not reproduced.

@@ -78,12 +78,7 @@ impl SafetyCalls<'_> {
                     if own.answers != before {
                         self.0.set_setting(LAST_ANSWERED, &Vec::new())?;
                     }
-                    self.put(&own)?;
-                    if before.needs_help() && !own.answers.needs_help() {
-                        self.end_withheld_needs()
-                    } else {
-                        Ok(())
-                    }
+                    self.put(&own)
                 }
                 None => {
                     let number = self.new_call(theirs.key(), theirs.group, theirs.called_at)?.number;
