@@ -128,18 +128,6 @@ impl SafetyCalls<'_> {
         }
     }
 
-    /// Hears that another device has ended a call for help. It cannot have known of those that this one has withheld.
-    pub(super) fn end_withheld_needs(self) -> Result<()> {
-        let mut needs = self.all()?;
-        needs.retain(|call| call.answers.needs_help());
-        for call in &needs {
-            if self.unsent(call)?.is_none_or(|unsent| unsent.leaves_at != ON_REINSTATEMENT) {
-                return Ok(());
-            }
-        }
-        needs.into_iter().try_for_each(|call| self.give_unasked(&Answer::default(), call))
-    }
-
     pub(super) fn is_withheld(self, unsent: &Unsent) -> Result<bool> {
         Ok(unsent.leaves_at == ON_REINSTATEMENT && self.0.staff().has_revoked(&unsent.to)?)
     }
