@@ -83,7 +83,13 @@ class Beliefs:
         self.standing[person] += 1
         self.ended -= {(person, "member")}
 
-    def recognise(self, device: str, line: Json) -> Mail | None:
+    def recognise(self, device: str, memory: Memory, line: Json) -> Mail | None:
+        if not line["text"] and line["file"] and line["file"]["state"] == "deleted":
+            # A long text that was lost with its file stays empty when that file is deleted.
+            for name, was in memory.lines.items():
+                is_same = (was["row"], was["id"], was["text"]) == (line["row"], line["id"], "")
+                if is_same and was["file"] and was["file"]["state"] in ("lost", "deleted"):
+                    return self.mail[name]
         if not line["text"] and line["file"] and line["file"]["state"] not in ("here", "deleted"):
             # A long text comes with the file, so until then only its ID and its size tell.
             under_id = (mail for mail in self.mail.values() if mail.label == line["id"])
@@ -95,7 +101,7 @@ class Beliefs:
         return mail
 
     def printed(self, device: str, memory: Memory, line: Json, data: bytes | None) -> None:
-        if not (mail := self.recognise(device, line)):
+        if not (mail := self.recognise(device, memory, line)):
             return
         memory.printed[mail.name] += 1
         self.expect(memory.printed[mail.name] == 1, "once", f"{device} printed {mail.name} again")
@@ -117,7 +123,7 @@ class Beliefs:
         for lines in conversations:
             received = []
             for line in lines:
-                if not (mail := self.recognise(device, line)):
+                if not (mail := self.recognise(device, memory, line)):
                     continue
                 self.number(device, memory, line["row"], mail)
                 if line["state"] == "received":
