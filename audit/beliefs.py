@@ -88,7 +88,8 @@ class Beliefs:
             # A long text that was lost with its file stays empty when that file is deleted.
             for name, was in memory.lines.items():
                 is_same = (was["row"], was["id"], was["text"]) == (line["row"], line["id"], "")
-                if is_same and was["file"] and was["file"]["state"] in ("lost", "deleted"):
+                has_its_size = was["file"] and was["file"]["bytes"] == line["file"]["bytes"]
+                if is_same and has_its_size and was["file"]["state"] in ("lost", "deleted"):
                     return self.mail[name]
         if not line["text"] and line["file"] and line["file"]["state"] not in ("here", "deleted"):
             # A long text comes with the file, so until then only its ID and its size tell.

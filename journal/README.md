@@ -605,7 +605,7 @@ Each entry argues why the rest is a limit.
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | By the search of 0.5.0 | 54 | 11 | 0 |
-| Since | 121 | 4 | 7 |
+| Since | 122 | 4 | 6 |
 
 The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561 and N2562. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
@@ -614,7 +614,6 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
 - [N2344: a directory node that returns on 0.5.0 cannot rejoin](bug-N2344-old-directory-node-stays-away.md)
-- [N2484: a lost file's size grows when it is deleted](bug-N2484-deleted-lost-file-grows.md)
 - [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
 - [N2561: a restored board calls a reinstated worker revoked](bug-N2561-restored-board-revokes-reinstated.md)
 - [N2562: a restored device's backup counts a revoked thief's "safe"](bug-N2562-revoked-safe-in-other-backups.md)
@@ -797,6 +796,7 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2481: an ended call for help came back after a loss](bug-N2481-ended-call-for-help-returns-after-a-loss.md)
 - [N2482: a fetch timed out when two of a worker's devices wrote the list at once](bug-N2482-list-race-times-a-fetch-out.md)
 - [N2483: TCP was timed with 9 kB of filler after an upload had ended](bug-N2483-filler-after-an-upload.md)
+- [N2484: a lost file's size grows when it is deleted](bug-N2484-deleted-lost-file-grows.md)
 - [N2500: an addition that was refused later undid a removal](bug-N2500-refused-addition-undoes-removal.md)
 - [N2501: posts reached the revoked if the registrar did not know that it was an admin](bug-N2501-unknowing-registrar-admin.md)
 - [N2502: a delivered message was called unsent when its name had moved](bug-N2502-repeat-called-unsent.md)

@@ -128,8 +128,8 @@ impl Tx<'_> {
         self.db.copies().forget(row)?;
         let (label, file_name) = (entry.message.label, entry.message.file_name);
         let packed = stored::manifest(&record).is_some_and(|manifest| manifest.packing.is_some());
-        let body =
-            Body::FileDeleted { bytes: entry.bytes - text.len() as u64, label, text, file_name, packed };
+        let bytes = entry.bytes - text.len().max(entry.text_bytes as usize) as u64;
+        let body = Body::FileDeleted { bytes, label, text, file_name, packed };
         self.changes.borrow_mut().deleted = true;
         self.devices().forget_long_text(row)?;
         self.drop_parts(row)?;

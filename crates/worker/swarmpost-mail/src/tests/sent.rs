@@ -126,6 +126,16 @@ fn a_file_is_not_deleted_while_its_long_caption_is_still_in_the_swarm() {
 }
 
 #[test]
+fn a_lost_file_keeps_its_size_when_it_is_deleted() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &Message { text: long_text().text, ..photo() });
+    device.receive(0, &[parts.pop().unwrap()]);
+    device.with(|tx| tx.lose(Row(1), crate::Loss::Expired));
+    device.with(|tx| tx.delete_file(Row(1)));
+    assert_eq!(device.with(|tx| tx.entry(Row(1))).bytes, photo().data.len() as u64);
+}
+
+#[test]
 fn an_urgent_file_that_is_refused_lets_the_file_that_it_overtook_go_in_every_round() {
     let (device, mailbox) = (Device::new(), peer().mailbox());
     let rows = [photo(), Message { urgent: true, ..photo() }].map(|message| device.queue(message));
