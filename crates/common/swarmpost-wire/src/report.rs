@@ -12,7 +12,9 @@ pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame};
 
 /// The highest feature level that this release has.
-pub const FEATURE_LEVEL: u32 = 6;
+pub const FEATURE_LEVEL: u32 = 7;
+/// See [`Control::Deposits`].
+pub const WRAPPED_DEPOSITS_LEVEL: u32 = 7;
 
 /// The metric that counts what a node has turned away for want of room that all workers share.
 pub const TURNED_AWAY: &str = "turned_away_total";
@@ -110,6 +112,9 @@ pub enum Control {
     Hindrances(Hindrances),
     /// In place of `Report`, from [`crate::testimony::TESTIMONY_LEVEL`] on.
     ReportWith(Box<NodeReport>, Extras),
+    /// In place of [`PeerFrame::Deposits`], from [`WRAPPED_DEPOSITS_LEVEL`] on. A node that has missed the upgrade passes over
+    /// a control that it does not know, but hangs up at a frame.
+    Deposits(Bytes),
 }
 
 /// See [`Control::Hindrances`].
@@ -136,6 +141,16 @@ impl Control {
     /// The frame that carries this.
     pub fn frame(&self) -> PeerFrame {
         PeerFrame::Control(codec::encode(self).into())
+    }
+}
+
+impl PeerFrame {
+    /// Whether it is either kind of `Deposits`.
+    pub fn is_about_deposits(&self) -> bool {
+        match self {
+            Self::Control(bytes) => matches!(codec::decode(bytes), Ok(Control::Deposits(_))),
+            frame => matches!(frame, Self::Deposits(_)),
+        }
     }
 }
 

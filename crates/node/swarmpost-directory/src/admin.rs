@@ -230,6 +230,8 @@ pub(crate) enum Answer {
     NotYet(String),
     /// A status that has sites.
     Sited(Box<Status>, Vec<SiteStatus>),
+    /// The same, with [`Status::not_signing`].
+    Unsigned(Box<Status>, Vec<SiteStatus>, Vec<NodeId>),
 }
 
 /// Asks the nodes of `directory` in turn, once, and follows redirects. `call` makes one call with the operator's key.
@@ -287,6 +289,9 @@ impl Inquiry {
                 Ok(Answer::Good(response)) => return Ok(Some((contact, response))),
                 Ok(Answer::Sited(status, sites)) => {
                     return Ok(Some((contact, Response::sited(*status, sites))));
+                }
+                Ok(Answer::Unsigned(status, sites, not_signing)) => {
+                    return Ok(Some((contact, Response::sited(Status { not_signing, ..*status }, sites))));
                 }
                 Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
                 Ok(Answer::NotYet(reason)) => self.put_off = Some(reason),
@@ -386,7 +391,9 @@ impl Request {
 
 impl From<Status> for Answer {
     fn from(mut status: Status) -> Self {
+        let not_signing = std::mem::take(&mut status.not_signing);
         match std::mem::take(&mut status.sites) {
+            sites if !not_signing.is_empty() => Self::Unsigned(Box::new(status), sites, not_signing),
             sites if sites.is_empty() => Self::Good(Response::Status(Box::new(status))),
             sites => Self::Sited(Box::new(status), sites),
         }
@@ -403,6 +410,9 @@ impl Response {
         match decode_call(answer).map_err(|error| AdminError::Unavailable(error.to_string()))? {
             Answer::Good(response) => Ok(response),
             Answer::Sited(status, sites) => Ok(Self::sited(*status, sites)),
+            Answer::Unsigned(status, sites, not_signing) => {
+                Ok(Self::sited(Status { not_signing, ..*status }, sites))
+            }
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
             Answer::NotYet(reason) => Err(AdminError::Unavailable(reason)),
             Answer::Elsewhere(_) => Err(AdminError::Unavailable("this node does not lead".to_owned())),

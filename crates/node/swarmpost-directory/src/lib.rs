@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod admission;
+mod challenge;
 mod changes;
 mod comparison;
 mod decisions;

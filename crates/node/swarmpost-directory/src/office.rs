@@ -44,6 +44,7 @@ pub(crate) struct Office {
     has_news: bool,
     /// The version that the last draft makes, which may not be committed yet.
     drafted_version: u64,
+    took_office: Moment,
     requests: Vec<Waiting>,
     roll_calls: Vec<RollCall>,
     pub comparisons: Comparisons,
@@ -107,6 +108,7 @@ impl Office {
             last_round: Moment::default(),
             has_news: true,
             drafted_version: 0,
+            took_office: cx.now.moment,
             requests: Vec::new(),
             roll_calls: Vec::new(),
             comparisons: Comparisons::default(),
@@ -325,7 +327,16 @@ impl Office {
             status.settled = false;
         }
         status.settled &= !self.fleet.awaits_locks();
-        status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
+        let latest = state.network.version.max(self.drafted_version);
+        status.settled &= cx.network.version == latest;
+        // No round follows one whose version is unsigned. The operator may have an earlier program until the upgrade ends.
+        if cx.network.version < latest
+            && cx.now.moment - self.last_round.max(self.took_office) >= REQUEST_WAIT
+            && warrant::issuer(cx.network).is_some()
+        {
+            let signers = status.signers.iter().copied();
+            status.not_signing = signers.filter(|&node| !self.signatures.has_signed(node, latest)).collect();
+        }
         status
     }
 

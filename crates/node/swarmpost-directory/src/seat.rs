@@ -17,6 +17,7 @@ use swarmpost_wire::report::{
 };
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, UNREADABLE};
+use crate::challenge::Challenge;
 use crate::lookout::Lookout;
 use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
@@ -62,6 +63,7 @@ pub(crate) struct Seat {
     /// See [`Request::Shun`].
     shunned: (Vec<NodeId>, Moment),
     office: Option<Office>,
+    challenge: Challenge,
     lookout: Lookout,
     updates: Updates,
     vault: Vault,
@@ -112,6 +114,7 @@ impl Seat {
             accepts_loss: false,
             shunned: Default::default(),
             office: None,
+            challenge: Challenge::default(),
             lookout: Lookout::default(),
             updates: Updates::default(),
             vault,
@@ -149,6 +152,13 @@ impl Seat {
         if role == Some(NodeRole::Directory) && from != cx.me {
             match control {
                 Control::Vouch(version) => self.take_vouch(cx, version),
+                Control::Noted(_) => self.challenge.was_read_by(from),
+                // It is not refused votes, since it may have the only log that can win.
+                Control::Report(ref report)
+                    if report.feature_level < cx.network.roster.policy.feature_level =>
+                {
+                    self.replicas.take_over_from(GROUP, from)
+                }
                 Control::Began(start) => {
                     self.began = self.began.max(Some(start));
                     self.office.iter_mut().for_each(|office| office.began = office.began.max(self.began));
@@ -345,7 +355,11 @@ impl Seat {
         let moment = (self.history, self.applied, cx.network.version);
         self.state.decided.trust(warrant::issuer(cx.network));
         if std::mem::replace(&mut self.judged, moment) != moment {
-            self.unwarranted = warrant::lacking_in(&self.state, cx.network);
+            let lacking = warrant::lacking_in(&self.state, cx.network);
+            if let Some(what) = lacking.filter(|_| self.state.network.version > cx.network.version) {
+                tracing::info!(what, "not signing a change without its warrant");
+            }
+            self.unwarranted = lacking;
         }
     }
 
@@ -533,7 +547,9 @@ impl Role for Seat {
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due];
+        let challenge_due = self.challenge.flush(cx, self.leader(cx.now, cx.me));
+        let wakes =
+            [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due, challenge_due];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         // A new log may have taken its place by the next flush.
         self.forget_any_former_log();

@@ -28,6 +28,10 @@ impl Signatures {
         self.0.insert(from, offer);
     }
 
+    pub fn has_signed(&self, node: NodeId, version: u64) -> bool {
+        self.0.get(&node).is_some_and(|offer| offer.version == version && offer.map.is_some())
+    }
+
     /// The committed version, signed, once a majority has.
     pub fn signed(&self, state: &State) -> Option<Network> {
         let endorsements: Vec<_> = self.on(state).filter_map(|(_, offer)| offer.map).collect();

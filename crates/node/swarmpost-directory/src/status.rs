@@ -54,6 +54,9 @@ pub struct Status {
     /// The shards whose leaders have a damaged entry that no member has mended. It travels apart, since earlier programs could not read it.
     #[serde(skip)]
     pub unmended: BTreeSet<ShardId>,
+    /// The signers for whom a version has long been waiting. Like the sites, they cross the wire beside the rest.
+    #[serde(skip)]
+    pub not_signing: Vec<NodeId>,
 }
 
 /// One node.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_base::{NodeId, ShardId};
-use swarmpost_map::{Network, NodeState};
+use swarmpost_map::{Network, NodeRole, NodeState};
 use swarmpost_wire::report::{CopyHealth, Wait};
 use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
@@ -60,6 +60,7 @@ pub(crate) fn status(
         shards,
         sites: Vec::new(),
         unmended: fleet.unmended(),
+        not_signing: Vec::new(),
     };
     status.sites = site_status::all(&status, network, fleet);
     status.serving = roster.founded
@@ -154,6 +155,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
                 // An earlier release cannot sign for a new onion key.
                 let is_published = report.feature_level >= TESTIMONY_LEVEL
                     || network.roster.policy.feature_level < TESTIMONY_LEVEL
+                    || record.role == NodeRole::Directory
                     || report.onion_key == network.map.onion_key(node);
                 report.ready
                     && is_published

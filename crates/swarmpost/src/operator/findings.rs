@@ -133,6 +133,9 @@ impl Findings {
             );
             self.add(Verdict::Degraded, "awaited", message);
         }
+        let lead =
+            "the map cannot change until more directory nodes sign it; start these, or read their logs";
+        self.add_list(Verdict::Degraded, "unsigned", lead, status.not_signing.iter().map(NodeId::to_string));
         if status.suspects_itself {
             let message =
                 "over a third of the fleet is silent, so the directory replaces nobody; check its own links";
@@ -413,6 +416,7 @@ mod tests {
         Status {
             version: 9,
             unmended: BTreeSet::new(),
+            not_signing: Vec::new(),
             sites: vec![SiteStatus {
                 name: "all".into(),
                 nodes: (0..2005).map(NodeId).collect(),
@@ -469,6 +473,12 @@ mod tests {
         assert_eq!(found(&status), []);
         status.sites[0].stops.insert(SwarmId(0));
         assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["site_stops_mail"].into());
+    }
+
+    #[test]
+    fn a_change_that_cannot_get_its_signatures_is_not_healthy() {
+        let status = Status { not_signing: vec![NodeId(2001)], ..full_fleet() };
+        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["unsigned"].into());
     }
 
     #[test]

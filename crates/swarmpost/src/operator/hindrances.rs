@@ -29,7 +29,7 @@ impl Hindrances {
 
     pub fn add_to(&self, findings: &mut Findings) {
         let lead = "mailboxes cannot be read until their sign-outs are back after a loss. Start each directory node that is down, \
-                    or declare it lost. Start each swarm that is down, or accept its loss. Waiting";
+                    or declare it lost, and upgrade any that is too old. Start each swarm that is down, or accept its loss. Waiting";
         findings.add_list(
             Verdict::Degraded,
             "awaits_locks",

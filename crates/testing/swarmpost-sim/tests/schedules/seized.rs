@@ -1,10 +1,11 @@
 //! What a thief can still do with a directory node, or with a key that the operator has replaced.
 
-use swarmpost_base::SigningKey;
+use swarmpost_base::{SigningKey, codec};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::{Contact, NodeCard, NodeRole, NodeState};
 use swarmpost_service::{CallId, Event};
+use swarmpost_wire::{peer::PeerFrame, report::Control};
 
 use crate::*;
 
@@ -62,6 +63,22 @@ fn no_directory_node_may_stop_that_an_unfinished_eviction_has_left_needed() {
             assert_eq!(status.why_not_stop(&[node]).is_none(), node == shunned, "{node}");
         }
     }
+}
+
+#[test]
+fn the_status_names_signers_that_report_but_leave_a_version_unsigned() {
+    let mut world = World::new(1, Layout::default());
+    let (_, others) = directory(&mut world);
+    world.filter_frames(|_, _, frame| {
+        !matches!(frame, PeerFrame::Control(bytes) if matches!(codec::decode(bytes), Ok(Control::Endorse { .. })))
+    });
+    world.order(world.setting(Setting::ReplaceAfter(seconds(1800))));
+    world.run(seconds(15));
+    world.give_up_orders();
+    assert_eq!(world.status().not_signing, others);
+    world.filter_frames(|_, _, _| true);
+    world.run(seconds(1));
+    assert_eq!(world.status().not_signing, []);
 }
 
 /// Only the leader sees who called, so a seized one can take any request for the operator's.
