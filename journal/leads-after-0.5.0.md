@@ -16,7 +16,5 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A device's proof of a restore may miss a backup that was taken just after a recovery.
 - A repeat's stub may revive expired mail, and a text that is sent again alone may block its file's hand-over.
 - After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.
-- A restored board is not `incomplete` before its first sync, and a backup restores a `withheld` answer as `queued`.
-- A restored backup may send a withheld call for help to the revoked caller.
 - Any new reader can take a nameless reader's place, so timers may erase mail that it has yet to take.
 - A member that returns after half the retention discards posts whose record is not back.

@@ -258,7 +258,7 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
-        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or a sign-out or revocation is being checked, or you are no longer an admin.");
+        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin.");
     }
     if board.unknown_left_out > 0 {
         output.note(format!(

@@ -3,6 +3,8 @@
 //! It is written and read in steps, each one transaction, so that neither memory nor the store is held for long.
 //! Its host only moves bytes.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -22,8 +24,8 @@ use crate::{Error, Result, Row};
 pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
 
 const MAGIC: &[u8] = b"swarmpost backup\0";
-/// Version 1 has no [`owners_mark`]. A program that writes version 2 would pass over the boards of version 3.
-const VERSION: u8 = 3;
+/// Version 1 has no [`owners_mark`]. Earlier programs would pass over the boards of 3, and the withheld answers of 4.
+const VERSION: u8 = 4;
 const MARK_BYTES: usize = 32;
 /// A frame ends with the change that passes this.
 const FRAME_BYTES: usize = 128 * 1024;
@@ -272,9 +274,10 @@ impl Devices<'_> {
         let mut facts = Vec::from_iter(tx.groups().all_facts()?.facts().rev().cloned());
         facts.retain(|fact| !matches!(fact, Fact::Presence(_) | Fact::Device(_)));
         facts.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Facts(some.into())));
-        for person in tx.locks().latest_keys()?.into_keys().chain(tx.staff().revoked()?) {
-            self.carry_moves(person, changes)?;
-        }
+        let mut people = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
+        // With no book yet, this device knows of revocations only from the backup that it came from.
+        people.extend(tx.staff().revoked()?.into_iter().chain(tx.safety_calls().people()?));
+        people.into_iter().try_for_each(|person| self.carry_moves(person, changes))?;
         unless_damaged(tx.checked_epochs().map(Some))?
             .into_iter()
             .for_each(|it| changes.push(&Change::Custody(it)));

@@ -95,11 +95,11 @@ impl Devices<'_> {
         Ok(())
     }
 
-    /// Writes what is known of a sender's sign-outs.
+    /// Writes what is known of a sender's sign-outs and revocation.
     pub(super) fn carry_moves(self, person: Address, to: &mut Changes) -> Result<()> {
-        let moves = self.0.locks().moves(&person)?;
-        if moves.latest().is_some() || self.0.staff().revoked_since(&person)?.is_some() {
-            to.push(&Change::Moves(person, moves, self.0.staff().dated(&person)?));
+        let (moves, dated) = (self.0.locks().moves(&person)?, self.0.staff().dated_to_carry(&person)?);
+        if moves.latest().is_some() || dated.is_revoked() {
+            to.push(&Change::Moves(person, moves, dated));
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ pub(in crate::social) enum Shared {
     /// An answer to this caller that had yet to be saved. Sending it late or twice does no harm.
     Unsent(Address, Reply),
     Heard(CallId, Vec<Heard>),
+    /// As `Unsent`, for a caller who was revoked.
+    Withheld(Address, Reply),
 }
 
 impl SafetyCalls<'_> {
@@ -45,6 +47,16 @@ impl SafetyCalls<'_> {
         Ok([Shared::Heard(id, vec![heard]), judged])
     }
 
+    /// Everybody who has called the worker, or replied to them.
+    pub(in crate::social) fn people(self) -> Result<Vec<Address>> {
+        let mut all = Vec::new();
+        for call in CALLS.all(self.0)? {
+            let heard = self.heard(call.id)?.into_iter().filter(|heard| !heard.replies.is_empty());
+            all.extend(heard.map(|heard| heard.person).chain([call.caller]));
+        }
+        Ok(all)
+    }
+
     /// All that a backup keeps.
     pub(in crate::social) fn share_all(self) -> Result<Vec<Shared>> {
         let (mut calls, mut all) = (CALLS.all(self.0)?, Vec::new());
@@ -60,7 +72,10 @@ impl SafetyCalls<'_> {
                 own.called_at = last_own;
             }
             all.extend(shared);
-            all.extend(self.unsent(&call)?.map(|unsent| Shared::Unsent(call.caller, unsent.reply)));
+            all.extend(self.unsent(&call)?.map(|unsent| match unsent.awaits_reinstatement() {
+                true => Shared::Withheld(call.caller, unsent.reply),
+                false => Shared::Unsent(call.caller, unsent.reply),
+            }));
             let heard = self.heard(call.id)?;
             all.extend(heard.chunks(HEARD_AT_ONCE).map(|some| Shared::Heard(call.id, some.into())));
         }
@@ -96,16 +111,21 @@ impl SafetyCalls<'_> {
                 Some(call) if call.is_deleted => Ok(()),
                 _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop)),
             },
-            Shared::Unsent(caller, Reply { call, given }) => {
-                let Some((mut call, given)) = self.get((caller, call))?.zip(given) else { return Ok(()) };
-                call.answers.add(given.clone());
-                self.put(&call)?;
-                if call.answers.in_force() == Some(&given) {
-                    self.queue_reply(&call, Some(given))
-                } else {
-                    Ok(())
-                }
+            Shared::Unsent(caller, reply) => self.take_unsent(caller, reply).map(drop),
+            Shared::Withheld(caller, reply) => {
+                self.take_unsent(caller, reply)?.map_or(Ok(()), |call| self.withhold(&call))
             }
         }
+    }
+
+    /// Returns its call, if it has been queued.
+    fn take_unsent(self, caller: Address, Reply { call, given }: Reply) -> Result<Option<Call>> {
+        let Some((mut call, given)) = self.get((caller, call))?.zip(given) else { return Ok(None) };
+        call.answers.add(given.clone());
+        self.put(&call)?;
+        if call.answers.in_force() != Some(&given) {
+            return Ok(None);
+        }
+        self.queue_reply(&call, Some(given)).map(|()| Some(call))
     }
 }

@@ -172,9 +172,13 @@ impl SafetyCalls<'_> {
         Ok(MISSED_BEFORE.get(self.0, &id.0)?.is_some())
     }
 
-    /// A device that did not make the call cannot tell whether what it missed came before.
+    /// A device that did not make the call cannot tell whether what it missed came before. Until its first sync, it
+    /// has only what a backup had.
     pub(super) fn may_have_missed(self, id: CallId) -> Result<bool> {
-        Ok(self.missed()? > MISSED_BEFORE.get(self.0, &id.0)?.unwrap_or(0))
+        Ok(match MISSED_BEFORE.get(self.0, &id.0)? {
+            Some(before) => self.missed()? > before,
+            None => self.missed()? > 0 || !self.0.has_synced()?,
+        })
     }
 
     /// How much of the worker's own mail has expired, or been dropped or lost, before this device fetched it.

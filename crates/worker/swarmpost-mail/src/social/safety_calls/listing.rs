@@ -108,8 +108,9 @@ impl SafetyCalls<'_> {
             self.unsent(call)?.filter(|unsent| unsent.reply.given.as_ref() == call.answers.in_force());
         let leaves_at = unsent.as_ref().and_then(|unsent| unsent.waits_until(tx.wall()));
         let is_withheld = unsent.as_ref().map_or(Ok(false), |unsent| self.is_withheld(unsent))?;
+        let is_ended = is_withheld && !self.is_in_need()?;
         let answer = call.answers.in_force().map(|given| OwnAnswer {
-            said: given.answer(),
+            said: if is_ended { Answer::default() } else { given.answer() },
             answered_at: given.at,
             state: match &unsent {
                 None => AnswerState::Saved,

@@ -92,6 +92,11 @@ impl Given {
         self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
     }
 
+    /// Whether its author knew of the other, which may be an answer to another call.
+    pub fn knows_of(&self, other: &Self) -> bool {
+        other.turn_and_name().is_some_and(|(_, name)| self.turns.contains_key(&name))
+    }
+
     /// No clock has a say, and nor has the device, which may be a copy.
     pub fn replaces(&self, other: &Self) -> bool {
         self.turn_and_name() > other.turn_and_name()

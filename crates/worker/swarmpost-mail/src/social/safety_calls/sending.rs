@@ -10,7 +10,7 @@ use swarmpost_store::Setting;
 use swarmpost_wire::mail::{Op, Refusal};
 
 use super::replies::Given;
-use super::{Answer, Call, Reply, SafetyCallError, SafetyCalls, subject};
+use super::{Answer, CALLS, Call, Reply, SafetyCallError, SafetyCalls, subject};
 use crate::Result;
 use crate::social::table::{Kind, Table};
 use crate::social::{Task, TaskName, Urgency};
@@ -38,6 +38,10 @@ impl Unsent {
     /// When it leaves, unless it is due. A clock that is set back cannot make it wait longer.
     pub fn waits_until(&self, now: WallTime) -> Option<WallTime> {
         Some(self.leaves_at).filter(|at| now < *at && *at <= now + DELAY_MAX)
+    }
+
+    pub fn awaits_reinstatement(&self) -> bool {
+        self.leaves_at == ON_REINSTATEMENT
     }
 
     fn subject(&self) -> Vec<u8> {
@@ -70,20 +74,21 @@ impl SafetyCalls<'_> {
         let meant =
             self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)?;
         for call in self.all()?.into_iter().filter(|call| ends_every_need && call.answers.needs_help()) {
-            self.give_unasked(&Answer::default(), call)?;
+            self.give_unasked(&Answer::default(), self.new_name(), call)?;
         }
         Ok(meant)
     }
 
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {
-        numbers.iter().try_for_each(|number| self.spread(*number, answer))?;
+        let name = self.new_name();
+        numbers.iter().try_for_each(|number| self.spread(*number, answer, name))?;
         self.0.set_setting(LAST_ANSWERED, &numbers)?;
         Ok(numbers)
     }
 
     /// No board may call them safe while they need help. So that goes to every open or recent call, and is taken back
     /// from those together. A note or position goes only to the caller whom it was meant for.
-    fn spread(self, number: u32, answer: &Answer) -> Result<()> {
+    fn spread(self, number: u32, answer: &Answer, name: u32) -> Result<()> {
         let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
@@ -105,12 +110,12 @@ impl SafetyCalls<'_> {
                 None => self.describe(&other)?.open,
             };
             if is_meant && other.caller == call.caller {
-                self.give(answer, other)?;
+                self.give(answer, name, other)?;
             } else if is_meant {
                 // What that caller has been told of the same need stays on their board, under its own time.
                 let told = other.answers.in_force().filter(|given| given.needs_help && answer.needs_help);
                 if !told.is_some_and(Given::has_details) {
-                    self.give_unasked(&bare, other)?;
+                    self.give_unasked(&bare, name, other)?;
                 }
             }
         }
@@ -118,18 +123,53 @@ impl SafetyCalls<'_> {
     }
 
     /// Whoever has a revoked caller's device is not told. But if that was a mistake, their board must be right.
-    fn give_unasked(self, answer: &Answer, call: Call) -> Result<()> {
-        self.give(answer, call.clone())?;
-        match self.unsent(&call)? {
-            Some(unsent) if self.0.staff().has_revoked(&call.caller)? => {
-                self.put_unsent(&Unsent { leaves_at: ON_REINSTATEMENT, ..unsent })
-            }
-            _ => Ok(()),
-        }
+    fn give_unasked(self, answer: &Answer, name: u32, call: Call) -> Result<()> {
+        self.give(answer, name, call.clone())?;
+        let staff = self.0.staff();
+        let is_revoked = staff.has_revoked(&call.caller)? || staff.is_revoked_unlisted(&call.caller)?;
+        if is_revoked { self.withhold(&call) } else { Ok(()) }
     }
 
+    pub(super) fn withhold(self, call: &Call) -> Result<()> {
+        let Some(unsent) = self.unsent(call)? else { return Ok(()) };
+        self.put_unsent(&Unsent { leaves_at: ON_REINSTATEMENT, ..unsent })
+    }
+
+    /// It may have waited for weeks, so it leaves only while it agrees with what the worker has said on other devices.
     pub(super) fn is_withheld(self, unsent: &Unsent) -> Result<bool> {
-        Ok(unsent.leaves_at == ON_REINSTATEMENT && self.0.staff().has_revoked(&unsent.to)?)
+        let needs_help = unsent.reply.given.as_ref().is_some_and(|given| given.needs_help);
+        Ok(unsent.awaits_reinstatement()
+            && (!self.0.staff().vouches_for(&unsent.to)? || needs_help != self.is_in_need()?))
+    }
+
+    /// Whether any call for help stands that the worker has not ended, in its own call or another that it went to.
+    pub(super) fn is_in_need(self) -> Result<bool> {
+        let calls = CALLS.all(self.0)?;
+        let in_force = calls.iter().filter_map(|call| call.answers.in_force());
+        let (needs, safe): (Vec<_>, Vec<_>) = in_force.partition(|given| given.needs_help);
+        Ok(needs.iter().any(|need| !safe.iter().any(|safe| safe.knows_of(need))))
+    }
+
+    /// Hears that this device has read all that the others have told it. One of them may have said "safe" before it
+    /// knew of every call that the call for help went to.
+    pub(in crate::social) fn end_ended_needs(self) -> Result<()> {
+        if self.is_in_need()? {
+            return Ok(());
+        }
+        for call in CALLS.all(self.0)?.into_iter().filter(|call| call.answers.needs_help()) {
+            // A "safe" that waited for a reinstatement could leave during the next need.
+            let is_held = self.unsent(&call)?.is_some_and(|unsent| unsent.awaits_reinstatement());
+            let staff = self.0.staff();
+            if staff.vouches_for(&call.caller)? || !is_held && !staff.has_revoked(&call.caller)? {
+                self.give(&Answer::default(), self.new_name(), call)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An answer has one name in all the calls that it goes to.
+    fn new_name(self) -> u32 {
+        self.0.random(|random| random.random())
     }
 
     fn on_their_way(self) -> Result<Vec<Unsent>> {
@@ -142,9 +182,9 @@ impl SafetyCalls<'_> {
         Ok(all)
     }
 
-    fn give(self, answer: &Answer, mut call: Call) -> Result<()> {
+    fn give(self, answer: &Answer, name: u32, mut call: Call) -> Result<()> {
         let tx = self.0;
-        let given = call.answers.next(answer, tx.random(|random| random.random()), tx.wall())?;
+        let given = call.answers.next(answer, name, tx.wall())?;
         call.answers.add(given.clone());
         self.put(&call)?;
         self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;
@@ -215,7 +255,7 @@ impl SafetyCalls<'_> {
         let leaves_at = match self.unsent(call)? {
             _ if given.as_ref().is_some_and(|given| given.needs_help) => WallTime(0),
             Some(_) if given.is_none() => return Ok(()),
-            Some(earlier) if earlier.leaves_at != ON_REINSTATEMENT => earlier.leaves_at,
+            Some(earlier) if !earlier.awaits_reinstatement() => earlier.leaves_at,
             _ => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
         };
         let reply = Reply { call: call.id, given };

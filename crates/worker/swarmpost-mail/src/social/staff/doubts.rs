@@ -30,6 +30,12 @@ pub(in crate::social) struct Dated {
     pub(super) dates: Dates,
 }
 
+impl Dated {
+    pub fn is_revoked(&self) -> bool {
+        self.ruling.is_revoked && self.dates.revoked.is_some()
+    }
+}
+
 /// Why a message does not bear its sender's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -126,7 +132,7 @@ impl Staff<'_> {
 
     /// Whether a backup or another device has said that they are revoked, and this device has yet to get the book.
     pub(in crate::social) fn is_revoked_unlisted(self, person: &Address) -> Result<bool> {
-        Ok(self.dated(person)?.dates.revoked.is_some()
+        Ok(self.dated(person)?.is_revoked()
             && self.person_at(person)?.is_none()
             && (self.0.summary()?.last_sync.is_none() || self.is_book_coming()?))
     }
@@ -256,6 +262,19 @@ impl Staff<'_> {
         let (dated, moved) = (self.dated(person)?, self.0.locks().moves(person)?.latest());
         let ruling = self.person_at(person)?.map(|it| it.entry.ruling_for(person)).filter(|it| it.is_revoked);
         Ok(ruling <= Some(dated.ruling) && moved.is_none_or(|(rank, _)| rank <= dated.rank))
+    }
+
+    /// For a store that has no book yet. The lock that was last read may be behind the book, either way. The ruling is
+    /// then the lowest, so that the lock is read again.
+    pub(in crate::social) fn dated_to_carry(self, person: &Address) -> Result<Dated> {
+        let mut dated = self.dated(person)?;
+        if self.vouches_for(person)? && dated.ruling.is_revoked {
+            dated.ruling = Ruling::default();
+        } else if self.has_revoked(person)? && !dated.is_revoked() {
+            dated.ruling = Ruling { serial: 0, is_revoked: true };
+            dated.dates.revoked.get_or_insert(WallTime(0));
+        }
+        Ok(dated)
     }
 
     /// Takes the dates that another of the worker's stores had, unless this one has its own.
