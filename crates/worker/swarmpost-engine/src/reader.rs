@@ -119,10 +119,6 @@ impl Reader {
         self.readings.get(mailbox).is_some_and(|reading| reading.is_wanted() && reading.stuck.is_none())
     }
 
-    pub(crate) fn is_following(&self, mailbox: &MailboxId) -> bool {
-        self.readings.get(mailbox).is_some_and(Reading::is_following)
-    }
-
     /// Whether any mailbox is being read to its end. One whose reads are failing holds nothing up.
     pub(crate) fn is_mail_coming(&self) -> bool {
         self.readings.values().any(Reading::is_under_way)

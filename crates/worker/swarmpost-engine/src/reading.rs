@@ -108,11 +108,6 @@ impl Reading {
         self.wanted_since = self.wanted_since.max(since);
     }
 
-    /// Whether new mail is pushed, and all before it has been read.
-    pub(crate) fn is_following(&self) -> bool {
-        !self.is_ahead && self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some())
-    }
-
     pub(crate) fn is_wanted(&self) -> bool {
         self.wanted_since.is_some() || self.is_ahead
     }

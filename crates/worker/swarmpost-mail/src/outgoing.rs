@@ -92,6 +92,16 @@ impl Outgoing<'_> {
         Ok(outbox.is_retry_wanted(mailbox)? || !outbox.yielding(mailbox)?.is_empty())
     }
 
+    /// Whether any of its mail has not been turned down since [`Tx::retry_refused`].
+    pub fn awaits_verdict(&self, mailbox: &MailboxId) -> Result<bool> {
+        Ok(self.0.db.outbox().awaits_verdict(mailbox)?)
+    }
+
+    /// The place of its last new message, or its last `urgent` one.
+    pub fn last_place(&self, mailbox: &MailboxId, urgent: bool) -> Result<Option<i64>> {
+        Ok(self.0.db.outbox().last_place(mailbox, urgent)?)
+    }
+
     /// Whether all that is left has been turned down since [`Tx::retry_refused`].
     pub fn is_settled(&self) -> Result<bool> {
         Ok(self.0.db.outbox().is_settled(self.0.resend_allowance()?)?)

@@ -409,6 +409,19 @@ impl Outbox<'_> {
         self.0.value(sql, [mailbox.as_bytes()])
     }
 
+    /// Whether any of a mailbox's mail has not been turned down since then.
+    pub fn awaits_verdict(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql =
+            "SELECT EXISTS (SELECT 1 FROM outbox WHERE mailbox = ? AND (refusal IS NULL OR NOT settled))";
+        self.0.value(sql, [mailbox.as_bytes()])
+    }
+
+    /// The place of a mailbox's last new message, or its last `urgent` one.
+    pub fn last_place(&self, mailbox: &MailboxId, urgent: bool) -> Result<Option<i64>> {
+        let sql = "SELECT max(+place) FROM outbox WHERE mailbox = ? AND +place > 0 AND urgent >= ?";
+        self.0.value(sql, (mailbox.as_bytes(), urgent))
+    }
+
     /// Whether all that is left has been turned down since [`Outbox::unsettle`], or waits for a larger `allowance`.
     pub fn is_settled(&self, allowance: u32) -> Result<bool> {
         let sql = format!(

@@ -10,6 +10,7 @@ mod in_force;
 mod losses;
 mod roll_calls;
 mod shut_out;
+mod silence;
 mod stories;
 mod undoing;
 

@@ -5,20 +5,20 @@ use super::*;
 
 impl Org {
     /// Connects as `send` and `group` do, and asks for no mail.
-    fn flush(&mut self, worker: Worker) {
+    pub fn flush(&mut self, worker: Worker) {
         self.world.set_online(worker, true);
         self.world.wait_for("a flush", PATIENCE, |world| world.engine(worker).is_flushed().unwrap());
         self.world.set_online(worker, false);
     }
 
-    fn post(&mut self, worker: Worker, group: PublicKey, text: &str) -> State {
+    pub fn post(&mut self, worker: Worker, group: PublicKey, text: &str) -> State {
         let row = self.world.command(worker, |tx| tx.post(&group, Message::text(text), None)).unwrap();
         self.flush(worker);
         self.state(worker, row)
     }
 
     /// Returns the device that is shut out.
-    fn shut_out(&mut self, amina: Worker, is_revoked: bool) -> Worker {
+    pub fn shut_out(&mut self, amina: Worker, is_revoked: bool) -> Worker {
         let thief = self.seize(amina);
         match is_revoked {
             true => self.order(|tx| tx.revoke_staff("0")),
@@ -27,7 +27,7 @@ impl Org {
         thief
     }
 
-    fn reads(&mut self, worker: Worker, group: PublicKey, text: &str) -> bool {
+    pub fn reads(&mut self, worker: Worker, group: PublicKey, text: &str) -> bool {
         self.try_sync(worker);
         self.line(worker, group, text).is_some()
     }
@@ -66,10 +66,20 @@ fn an_admin_whose_own_swarm_is_down_still_posts() {
         }
         tried += 1;
         map.swarms[&own].iter().for_each(|&node| org.world.power_cut(node));
+        let news = org.world.look(zoe, |tx| {
+            Ok([swarmpost_client::social::testing::book_mailbox(tx)?, tx.all_staff_mailbox()?])
+        });
+        let has_no_news = news.into_iter().all(|mailbox| swarm(mailbox.unwrap()) == own);
         for (urgent, seconds) in [(true, 5), (false, 12)] {
-            let (start, message) = (org.world.time(), Message { urgent, ..Message::text("go") });
+            let (mut start, message) = (org.world.time(), Message { urgent, ..Message::text("go") });
             let row = org.world.command(zoe, |tx| tx.post(&key, message, None)).unwrap();
             org.world.set_online(zoe, true);
+            if has_no_news && !urgent {
+                org.world.run(PATIENCE);
+                assert!(matches!(org.state(zoe, row), State::Refused(_)), "{seed}");
+                map.swarms[&own].iter().for_each(|&node| org.world.start(node));
+                start = org.world.time();
+            }
             org.world.wait_for("the post", PATIENCE, |world| {
                 world.look(zoe, |tx| tx.entry(row)).state == State::Saved
             });
@@ -126,33 +136,6 @@ fn a_member_who_has_not_heard_and_only_posts_reaches_nobody_who_is_shut_out() {
         assert!(org.reads(zoe, key, "secret") && !org.reads(thief, key, "secret"));
         assert_eq!(org.reads(amina, key, "secret"), !is_revoked);
     }
-}
-
-#[test]
-#[should_panic(expected = "the revoked member reads")]
-fn open_n1847_no_post_reaches_the_revoked_while_the_book_is_silent() {
-    let (mut org, [amina, zoe]) = Org::of(328, 3);
-    let map = org.world.network().map.clone();
-    let swarm = |mailbox| map.placement(map.shard_of(&mailbox)).swarm;
-    // The list's record has the key to the book.
-    let silent = swarm(org.world.look(zoe, |tx| tx.all_staff_mailbox()).unwrap());
-    let key = (0..)
-        .find_map(|number| {
-            let key = claims::found(&mut org, zoe, &format!("friends {number}"), amina);
-            let group = org.world.look(zoe, |tx| swarmpost_client::social::testing::group_mailbox(tx, &key));
-            (swarm(group) != silent).then_some(key)
-        })
-        .unwrap();
-    org.settle(&[zoe, amina]);
-    let revoked = org.shut_out(amina, true);
-    map.swarms[&silent].iter().for_each(|&node| org.world.power_cut(node));
-    org.world.command(zoe, |tx| tx.post(&key, Message::text("secret"), None)).unwrap();
-    org.world.set_online(zoe, true);
-    org.world.run(Duration::from_secs(60));
-    org.world.set_online(zoe, false);
-    map.swarms[&silent].iter().for_each(|&node| org.world.start(node));
-    org.world.run(Duration::from_secs(30));
-    assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
 }
 
 #[test]

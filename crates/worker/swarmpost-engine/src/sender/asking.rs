@@ -24,11 +24,19 @@ impl Sender {
     pub(super) fn try_job(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let job = self.jobs.get_mut(&id).expect("the caller has just seen it");
         job.drop_outdated(tx, network)?;
+        let way = tx.outgoing().way(&job.mailbox)?;
+        let mut through = i64::MAX;
+        if job.parts.is_none() && way == Way::Open {
+            let Some(place) = self.briefing.clears(tx, now, job.mailbox)? else { return Ok(()) };
+            through = place;
+        } else if job.unfinished.is_some() && tx.groups().needs_news(&job.mailbox.0)? {
+            // It may be sealed for somebody whom the news has just shown to be out.
+            return if way == Way::Held { self.end_job(tx, network, id) } else { Ok(()) };
+        }
         if job.finish_attempt(tx, network, now)? {
             self.flying.extend(job.is_in_flight().then_some(id));
             return Ok(());
         }
-        let way = tx.outgoing().way(&job.mailbox)?;
         if way == Way::Held
             && tx.outgoing().has_mail(&job.mailbox)?
             && self.held.insert(job.mailbox)
@@ -36,15 +44,9 @@ impl Sender {
         {
             network.hurry();
         }
-        let needs_briefing = job.parts.is_none() && !job.just_probed;
-        if way == Way::Open && needs_briefing && self.briefing.holds(tx, now, job.mailbox)? {
-            return Ok(());
-        }
         let mut parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
+        parcels.retain(|parcel| parcel.is_question || parcel.place <= through);
         if parcels.is_empty() {
-            if needs_briefing {
-                self.briefing.spend(&job.mailbox);
-            }
             return self.end_job(tx, network, id);
         }
         if job.attempts.len() >= ATTEMPTS_OPEN {
@@ -111,9 +113,6 @@ impl Sender {
         let Some(stream) = network.send(now, sealed, &job.retry) else { return Ok(()) };
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
-        }
-        if needs_briefing {
-            self.briefing.spend(&job.mailbox);
         }
         (job.routes, job.just_probed, job.answerer) = (job.routes + 1, false, None);
         if !is_opener {

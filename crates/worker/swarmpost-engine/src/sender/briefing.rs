@@ -1,72 +1,61 @@
-//! Nobody tells a group of the staff's own making that a member has been revoked. So posts to one wait until the device
-//! has read the staff's book. That names no worker, so it does not put the post off as a read of their mailbox would.
-//! Likewise a group is read before a post, if its record is too old to show that somebody has left.
+//! Nobody tells a private group that a member has been revoked. So a post to one waits for news that was asked for after
+//! it was written: the staff's book, or the group itself if its record is too old to show that somebody has left.
+//! Those reads name no worker, so they do not put the post off as a read of their mailbox would.
+//!
+//! Silence lets only an urgent post go, since that may be a call for help.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, WallTime};
 use swarmpost_mail::{Result, Tx};
+use swarmpost_map::Duty;
 
 use crate::network::Network;
 use crate::reader::Reader;
 
-/// The posts go after this long, or the loss of the book's swarm would stop them.
-const WAIT_MAX: Duration = Duration::from_secs(10);
-/// The same for urgent ones, and while the news is known to be late. A plain `send` outlasts it.
-const SHORT_WAIT: Duration = Duration::from_secs(2);
-/// A try that is put off for longer is briefed again.
-const FRESH_FOR_MS: u64 = 5000;
-/// A wait that is overrun by more than this was slept through.
-const OVERRUN_MAX: Duration = Duration::from_secs(1);
+/// Posts are called refused after this long. They still go when the news comes.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// News is late after this long, and the round trips that a dial and two reads take.
+const LATE_AFTER: Duration = Duration::from_secs(2);
+const ROUND_TRIPS: u32 = 6;
+/// A later try is briefed again.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+/// A wait looks at the clocks so often, to tell a sleep from silence.
+const TICK: Duration = Duration::from_millis(500);
+
+/// One stops in a sleep, and the other can be set.
+type Clocks = (Moment, WallTime);
 
 struct Wait {
-    began: Moment,
-    /// The same by the clock which runs on in a sleep.
-    began_at: WallTime,
-    length: Duration,
-    /// It is renewed only once, so that a machine which always lags still posts.
-    is_renewed: bool,
-}
-
-impl Wait {
-    fn length(&self, is_urgent: bool) -> Duration {
-        if is_urgent { SHORT_WAIT } else { self.length }
-    }
-
-    fn is_slept_through(&self, wall: WallTime, is_urgent: bool) -> bool {
-        Duration::from_millis(self.began_at.0.abs_diff(wall.0)) > self.length(is_urgent) + OVERRUN_MAX
-    }
+    /// When the news was asked for, and the last place in the outbox then.
+    asked: Option<(Moment, i64)>,
+    seen_at: Clocks,
+    /// A longer gap between ticks was a sleep. It doubles with each, so that a machine which always lags still posts.
+    gap_max: Duration,
+    refuse_at: Option<Moment>,
 }
 
 #[derive(Default)]
 pub(super) struct Briefing {
     /// The groups whose posts wait.
     waiting: BTreeMap<MailboxId, Wait>,
-    /// Those whose next try may go, each with since when. That is by the clock which runs on in a sleep.
-    briefed: BTreeMap<MailboxId, WallTime>,
-    /// Those for which the news has yet to be asked for.
-    due: Vec<MailboxId>,
+    /// Those whose posts may go: since when, and up to which place.
+    briefed: BTreeMap<MailboxId, (Clocks, i64)>,
 }
 
 impl Briefing {
-    /// Whether the next try of the mail for `mailbox` must wait. [`Briefing::advance`] then says when it need not.
-    pub(super) fn holds(&mut self, tx: &Tx, now: Moment, mailbox: MailboxId) -> Result<bool> {
-        let holds = self.briefed.get(&mailbox).is_none_or(|at| at.0.abs_diff(tx.wall().0) > FRESH_FOR_MS)
-            && (tx.groups().depends_on_book(&mailbox.0)?
-                || tx.groups().mailbox_with_notes(&mailbox.0)?.is_some())
-            && !tx.outgoing().ready_heads(&mailbox, 1)?.is_empty();
-        if holds && !self.waiting.contains_key(&mailbox) {
-            let length = if tx.groups().is_news_late()? { SHORT_WAIT } else { WAIT_MAX };
-            self.waiting.insert(mailbox, Wait { began: now, began_at: tx.wall(), length, is_renewed: false });
-            self.due.push(mailbox);
+    /// The last place of the mail for `mailbox` that may go now. If none may, [`Briefing::advance`] says when that changes.
+    pub(super) fn clears(&mut self, tx: &Tx, now: Moment, mailbox: MailboxId) -> Result<Option<i64>> {
+        let now = (now, tx.wall());
+        let Some(first) = first_in_need(tx, &mailbox)? else { return Ok(Some(i64::MAX)) };
+        self.briefed.retain(|_, (at, _)| between(*at, now) <= FRESH_FOR);
+        let through = self.briefed.get(&mailbox).map(|(_, place)| *place).filter(|place| first <= *place);
+        if through.is_none() {
+            let wait = Wait { asked: None, seen_at: now, gap_max: 3 * TICK, refuse_at: None };
+            self.waiting.entry(mailbox).or_insert(wait);
         }
-        Ok(holds)
-    }
-
-    /// Hears that posts have left, or cannot. The next try is briefed anew.
-    pub(super) fn spend(&mut self, mailbox: &MailboxId) {
-        self.briefed.remove(mailbox);
+        Ok(through)
     }
 
     /// Asks for the news if more posts have begun to wait, and returns the groups whose wait has ended.
@@ -80,44 +69,67 @@ impl Briefing {
         if self.waiting.is_empty() {
             return Ok(Vec::new());
         }
-        let urgent = tx.outgoing().urgent()?;
-        let is_urgent = |group| urgent.iter().any(|(mailbox, _)| *mailbox == group);
-        // Time asleep is no silence of the book's, and an answer from before it is old.
-        for (&group, wait) in &mut self.waiting {
-            if !wait.is_renewed && wait.is_slept_through(tx.wall(), is_urgent(group)) {
-                *wait = Wait { began: now, began_at: tx.wall(), length: WAIT_MAX, is_renewed: true };
-                self.due.push(group);
+        let rtt = network.report(Duty::Send).map_or(Duration::ZERO, |link| link.rtt);
+        let late_after = (LATE_AFTER + ROUND_TRIPS * rtt).min(PATIENCE);
+        let (groups, clocks, mut ended) = (tx.groups(), (now, tx.wall()), Vec::new());
+        for (group, wait) in &mut self.waiting {
+            if first_in_need(tx, group)?.is_none() {
+                ended.push(*group);
+                continue;
             }
-        }
-        for group in std::mem::take(&mut self.due) {
-            if network.link().is_none() {
-                network.hurry();
+            // Time asleep is no silence, and an answer from before it is old.
+            if between(std::mem::replace(&mut wait.seen_at, clocks), clocks) > wait.gap_max {
+                (wait.asked, wait.refuse_at, wait.gap_max) = (None, None, wait.gap_max.saturating_mul(2));
             }
-            // A follower of the all-staff list is told of each change.
-            let is_told = tx.all_staff_mailbox()?.is_some_and(|list| reader.is_following(&list));
-            if !is_told && tx.groups().depends_on_book(&group.0)? {
-                tx.ask_for_revocations()?;
+            let with_notes = groups.mailbox_with_notes(&group.0)?;
+            let (asked_at, written) = match wait.asked {
+                Some(asked) => asked,
+                None => {
+                    if network.link().is_none() {
+                        network.hurry();
+                    }
+                    groups.ask_for_revocations(&group.0)?;
+                    with_notes.iter().for_each(|mailbox| reader.want(now, mailbox));
+                    *wait.asked.insert((now, tx.outgoing().last_place(group, false)?.unwrap_or(0)))
+                }
+            };
+            let is_late = now >= asked_at + late_after;
+            let is_coming = groups.are_revocations_coming(&group.0, is_late)?
+                || with_notes.is_some_and(|mailbox| reader.is_unread(&mailbox));
+            let through = match is_coming {
+                false => Some(written),
+                true if is_late => tx.outgoing().last_place(group, true)?,
+                true => None,
+            };
+            let patience = if groups.is_news_late(&group.0)? { late_after } else { PATIENCE };
+            if is_late || !is_coming {
+                groups.set_news_late(&group.0, is_coming)?;
             }
-            tx.groups().mailbox_with_notes(&group.0)?.iter().for_each(|mailbox| reader.want(now, mailbox));
-        }
-        let mut ended = Vec::new();
-        for (&group, wait) in &self.waiting {
-            let is_coming = tx.groups().depends_on_book(&group.0)? && tx.are_revocations_coming()?
-                || tx
-                    .groups()
-                    .mailbox_with_notes(&group.0)?
-                    .is_some_and(|mailbox| reader.is_unread(&mailbox));
-            if !is_coming || wait.began + SHORT_WAIT <= now {
-                tx.groups().set_news_late(is_coming)?;
+            if let Some(through) = through
+                && (!is_coming || first_in_need(tx, group)? <= Some(through))
+            {
+                self.briefed.insert(*group, (clocks, through));
+                ended.push(*group);
+            } else if wait.refuse_at.take_if(|at| *at <= now).is_some() {
+                tx.outgoing().hold(group)?;
+            } else if wait.refuse_at.is_none() && tx.outgoing().awaits_verdict(group)? {
+                wait.refuse_at = Some(now + patience);
             }
-            ended.extend((!is_coming || now >= wait.began + wait.length(is_urgent(group))).then_some(group));
         }
         self.waiting.retain(|group, _| !ended.contains(group));
-        self.briefed.extend(ended.iter().map(|group| (*group, tx.wall())));
         Ok(ended)
     }
 
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.waiting.values().flat_map(|wait| [wait.began + SHORT_WAIT, wait.began + wait.length])
+        self.waiting.values().map(|wait| wait.seen_at.0 + TICK)
     }
+}
+
+/// The place of the next post to `group`, if it needs news.
+fn first_in_need(tx: &Tx, group: &MailboxId) -> Result<Option<i64>> {
+    Ok(if tx.groups().needs_news(&group.0)? { tx.outgoing().ready_heads(group, 1)?.pop() } else { None })
+}
+
+fn between(then: Clocks, now: Clocks) -> Duration {
+    (now.0 - then.0).max(Duration::from_millis(then.1.0.abs_diff(now.1.0)))
 }

@@ -25,6 +25,11 @@ pub fn opens(tx: &Tx, group: &PublicKey, post: &Item) -> Result<bool> {
     Ok(crate::incoming::open_with_any(&tx.groups().opening_keys(group)?, post).is_ok())
 }
 
+/// Where the book of the worker's organisation is.
+pub fn book_mailbox(tx: &Tx) -> Result<Option<MailboxId>> {
+    Ok(tx.staff().organisation()?.map(|by| by.book))
+}
+
 /// Acts on a notice as if it had arrived in the worker's own mailbox.
 pub fn hear_notice(tx: &Tx, from: Address, notice: &[u8]) -> Result<()> {
     tx.groups().hear(&tx.identity().mailbox(), from, notice)

@@ -125,9 +125,10 @@ impl Tx<'_> {
         let kept = self.groups().get(key)?;
         let is_unproved =
             kept.as_ref().map_or(Ok(None), |kept| self.groups().unproved_route(kept))?.is_some();
-        let is_leaving = kept
-            .as_ref()
-            .is_some_and(|kept| kept.tracker.is_in() && (kept.tracker.waits_for_admin() || is_unproved));
+        let awaits_news = self.groups().awaits_news(key)?;
+        let is_leaving = kept.as_ref().is_some_and(|kept| {
+            kept.tracker.is_in() && (kept.tracker.waits_for_admin() || is_unproved || awaits_news)
+        });
         let membership = match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
             // Their leave waits behind their posts.
             Membership::Left if is_leaving => Membership::Active,
@@ -146,6 +147,7 @@ impl Tx<'_> {
                     .get(key)?
                     .iter_mut()
                     .try_for_each(|kept| self.groups().end_wait_for_sign_outs(kept))?;
+                self.groups().go_without_news(key)?;
                 self.retry_refused()?;
             }
             Membership::Invited => {
@@ -318,6 +320,7 @@ impl Tx<'_> {
             let has_loss = tracker.waits_for_admin() || self.groups().unproved_route(&kept)?.is_some();
             let is_held = !tracker.readmitted.is_empty()
                 || has_loss && may_post
+                || self.groups().awaits_news(&kept.key())?
                 || self.groups().are_admins_revoked(&kept)?;
             let is_stopped = tracker.is_in() && (tracker.trouble.is_some() || is_held);
             let mut reasons =

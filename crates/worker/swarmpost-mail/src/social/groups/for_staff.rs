@@ -84,7 +84,7 @@ impl Kept {
 
 impl Groups<'_> {
     /// Whether only the book can show that a member of a group has been revoked.
-    pub fn depends_on_book(self, key: &PublicKey) -> Result<bool> {
+    pub(super) fn depends_on_book(self, key: &PublicKey) -> Result<bool> {
         let Some(kept) = self.get(key)? else { return Ok(false) };
         let Some(view) = &kept.tracker.view else { return Ok(false) };
         Ok(view.state.count > 1 && Revocations::of(self.0, &kept)?.concern(&view.state.admins))
@@ -117,6 +117,13 @@ impl Groups<'_> {
     /// Whether the device knows of a group, and is fetching its record.
     pub(in crate::social) fn is_unread(self, key: &PublicKey) -> Result<bool> {
         Ok(self.get(key)?.is_some_and(|kept| kept.tracker.is_in_doubt()))
+    }
+
+    /// Whether its swarm has shown the record that the device holds to be the one in force.
+    pub(in crate::social) fn is_sure_of(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|Kept { tracker, .. }| {
+            tracker.reading().is_some() && !tracker.is_in_doubt() && !tracker.awaits_admins()
+        }))
     }
 
     pub(in crate::social) fn administers(self, key: &PublicKey) -> Result<bool> {

@@ -13,6 +13,7 @@ mod leaves;
 mod list;
 mod mending;
 mod naming;
+mod news;
 mod notices;
 mod owed;
 mod pages;
@@ -354,9 +355,6 @@ impl Groups<'_> {
     pub(crate) fn reached_end(self, mailbox: &Mailbox) -> Result<()> {
         if let Keys::Group(key) = &mailbox.keys {
             self.hear_whole(key, Evidence::Cursor)?;
-            if self.is_news_late()? && self.mailbox_with_notes(key)?.is_some() {
-                self.set_news_late(false)?;
-            }
         }
         match mailbox.keys {
             Keys::Group(key)

@@ -6,7 +6,6 @@ use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::{Tracker, View};
-use swarmpost_store::Setting;
 use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
@@ -14,14 +13,13 @@ use super::{Groups, Kept};
 use crate::Result;
 use crate::social::Membership;
 
-/// See [`Groups::is_news_late`].
-const IS_NEWS_LATE: Setting<bool> = Setting::new("news before posts is late");
 const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
 const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
 pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out, or you go on with `group join`";
 const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
+const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, unless they are urgent or you go on with `group join`";
 const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
@@ -118,19 +116,12 @@ impl Groups<'_> {
         Ok(())
     }
 
-    /// Whether what is read before a post has kept one waiting, and not come since.
-    pub fn is_news_late(self) -> Result<bool> {
-        Ok(self.0.setting(IS_NEWS_LATE)?.unwrap_or(false))
-    }
-
-    /// Hears whether it has.
-    pub fn set_news_late(self, is_late: bool) -> Result<()> {
-        if self.is_news_late()? == is_late { Ok(()) } else { self.0.set_setting(IS_NEWS_LATE, &is_late) }
-    }
-
     /// Why a group's posts cannot go, if that will last.
     pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
-        Ok(if let Some(Route::Held(reason)) = self.route(&MailboxId(*key))? { Some(reason) } else { None })
+        Ok(match self.route(&MailboxId(*key))? {
+            Some(Route::Held(reason)) => Some(reason),
+            _ => self.awaits_news(key)?.then(|| NEWS_LATE.to_owned()),
+        })
     }
 
     /// Has a group's record fetched again. Returns whether that can bring new keys.

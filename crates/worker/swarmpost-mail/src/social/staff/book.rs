@@ -24,6 +24,8 @@ const STATE: Setting<State> = Setting::new("state of the book");
 const RECORD: Setting<Held> = Setting::new("record of the book");
 /// Present once the rows that 0.5.0 kept out of the book are bound for it.
 const HAS_INVITES: Setting<bool> = Setting::new("unused invites are published");
+/// Present while a worker has read the book since the all-staff list last changed.
+const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -66,8 +68,33 @@ impl Staff<'_> {
                 self.seek_strays()?;
                 self.change_book(|state| state.is_outdated |= has_new_key)
             }
-            Some(_) => self.read_book_again(),
+            Some(_) => {
+                self.0.db.remove_setting(IS_AS_NEW_AS_LIST)?;
+                self.read_book_again()
+            }
         }
+    }
+
+    /// Has the book fetched, with the key that opens it for a worker.
+    pub(in crate::social) fn ask_for_revocations(self) -> Result<()> {
+        let Some(by) = self.organisation()? else { return Ok(()) };
+        if !self.is_registrar()? {
+            self.0.groups().doubt(&all_staff(&by))?;
+        }
+        self.read_book_again()
+    }
+
+    /// Whether that has yet to be answered. No revocation is in force until the list has changed after the book. So a
+    /// list that is as it was answers for a book that `is_late`.
+    pub(in crate::social) fn are_revocations_coming(self, is_late: bool) -> Result<bool> {
+        let Some(by) = self.organisation()? else { return Ok(false) };
+        if self.is_registrar()? {
+            return self.is_book_in_doubt();
+        }
+        let (groups, list) = (self.0.groups(), all_staff(&by));
+        let is_same = is_late && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some() && groups.is_sure_of(&list)?;
+        // Whoever is out of the list cannot open the book.
+        Ok(groups.is_member(&list)? && self.is_book_coming()? && !is_same)
     }
 
     pub(in crate::social) fn is_book_in_doubt(self) -> Result<bool> {
@@ -128,16 +155,11 @@ impl Staff<'_> {
 
     pub(in crate::social) fn book_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
         let next = self.book_record()?.followed_by(put.record.clone(), put.slots.clone());
-        let Some(by) = self.organisation()?.filter(|_| is_taken && next.lacking() == Shelves::default())
-        else {
+        if !is_taken || next.lacking() != Shelves::default() {
             return self.read_book_again();
-        };
-        self.change_book(|state| state.renewed_at = self.0.wall())?;
-        // Readers are told once, when all has been written.
-        if self.adopt_book(&next)? && UNPUBLISHED.is_empty(self.0)? {
-            self.0.groups().renew(&all_staff(&by))?;
         }
-        Ok(())
+        self.change_book(|state| state.renewed_at = self.0.wall())?;
+        self.adopt_book(&next)
     }
 
     /// The swarm's book stands, even if it is older than the one held. Entries merge, so nothing known is lost by that.
@@ -168,7 +190,14 @@ impl Staff<'_> {
                 self.adopt_book(&next)?;
             }
         }
-        self.0.groups().set_news_late(false)?;
+        let state = self.book_state()?;
+        if state.opened != state.id.number {
+            self.0.db.remove_setting(IS_AS_NEW_AS_LIST)?;
+            // The list may have been read before it had the book's new key.
+            self.0.groups().doubt(&all_staff(&by))?;
+        } else if state.doubts == doubts && self.0.setting(IS_AS_NEW_AS_LIST)?.is_none() {
+            self.0.set_setting(IS_AS_NEW_AS_LIST, &true)?;
+        }
         self.change_book(|state| state.doubts_answered = doubts)
     }
 
@@ -202,8 +231,8 @@ impl Staff<'_> {
         self.0.set_setting(HAS_INVITES, &true)
     }
 
-    /// Stores a record, and takes in its new entries if the device has the key. Returns whether there were any.
-    fn adopt_book(self, held: &Held) -> Result<bool> {
+    /// Stores a record, and takes in its new entries if the device has the key.
+    fn adopt_book(self, held: &Held) -> Result<()> {
         let (tx, state, is_registrar) = (self.0, self.book_state()?, self.is_registrar()?);
         if held.id() != state.id {
             tx.set_setting(RECORD, held)?;
@@ -213,7 +242,7 @@ impl Staff<'_> {
             self.organisation()?.map_or(Ok(Vec::new()), |by| tx.groups().post_keys(&all_staff(&by)))?;
         let key = list_keys.iter().rev().find_map(|key| BookKey::of(held, key));
         let Some(key) = key.or_else(|| is_registrar.then(|| Registry::of(tx.identity()).key(held))) else {
-            return Ok(false);
+            return Ok(());
         };
         let is_outdated = list_keys.last().is_none_or(|key| BookKey::of(held, key).is_none())
             || key.epoch < state.epoch
@@ -222,6 +251,7 @@ impl Staff<'_> {
             (state.opened, state.epoch, state.is_outdated) =
                 (held.id().number, state.epoch.max(key.epoch), is_outdated)
         })?;
+        let was_writing = !UNPUBLISHED.is_empty(tx)?;
         let (entries, mut changed) = (key.entries(held, state.opened), Vec::new());
         for entry in &entries {
             let old = self.person(&entry.id)?;
@@ -253,7 +283,13 @@ impl Staff<'_> {
             entries.iter().try_for_each(|entry| self.end_order(&entry.id))?;
         }
         self.follow(&changed)?;
-        self.witness(&changed).map(|()| !entries.is_empty())
+        // Readers are told once, when all has been written. The answer to the last write may have been lost.
+        if let Some(by) = self.organisation()?.filter(|_| was_writing)
+            && UNPUBLISHED.is_empty(tx)?
+        {
+            tx.groups().renew(&all_staff(&by))?;
+        }
+        self.witness(&changed)
     }
 
     /// Has this device's share of the locks that have changed fetched, and so kept. A newcomer is spared the past.

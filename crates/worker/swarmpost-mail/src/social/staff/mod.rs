@@ -105,20 +105,6 @@ impl Tx<'_> {
         Ok([orders::FAILED.all(self)?, self.staff().team_failures()?].concat())
     }
 
-    /// Has a worker's book fetched, with the key that opens it. A registrar's devices put the revoked out themselves.
-    pub fn ask_for_revocations(&self) -> Result<()> {
-        let Some(Role::Worker(by)) = self.setting(ROLE)? else { return Ok(()) };
-        self.groups().doubt(&teams::all_staff(&by)).and_then(|_| self.staff().read_book_again())
-    }
-
-    /// Whether that has yet to be answered.
-    pub fn are_revocations_coming(&self) -> Result<bool> {
-        let Some(Role::Worker(by)) = self.setting(ROLE)? else { return Ok(false) };
-        // Whoever is out of the list cannot open the book.
-        let (groups, list) = (self.groups(), teams::all_staff(&by));
-        Ok(groups.is_member(&list)? && (groups.is_record_awaited(&list)? || self.staff().is_book_coming()?))
-    }
-
     /// The mailbox whose followers hear when the book changes.
     pub fn all_staff_mailbox(&self) -> Result<Option<MailboxId>> {
         self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))
