@@ -1,6 +1,6 @@
 # An entry that is damaged in every copy blocks a refill
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the manual's own caveat. The tester of known bugs (a model) showed it on real processes.
 
@@ -33,7 +33,17 @@ The new member stores it as damaged, so nothing is given up, and a sound copy th
 The old objection is met by a rule: while the leader knows of damage, a move drops no member that is not declared lost.
 It costs one new note, `Hole`, which 0.5.0 drops, so its refills wait as before. No stored format changes.
 
-**Still open.** The new member holds and votes, but serves no reader. Nor does one that has lost its index. That would take sending a peer's index, which was not tried.
+**A peer's index.** The new member then held and voted, but served no reader, and nor did one that had lost its index. Such a member now takes the whole ledger of a peer that applied the entry in time, and goes on from there.
+Sending only that entry's effect was rejected on paper: no ledger remembers which entry dropped mail or changed a record.
+
+A move now goes on once each new member has saved such a ledger, and each leaving member has itself asked for the entry, which shows that it lacks it. One that is off still holds the move until it returns or is declared lost.
+The old members may go on serving a damaged text from their files of heads, so a move would have ended that. Those heads travel with the ledger.
+At first the new member still called that text damaged, since it read on through the log from an earlier head. The same test found [N2600](bug-N2600-member-refuses-every-reader.md).
+With no member held up, only the leader named the damage, and a leader that had just started did not. Any member in service now does.
+
+It costs two new member frames, which earlier programs drop, and one shard's index in memory at both ends while it travels. That was not measured on a large shard. The new member reads earlier heads from its log, which is slower.
+
+**What no fix can reach.** If every index is lost too, nothing says what the entry did, and it may have shut a device out. The shard then waits for a sound disk or for `accept-loss`.
 
 **Tests.** `a_member_that_was_left_out_gives_the_last_sound_copy_…` failed before that. `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `damage_is_never_given_up_unasked_…` holds the promise, and `damage_that_the_operator_gives_up_…` shows custody after it. `a_new_member_is_filled_…` was expected to fail, and now passes. `a_copied_hole_outlasts_a_power_cut_…` covers the rest.
-`a_member_that_was_left_out_…` took the blocked refill for granted. It now requires the refill, and then the entry on all six members. `open_k21_…` asks that the new member not be held up, and is expected to fail.
+`a_member_that_was_left_out_…` took the blocked refill for granted. It now requires the refill, and then the entry on all six members. `a_new_member_serves_though_…` was expected to fail, and now passes. `a_shard_moves_twice_…` and `a_move_waits_for_the_member_…` cover moves.

@@ -4,6 +4,7 @@
 
 use std::{io, time::Duration};
 
+use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{Moment, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,14 +47,22 @@ impl Checkpoints {
 }
 
 pub fn write(index: &dyn Index, checkpoints: &[Checkpoint]) -> io::Result<()> {
-    let mut bytes = codec::encode_versioned(VERSION, checkpoints);
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    index.write_checkpoint(&bytes)
+    index.write_checkpoint(&seal(VERSION, &checkpoints))
 }
 
 /// None if the file is missing or damaged. The log has it all.
 pub fn read(index: &dyn Index) -> Vec<Checkpoint> {
-    let bytes = index.read_checkpoint().ok().flatten().unwrap_or_default();
+    unseal(VERSION, &index.read_checkpoint().ok().flatten().unwrap_or_default()).unwrap_or_default()
+}
+
+/// `value`, between a version and a checksum.
+pub fn seal(version: u8, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = codec::encode_versioned(version, value);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn unseal<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Option<T> {
     let intact = bytes.split_last_chunk().filter(|(content, sum)| xxh3_64(content).to_le_bytes() == **sum);
-    intact.and_then(|(content, _)| codec::decode_versioned(VERSION, content).ok()).unwrap_or_default()
+    codec::decode_versioned(version, intact?.0).ok()
 }

@@ -9,7 +9,7 @@ use swarmpost_service::{Context, Running};
 use crate::checkpoints::{self, Checkpoints};
 use crate::index::Index;
 use crate::ledger::keys::{self, Generation};
-use crate::ledger::{Batch, Fault, Ledger, Saved, heads};
+use crate::ledger::{Batch, Fault, Image, Ledger, Saved, heads};
 
 /// Covers every row. An index of another version is cleared and rebuilt.
 const VERSION: u8 = 2;
@@ -85,6 +85,15 @@ impl Keeper {
     pub fn start(&mut self, position: (u64, u64), snapshot: &[u8]) -> Result<Ledger, Fault> {
         self.last_generation += 1;
         Ledger::from_snapshot(self.index.clone(), Generation(self.last_generation), position, snapshot)
+    }
+
+    /// A peer's ledger, in place of one that is thrown away. No log could rebuild it, so a batch is due at once.
+    pub fn adopt(&mut self, now: Moment, image: Image) -> Result<Ledger, Fault> {
+        self.last_generation += 1;
+        let ledger = Ledger::from_image(self.index.clone(), Generation(self.last_generation), image)?;
+        self.note_applied(ledger.unsaved_items(), UNSAVED_BYTES_MAX, 0);
+        self.note_abandoned(now);
+        Ok(ledger)
     }
 
     pub fn note_applied(&mut self, items: usize, bytes: u64, head_bytes: u64) {
@@ -174,6 +183,7 @@ impl Keeper {
         let shrink = self.shrink_at.take_if(|shrink_at| *shrink_at <= cx.now.moment).is_some();
         let job = cx.start_job(move || {
             batches.iter_mut().for_each(|(_, batch)| batch.write_heads(&*index));
+            batches.iter_mut().try_for_each(|(_, batch)| batch.write_rescued(&*index))?;
             let catalog_row = (keys::CATALOG.to_vec(), codec::encode_versioned(VERSION, &catalog));
             let rows = batches.iter().map(|(_, batch)| batch).flat_map(Batch::rows);
             index.write(&mut [catalog_row].into_iter().chain(rows))?;

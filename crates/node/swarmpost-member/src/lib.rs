@@ -41,6 +41,7 @@ mod refusals;
 mod respite;
 mod shard;
 mod shards;
+mod transfers;
 
 pub use index::{FjallIndex, Index, MemoryIndex, Obsolete, Row};
 pub use member::Member;

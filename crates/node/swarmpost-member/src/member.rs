@@ -25,7 +25,6 @@ use crate::errands::Errands;
 use crate::hand_over::HandOver;
 use crate::index::Index;
 use crate::isolation::Isolation;
-use crate::ledger::Ledger;
 use crate::metrics::Totals;
 use crate::openers::Openers;
 use crate::peer::{Message, Outcome, Ticket};
@@ -35,6 +34,7 @@ use crate::reads::Reads;
 use crate::respite::Respite;
 use crate::shard::Standing;
 use crate::shards::Shards;
+use crate::transfers::Transfers;
 
 /// How long a stopping member goes on passing sends to the new leaders.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
@@ -70,6 +70,7 @@ pub struct Member {
     sends_peeled: usize,
     errands: Errands,
     hand_over: HandOver,
+    transfers: Transfers,
     reads: Reads,
     totals: Totals,
     life: Life,
@@ -112,7 +113,7 @@ impl Member {
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
         let (me, network) = (settings.me, settings.network);
-        let settings = Settings { is_for_all: command::is_for_all, ..settings };
+        let settings = Settings { is_for_all: command::is_for_all, passes_holes: true, ..settings };
         let replicas =
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
@@ -133,6 +134,7 @@ impl Member {
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             hand_over: HandOver::default(),
+            transfers: Transfers::default(),
             reads: Reads::default(),
             totals: Totals::default(),
             life: Life::Serving,
@@ -279,6 +281,10 @@ impl Member {
                 self.shards.ration.hear_room(from, theirs, own)
             }
             Ok(Message::Mirror(letter)) => self.shards.hear_letter(cx, from, letter),
+            Ok(Message::AskLedger(question)) => {
+                self.transfers.hear_question(cx, &self.shards, from, question)
+            }
+            Ok(Message::Ledger(piece)) => self.transfers.hear_piece(cx, from, &piece),
             Err(error) => tracing::debug!(%from, %error, "ignoring a frame from another member"),
         }
     }
@@ -400,6 +406,7 @@ impl Role for Member {
         if self.shards.keeper.is_stranded() {
             self.end(cx, Exit::Failed("the index cannot be written".into()));
         } else if self.life == Life::Serving {
+            self.transfers.flush(cx, &mut self.shards);
             self.shards.save_if_due(cx);
             self.hand_over.flush(cx, &mut self.shards);
         }
@@ -486,11 +493,15 @@ impl Role for Member {
         for (&id, shard) in led.filter_map(|copy| held.get_key_value(&copy.shard)) {
             all.awaiting_locks
                 .extend((shard.leader.is_some() && shard.awaits_locks(id, network, replicas)).then_some(id));
-            // A new history that lacks its members reports damage itself.
-            let is_at_work = replicas.voters(id).len() >= SWARM_MEMBERS_MIN;
-            all.unmended.extend((is_at_work && replicas.has_lasting_damage(now, id)).then_some(id));
             all.is_stalled |= shard.clock.is_stopped();
         }
+        // A leader that has just started knows of no damage yet. A new history that lacks its members reports it itself.
+        let is_at_work = |copy: &&ShardReport| {
+            copy.voters.len() >= SWARM_MEMBERS_MIN
+                && (copy.leads_in_term.is_some() || replicas.is_in_service(now, copy.shard))
+        };
+        let damaged = copies.iter().filter(|copy| replicas.has_lasting_damage(now, copy.shard));
+        all.unmended.extend(damaged.filter(is_at_work).map(|copy| copy.shard));
         all
     }
 
@@ -515,12 +526,10 @@ impl Role for Member {
             let Some(shard) = self.shards.held.get(&report.shard) else { continue };
             report.requests_total = shard.requests_total;
             report.bytes += shard.ledger.as_ref().map_or(0, |ledger| ledger.head_bytes_among(report.bytes));
-            let is_blocked = |ledger: &Ledger| {
-                matches!(report.health, CopyHealth::Current | CopyHealth::CatchingUp)
-                    && self.shards.replicas.is_past_mending(now, report.shard, ledger.applied() + 1)
-            };
+            let is_blocked = matches!(report.health, CopyHealth::Current | CopyHealth::CatchingUp)
+                && shard.is_held_up(report.shard, now, &self.shards.replicas);
             match &shard.standing {
-                Standing::Lagging if shard.ledger.as_ref().is_some_and(is_blocked) => {
+                Standing::Lagging if is_blocked => {
                     report.health = CopyHealth::Waiting(Wait::DamagedEverywhere { entry: None })
                 }
                 Standing::Broken(reason) => {

@@ -10,6 +10,7 @@ use swarmpost_wire::peer::PeerFrame;
 
 use crate::hand_over::Parcel;
 use crate::leader::Letter;
+use crate::transfers::{Piece, Question};
 
 const VERSION: u8 = 2;
 
@@ -27,6 +28,10 @@ pub enum Message {
     Mirror(Letter),
     /// For the shard's leader. Answered by an [`Outcome`].
     HandOver(Ticket, Parcel),
+    /// From a member that cannot apply a damaged entry.
+    AskLedger(Question),
+    /// The answer.
+    Ledger(Piece),
 }
 
 impl Message {

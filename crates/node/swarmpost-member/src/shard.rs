@@ -30,7 +30,7 @@ pub struct Shard {
     /// Who could take a proposal at the last step.
     pub lead: Option<Lead>,
     pub standing: Standing,
-    /// Whether the ledger came from the index, and not from a replay since the node started.
+    /// Whether the ledger came from the index or a peer, and not from a replay since the node started.
     pub loaded: bool,
     /// Whether the lead has been declined.
     pub declined: bool,
@@ -79,6 +79,22 @@ impl Shard {
 
     pub fn is_lagging(&self) -> bool {
         self.standing == Standing::Lagging
+    }
+
+    /// Whether the next entry is damaged, and every peer has been asked for it in vain.
+    pub fn is_held_up(&self, id: ShardId, now: Now, replicas: &Replicas) -> bool {
+        self.is_lagging()
+            && self
+                .ledger
+                .as_ref()
+                .is_some_and(|ledger| replicas.is_past_mending(now, id, ledger.applied() + 1))
+    }
+
+    /// Whether it could serve without its peers: no hole lies ahead, and a ledger from one of them has been saved.
+    pub fn stands_alone(&self, id: ShardId, replicas: &Replicas) -> bool {
+        self.ledger.as_ref().is_some_and(|ledger| {
+            Some(ledger.applied()) >= replicas.committed(id) && (!self.loaded || ledger.was_ever_saved())
+        })
     }
 
     /// Applies some of what has been committed.

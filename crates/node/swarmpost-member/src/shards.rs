@@ -12,6 +12,7 @@ use swarmpost_service::Context;
 use swarmpost_wire::deposits::{Change, Slip, Stock};
 use swarmpost_wire::mail::{Refusal, Reply};
 
+use crate::clock::Clock;
 use crate::command::{Command, Rules};
 use crate::hand_over::Parcel;
 use crate::index::Index;
@@ -19,7 +20,7 @@ use crate::keeper::Keeper;
 use crate::leader::{
     Answer, Asker, Body, Chores, Desk, Leader, Letter, NodeBacklog, Ration, Survey, refused,
 };
-use crate::ledger::{Fault, Ledger, stamp_gap};
+use crate::ledger::{Fault, Image, Ledger, stamp_gap};
 use crate::loan::Loan;
 use crate::locks;
 use crate::peer::Outcome;
@@ -36,6 +37,8 @@ pub struct Shards {
     pub replicas: Replicas,
     pub keeper: Keeper,
     pub held: BTreeMap<ShardId, Shard>,
+    /// Those that cannot go on without a peer's ledger.
+    pub held_up: BTreeSet<ShardId>,
     /// Outcomes for the member to deliver.
     pub outcomes: Vec<(Asker, Outcome)>,
     /// Letters for it to send.
@@ -73,6 +76,7 @@ impl Shards {
             replicas,
             keeper,
             held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
+            held_up: BTreeSet::new(),
             outcomes: Vec::new(),
             letters: Vec::new(),
             slips: Vec::new(),
@@ -122,12 +126,46 @@ impl Shards {
             bytes += step.bytes;
             self.borrow_deposits(cx, id);
             self.settle_lead(cx, id);
+            self.watch_for_hole(cx.now, id);
             self.tend(cx, id);
             changed.push((id, step.recipients));
         }
         self.applied_bytes_total += bytes as u64;
         self.keeper.sweep(cx, self.held.values().filter_map(|shard| shard.ledger.as_ref()));
         changed
+    }
+
+    fn watch_for_hole(&mut self, now: Now, id: ShardId) {
+        self.held_up.remove(&id);
+        let is_waiting = |shard: &&Shard| shard.is_lagging() || (shard.declined && shard.serving().is_some());
+        if let Some(shard) = self.held.get(&id).filter(is_waiting) {
+            self.held_up.extend(shard.is_held_up(id, now, &self.replicas).then_some(id));
+            self.look_again(now, id);
+        }
+    }
+
+    fn look_again(&mut self, now: Now, id: ShardId) {
+        self.unfinished.insert(id);
+        self.next_retry.get_or_insert(next_tick(now.moment));
+    }
+
+    /// Takes a peer's ledger in place of its own, if that is of this log and further on.
+    pub fn adopt(&mut self, now: Now, id: ShardId, image: Image) {
+        let (index, term) = image.position();
+        if let Some(shard) = self.held.get_mut(&id)
+            && shard.ledger.as_ref().is_some_and(|own| own.applied() < index)
+            && self.replicas.term(id, index) == Some(term)
+            && let Ok(ledger) = self.keeper.adopt(now.moment, image)
+        {
+            tracing::info!(shard = %id, "took a peer's index, since an entry is damaged in every log");
+            if let Some(leader) = shard.leader.take() {
+                leader.resign(&mut self.outcomes);
+            }
+            shard.clock = Clock::starting_at(ledger.calendar().time(), now);
+            (shard.ledger, shard.loaded, shard.standing) = (Some(ledger), true, Standing::Unchecked);
+            self.held_up.remove(&id);
+            self.due.insert(id);
+        }
     }
 
     /// Has every shard looked at, so that idle ones stamp and expire their mail, and forgets those that have left.
@@ -171,7 +209,11 @@ impl Shards {
         if let Some(leader) = shard.leader.take_if(deposed) {
             leader.resign(&mut self.outcomes);
         }
-        let decline = matches!(shard.standing, Standing::Lagging | Standing::Broken(_));
+        // A learner that declines keeps the members whom it replaces from leaving.
+        let decline = matches!(shard.standing, Standing::Lagging | Standing::Broken(_))
+            || (shard.standing == Standing::InStep
+                && !shard.stands_alone(id, &self.replicas)
+                && !self.replicas.voters(id).contains(&cx.me));
         if mem::replace(&mut shard.declined, decline) != decline {
             self.replicas.decline_lead(id, decline);
         }
@@ -187,8 +229,7 @@ impl Shards {
             }
             // A refused proposal needs no handling but another try.
             if !(is_due && self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(Chores::Done))) {
-                self.unfinished.insert(id);
-                self.next_retry.get_or_insert(next_tick(cx.now.moment));
+                self.look_again(cx.now, id);
             }
         }
     }
@@ -205,8 +246,7 @@ impl Shards {
                 | (desk.tend_mirrors() == Chores::Unfinished)
                 | desk.is_epoch_due()
         }) {
-            self.unfinished.insert(id);
-            self.next_retry.get_or_insert(next_tick(cx.now.moment));
+            self.look_again(cx.now, id);
         }
         if let Some(leader) = self.held.get_mut(&id).and_then(|shard| shard.leader.as_mut()) {
             leader.mirrors.collect(&mut self.letters, &mut self.outcomes);
@@ -227,8 +267,7 @@ impl Shards {
             is_unfinished |= loan.ask(cx.now.moment, cx.network, id, &mut self.slips);
         }
         if is_unfinished {
-            self.unfinished.insert(id);
-            self.next_retry.get_or_insert(next_tick(cx.now.moment));
+            self.look_again(cx.now, id);
         }
     }
 

@@ -45,6 +45,8 @@ pub struct Settings {
     pub jumps_kept: usize,
     /// Whether an entry may change what every reader is told, so that none is answered past it while a leader can decide it.
     pub is_for_all: fn(&[u8]) -> bool,
+    /// Whether the owner can get past an entry that no log has, and declines the lead until it has. Only then do moves go on.
+    pub passes_holes: bool,
 }
 
 impl Settings {
@@ -61,6 +63,7 @@ impl Settings {
             term_jumps: 1 << 13..1 << 16,
             jumps_kept: 256,
             is_for_all: |_| false,
+            passes_holes: false,
         }
     }
 }

@@ -276,6 +276,7 @@ impl ShardCopy {
         self.member_lost(peer);
         self.lines.show_again(peer);
         self.departure.forget_answer(peer);
+        self.repair.forget(peer);
         self.judge_campaign(node);
     }
 

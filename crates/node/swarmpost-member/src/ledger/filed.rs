@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use swarmpost_base::{MailboxId, MessageId, codec};
 use swarmpost_wire::mail::{Item, ItemId, Lane};
 
-use super::keys::Generation;
+use super::keys::{self, Generation};
 use super::{Fault, Place, Slot, heads, saving};
 use crate::command::Lanes;
 use crate::index::Index;
@@ -23,6 +23,19 @@ impl Filed {
     pub fn find(&self, item: ItemId) -> Result<Option<Place>, Fault> {
         let row = self.index.get(&self.generation.id_key(self.place, item))?;
         Ok(row.map(|value| codec::decode(&value)).transpose()?)
+    }
+
+    /// Where every item is.
+    pub fn ids(&self) -> Result<Vec<(ItemId, Place)>, Fault> {
+        let [from, through] = [(0, None), (u8::MAX, Some(u16::MAX))].map(|(byte, part)| {
+            self.generation.id_key(self.place, ItemId { id: MessageId([byte; 16]), part })
+        });
+        let mut rows = Vec::new();
+        self.index.scan(&from[..]..=&through[..], &mut |key, value| {
+            rows.push(keys::item_id(key).zip(codec::decode(value).ok()));
+            true
+        })?;
+        rows.into_iter().collect::<Option<_>>().ok_or(Fault::Mismatch)
     }
 
     /// The heads whose IDs are among these.

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::codec;
+use swarmpost_base::{MessageId, codec};
 use swarmpost_wire::mail::{ItemId, Lane};
 
 use crate::index::Obsolete;
@@ -22,6 +22,8 @@ const HEADER: u8 = 0;
 const MAILBOX: u8 = 1;
 const SLOTS: u8 = 2;
 const ID: u8 = 3;
+/// A generation, a kind and a mailbox.
+const PREFIX_BYTES: usize = 4 + 1 + 4;
 
 /// Mailboxes are named by their place in the ledger's table, which is shorter than their key.
 impl Generation {
@@ -58,6 +60,12 @@ impl Generation {
 /// The number in a key made by [`Generation::slots_key`].
 pub fn last_number(slots_key: &[u8]) -> Option<u64> {
     slots_key.last_chunk().copied().map(u64::from_be_bytes)
+}
+
+/// The item in a key made by [`Generation::id_key`].
+pub fn item_id(id_key: &[u8]) -> Option<ItemId> {
+    let (id, part) = id_key.get(PREFIX_BYTES..)?.split_first_chunk()?;
+    Some(ItemId { id: MessageId(*id), part: part.first_chunk().copied().map(u16::from_be_bytes) })
 }
 
 /// Rows are obsolete if their generation is before `next` and not `live`, or if they concern only entries up to the log

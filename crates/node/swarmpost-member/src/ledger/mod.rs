@@ -6,6 +6,7 @@ mod calendar;
 mod checkpoint;
 mod filed;
 pub mod heads;
+mod image;
 pub mod keys;
 mod losses;
 mod mailbox;
@@ -30,6 +31,8 @@ use swarmpost_wire::report::FEATURE_LEVEL;
 pub use self::calendar::{Calendar, stamp_gap};
 pub use self::checkpoint::Checkpoint;
 pub use self::filed::Filed;
+pub use self::image::Image;
+use self::image::Rescued;
 use self::keys::Generation;
 pub use self::losses::stand_in;
 pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
@@ -73,6 +76,8 @@ pub struct Ledger {
     recent_ids: Ids,
     /// The IDs in the batch that is being written, or whose write failed.
     saving_ids: Arc<Ids>,
+    /// Those that came with an [`Image`], until they are in files.
+    rescued: Rescued,
     /// `None` while the index holds nothing of this generation.
     saved: Option<Saved>,
     /// The memory that heads have taken since the ledger was started or loaded, freed or not.
@@ -160,6 +165,7 @@ impl Ledger {
             mailboxes: Table::of(mailboxes),
             recent_ids: Ids::new(),
             saving_ids: Arc::default(),
+            rescued: Rescued::new(),
             saved: None,
             head_bytes_total: 0,
             first_term: 0,
@@ -246,7 +252,10 @@ impl Ledger {
     /// A head that is not yet in a file of heads.
     pub fn recent_head(&self, mailbox: &MailboxId, number: u64) -> Option<&Item> {
         let Sequence { last, heads, .. } = &self.awake(mailbox)?.lanes.main;
-        heads.get(heads.len().checked_sub(1 + last.checked_sub(number)? as usize)?)
+        match heads.len().checked_sub(1 + last.checked_sub(number)? as usize) {
+            Some(place) => heads.get(place),
+            None => image::rescued_head(&self.rescued, &self.recent_slot(mailbox, Lane::Main, number)?),
+        }
     }
 
     /// About how many of the log's `bytes` are heads, which are kept a second time. It goes by the mail that is waiting.

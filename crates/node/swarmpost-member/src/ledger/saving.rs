@@ -1,11 +1,12 @@
 //! Writing a ledger to the index, and reading it back after a restart.
 
-use std::{mem, sync::Arc};
+use std::{io, iter, mem, sync::Arc};
 
 use swarmpost_base::codec;
 use swarmpost_wire::mail::Lane;
 
 use super::heads::{self, HeadCopy};
+use super::image::{Rescued, rescued_head};
 use super::keys::{self, Generation};
 use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot, Table};
 use crate::command::LANES;
@@ -20,6 +21,7 @@ pub struct Batch {
     header: Header,
     mailboxes: Vec<(u32, Mailbox)>,
     ids: Arc<Ids>,
+    rescued: Rescued,
 }
 
 impl Batch {
@@ -52,6 +54,20 @@ impl Batch {
                 next = next.after(slot);
             }
         }
+    }
+
+    /// Gives each rescued head a file of its own. The log lacks them, so the batch fails without these.
+    pub fn write_rescued(&mut self, index: &dyn Index) -> io::Result<()> {
+        for (_, Mailbox { id, lanes, .. }) in self.mailboxes.iter_mut().filter(|_| !self.rescued.is_empty()) {
+            for (number, slot) in (lanes.main.last_indexed() + 1..).zip(&mut lanes.main.recent) {
+                if let Some(head) = rescued_head(&self.rescued, slot) {
+                    let name = heads::file_name(self.generation, slot.index);
+                    index.write_file(&name, &mut iter::once(heads::encode(id, number, slot, head)))?;
+                    slot.copy = Some(HeadCopy { file: slot.index, offset: 0 });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The batch's rows, sorted.
@@ -96,7 +112,8 @@ fn decode_mailbox(bytes: &[u8]) -> Option<Mailbox> {
 
 fn slot_rows(generation: Generation, place: u32, mailbox: &Mailbox, lane: Lane) -> impl Iterator<Item = Row> {
     let mut last = mailbox.lanes[lane].last_indexed();
-    let alike = mailbox.lanes[lane].recent.chunk_by(|one, next| one.copy.is_some() == next.copy.is_some());
+    let alike =
+        mailbox.lanes[lane].recent.chunk_by(|one, next| one.copy.map(|copy| copy.after(one)) == next.copy);
     alike.flat_map(|slots| slots.chunks(RUN_SLOTS_MAX)).map(move |run| {
         last += run.len() as u64;
         (
@@ -172,7 +189,7 @@ impl Ledger {
             .filter_map(|(place, mailbox)| mem::take(&mut mailbox.changed).then(|| (place, mailbox.clone())))
             .collect();
         let (generation, header, ids) = (self.generation, self.header.clone(), self.saving_ids.clone());
-        (Batch { generation, header, mailboxes, ids }, Saved(self.applied()))
+        (Batch { generation, header, mailboxes, ids, rescued: self.rescued.clone() }, Saved(self.applied()))
     }
 
     /// Frees what the index now holds.
@@ -187,6 +204,7 @@ impl Ledger {
         }
         self.mailboxes.rest(self.header.calendar.time());
         self.saving_ids = Arc::default();
+        self.rescued.clear();
         self.saved = Some(saved);
     }
 

@@ -90,7 +90,12 @@ impl Source<'_> {
                 let items =
                     self.worth_reading(slots.map(|(number, slot)| Stored::in_slot(lane, number, slot)));
                 let copied = self.side_by_side(&items);
-                if copied.is_empty() { self.read_entries(&items) } else { self.read_heads(copied) }
+                if !copied.is_empty() {
+                    return self.read_heads(copied);
+                }
+                // A later one may be sound only in its file.
+                let uncopied = items.chunks(1).take_while(|item| self.side_by_side(item).is_empty()).count();
+                self.read_entries(&items[..uncopied])
             }
         }
     }

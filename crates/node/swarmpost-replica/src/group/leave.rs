@@ -71,7 +71,7 @@ impl ShardCopy {
     pub(super) fn tell_whereabouts(&mut self, to: NodeId) {
         let (membership, commit) = (self.membership.clone(), self.commit_position());
         // One that has been left out may have the last sound copy of an entry, so it must not delete its log yet.
-        let is_needed = !membership.contains(to) && !self.log().damaged().is_empty();
+        let is_needed = !membership.contains(to) && self.may_be_mended_by(to);
         let holds = self.committed() >= membership.index && !is_needed;
         self.send_once_synced(
             to,

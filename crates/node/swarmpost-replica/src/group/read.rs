@@ -154,8 +154,8 @@ impl ShardCopy {
             }
         }
         // While answers come and are applied, a reader that needs a newer one is only waiting its turn.
-        let answered_at =
-            self.reads.answers.iter().rfind(|answer| answer.index <= applied).map(|answer| answer.asked_at);
+        let proofs = self.reads.answers.iter().chain(&self.headcounts.proof);
+        let answered_at = proofs.filter(|proof| proof.index <= applied).map(|proof| proof.asked_at).max();
         self.reads.waiting.take_if(|(first, _)| answered_at >= Some(*first));
         let waiting_since = self.reads.waiting.map_or(now, |(first, _)| first);
         self.reads.waiting = Some((waiting_since, now));

@@ -104,11 +104,14 @@ impl ShardCopy {
     fn choose_voters(&self, node: &Node, target: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let Membership { voters, learners, .. } = &self.membership;
         let voters_min = node.settings.voters_min;
-        // Whoever was copied a hole can apply nothing past it, so those who can must stay until they are lost.
+        // One that is leaving may have the last sound copy of an entry, or be the last to have applied it.
         let has_damage = !self.log().damaged().is_empty();
-        let must_stay = |id| has_damage && !target.contains(id) && !node.lost.contains(id);
+        let can_spare =
+            |id| node.settings.passes_holes && self.is_past_mending(node.now) && !self.may_be_mended_by(id);
+        let must_stay =
+            |id: &NodeId| has_damage && !target.contains(id) && !node.lost.contains(id) && !can_spare(*id);
         let (absent, present): (BTreeSet<_>, BTreeSet<_>) =
-            voters.iter().partition(|id| self.is_absent(node, **id) && !must_stay(*id));
+            voters.iter().partition(|id| self.is_absent(node, **id) && !must_stay(id));
         // A former member that has not heard that it is back may still delete its copy.
         let is_ready = |id| self.is_caught_up(node, id) && self.matched(id) >= self.membership.index;
         let (ready, unready): (BTreeSet<_>, BTreeSet<_>) =
@@ -118,8 +121,9 @@ impl ShardCopy {
         let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);
         // A leader that has restarted knows of no hole. Whoever it holds up declines the lead.
         let may_be_held_up = ready.iter().any(|id| self.member(*id).is_some_and(|it| it.declines_lead));
+        let is_needed = has_damage && !present.difference(target).all(|id| can_spare(*id));
         let awaits_learner =
-            !present.is_subset(target) && (unready.iter().any(is_coming) || has_damage || may_be_held_up);
+            !present.is_subset(target) && (unready.iter().any(is_coming) || is_needed || may_be_held_up);
         if wanted.len() >= voters_min && !awaits_learner {
             return wanted;
         }

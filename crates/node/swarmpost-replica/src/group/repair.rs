@@ -1,6 +1,9 @@
 //! Finding damaged entries, and fetching them again from peers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::seq::IndexedRandom;
 use swarmpost_base::{Moment, NodeId};
@@ -36,6 +39,15 @@ pub struct Repair {
     last_damage: Option<Damage>,
     /// An entry that this log lacks and the leader keeps asking for, with the first and the last time that it did.
     leader_lacks: Option<(u64, Moment, Moment)>,
+    /// Of the entries that are damaged here, those that each peer's present process has asked for too.
+    lacked: BTreeMap<NodeId, BTreeSet<u64>>,
+}
+
+impl Repair {
+    /// It may come back on another disk.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.lacked.remove(&peer);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +81,12 @@ impl ShardCopy {
     /// Whether it has damage, and every peer has been asked in vain.
     pub fn is_past_mending(&self, now: Moment) -> bool {
         self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX)
+    }
+
+    /// Whether `peer` may have a sound copy of an entry that is damaged here.
+    pub(super) fn may_be_mended_by(&self, peer: NodeId) -> bool {
+        let lacks = |index| self.repair.lacked.get(&peer).is_some_and(|lacked| lacked.contains(&index));
+        peer != self.me && !self.log().damaged().into_iter().all(lacks)
     }
 
     /// Whether damage keeps a new history from its members. Without them it takes no entry, so the damage never expires.
@@ -154,9 +172,9 @@ impl ShardCopy {
     }
 
     /// The entry that this copy was never sent, because no member has it sound.
-    pub(super) fn blocking_damage(&self, now: Moment) -> Option<u64> {
+    pub(super) fn blocking_damage(&self, node: &Node, now: Moment) -> Option<u64> {
         let (index, first, last) = self.repair.leader_lacks?;
-        ((index == self.last_index() + 1 || self.log().is_damaged(index))
+        ((index == self.last_index() + 1 || (self.log().is_damaged(index) && !node.settings.passes_holes))
             && last - first >= REPAIR_TIME_MAX
             && now - last < RELAPSE_MEMORY)
             .then_some(index)
@@ -170,6 +188,7 @@ impl ShardCopy {
         self.repair.fetching.clear();
         if damaged.is_empty() {
             self.repair.stalled = None;
+            self.repair.lacked.clear();
             return;
         }
         self.repair.stalled.get_or_insert((node.now, 0));
@@ -210,6 +229,9 @@ impl ShardCopy {
 
     /// Any copy may answer, even a suspect: an index and a term name one entry everywhere. Only members are answered.
     pub(super) fn on_fetch(&mut self, node: &mut Node, from: NodeId, Position { index, term }: Position) {
+        if node.settings.passes_holes && self.log().is_damaged(index) && self.term_at(index) == Some(term) {
+            self.repair.lacked.entry(from).or_default().insert(index);
+        }
         if !self.knows(from) {
             return;
         }

@@ -20,7 +20,7 @@ impl ShardCopy {
         } else if self.is_ailing(now) {
             CopyHealth::Failing("what it writes cannot be read back".into())
         } else if let Some(index) =
-            self.blocking_damage(now).filter(|_| self.has_enough_voters(node) && !self.is_superseded())
+            self.blocking_damage(node, now).filter(|_| self.has_enough_voters(node) && !self.is_superseded())
         {
             CopyHealth::Waiting(Wait::DamagedEverywhere { entry: Some((self.id, index)) })
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {

@@ -214,3 +214,15 @@ fn a_voter_whose_clone_has_taken_its_incarnation_proves_nothing() {
     cluster.lose(|from, to, _| [(2, 4), (4, 2)].contains(&(from, to)));
     assert_no_proof_misses_a_save(&mut cluster, 2);
 }
+
+#[test]
+fn readers_who_leave_before_their_proofs_come_get_no_later_reader_refused() {
+    let mut cluster = swarm();
+    for _ in 0..30 {
+        let (applied, since) = (cluster.machines[&2].applied[&GROUP], cluster.now);
+        let first_word =
+            cluster.act(2, |replicas, now| replicas.freshness_since(now, GROUP, applied, since, |_| true));
+        assert_eq!(first_word, Freshness::Checking);
+        cluster.run(ms(250));
+    }
+}

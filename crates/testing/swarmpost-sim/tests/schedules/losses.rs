@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MessageId, codec};
-use swarmpost_directory::admin::{Outlook, Request};
+use swarmpost_directory::admin::{Outlook, Request, Response, Status};
 use swarmpost_map::{NodeRole, Policy};
 use swarmpost_wire::{mail::Item, peer::PeerFrame, report::Control};
 
 use crate::*;
+
+/// The kind of member frame that carries a ledger.
+const LEDGER_FRAME: u8 = 7;
 
 /// Destroys `lost`, replaces them, and waits until the shard has given up.
 fn lose(world: &mut World, lost: &[NodeId]) {
@@ -125,6 +128,12 @@ fn damaged_everywhere() -> (World, Mailbox, Vec<Item>, [NodeId; 5]) {
     (world, mailbox, letters, members)
 }
 
+/// As the operator's commands judge it.
+fn is_damage_named(world: &mut World) -> bool {
+    let Ok(Response::Hindrances { unmended, .. }) = world.admin(Request::Hindrances) else { return false };
+    Status { unmended, ..world.status() }.is_blocked_by_damage(SHARD)
+}
+
 /// Accepts the loss as often as the status asks, and finds that it cost the second letter alone.
 fn assert_only_damage_is_given_up(mut world: World, mailbox: &Mailbox, letters: &[Item], members: &[NodeId]) {
     world.expect_stand_ins(&[SHARD]);
@@ -147,7 +156,7 @@ fn damage_in_every_copy_is_named_and_can_be_given_up_though_it_holds_up_no_membe
     world.wait_for("the scrub to find it", seconds(7200), |world| {
         world.run(seconds(30));
         let answer = world.admin(Request::Hindrances);
-        matches!(answer, Ok(swarmpost_directory::admin::Response::Hindrances { unmended, .. }) if unmended == [SHARD].into())
+        matches!(answer, Ok(Response::Hindrances { unmended, .. }) if unmended == [SHARD].into())
     });
     assert!(world.status().ready, "it would stop every restart");
     assert_only_damage_is_given_up(world, &mailbox, &letters, &members);
@@ -172,14 +181,14 @@ fn damage_that_blocks_a_refill_can_be_given_up_once_no_voter_may_return() {
     world.destroy(gone);
     world.join(NodeRole::Storage);
     world.insist(Request::DeclareLost(vec![gone]));
-    world.wait_for_status("the damage to be named", seconds(60), |status| status.is_blocked_by_damage(SHARD));
+    world.wait_for("the damage to be named", seconds(60), is_damage_named);
     world.kill(away);
     world.run(seconds(5));
     assert!(world.admin(Request::AcceptLoss(vec![SHARD])).is_err());
     letters.push(world.item(200));
     world.save(&mailbox, &letters[5]);
     world.start(away);
-    world.wait_for_status("its return", seconds(60), |status| status.is_blocked_by_damage(SHARD));
+    world.wait_for("its return", seconds(60), is_damage_named);
     assert_only_damage_is_given_up(world, &mailbox, &letters, &rest);
 }
 
@@ -195,7 +204,7 @@ fn sound_only_on_a_lost_member() -> (World, Mailbox, Item, Vec<MessageId>, [Node
     let newcomer = world.join(NodeRole::Storage);
     world.insist(Request::DeclareLost(vec![away]));
     world.run(Policy::default().replace_after);
-    assert!(world.status().is_blocked_by_damage(SHARD));
+    assert!(is_damage_named(&mut world));
     let [a, b, c, d] = rest;
     (world, mailbox, letter, later, [away, newcomer, a, b, c, d])
 }
@@ -209,9 +218,10 @@ fn no_restart_lets_a_shard_move_onto_members_that_a_hole_holds_up() {
     world.run(seconds(10));
     assert!(old.iter().all(|node| world.damage(*node, &letter.body)));
     old.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.filter_frames(|_, _, frame| !matches!(frame, PeerFrame::Member(bytes) if bytes[1] == LEDGER_FRAME));
     world.insist(Request::Retire(old.to_vec()));
     world.run(seconds(90));
-    assert!(world.status().is_blocked_by_damage(SHARD));
+    assert!(is_damage_named(&mut world));
     for _ in 0..3 {
         each(&mut world, &old, World::stop_and_wait);
         each(&mut world, &old, World::start);
@@ -231,20 +241,65 @@ fn a_lost_member_is_replaced_though_an_entry_is_damaged_everywhere() {
 }
 
 #[test]
-#[should_panic(expected = "the new member serves nobody")]
-fn open_k21_a_new_member_serves_though_an_entry_is_damaged_everywhere() {
-    let (world, _, _, _, [_, newcomer, ..]) = sound_only_on_a_lost_member();
-    assert!(
-        !world.copy(newcomer, SHARD).unwrap().health.is_blocked_by_damage(),
-        "the new member serves nobody"
-    );
+fn a_new_member_serves_though_an_entry_is_damaged_everywhere_and_so_does_one_that_loses_its_index() {
+    let (mut world, mailbox, letter, _, [_, newcomer, old, other, ..]) = sound_only_on_a_lost_member();
+    assert_eq!(world.copy(newcomer, SHARD).unwrap().health, CopyHealth::Current);
+    let all = world.read(old, &mailbox).ids;
+    assert!(all.contains(&letter.id));
+    assert_eq!(world.read(newcomer, &mailbox).ids, all);
+    world.kill(other);
+    world.damage_index(other);
+    world.start(other);
+    world.run(seconds(20));
+    assert_eq!(world.read(other, &mailbox).ids, all);
+}
+
+#[test]
+fn a_shard_moves_twice_with_an_entry_that_is_damaged_everywhere_and_loses_not_even_that_text() {
+    let (mut world, mailbox, letters, mut old) = damaged_everywhere();
+    let mut all = world.read(old[0], &mailbox).ids;
+    for _ in 0..2 {
+        let new = old.map(|_| world.join(NodeRole::Storage));
+        world.insist(Request::Retire(old.to_vec()));
+        world.wait_for("the move", seconds(120), |world| {
+            all.extend(world.save_many(&mailbox, 1));
+            world.run(seconds(1));
+            old.iter().all(|node| world.copy(*node, SHARD).is_none())
+        });
+        each(&mut world, &new, World::power_cut);
+        each(&mut world, &new, World::start);
+        letters.iter().for_each(|letter| world.save(&mailbox, letter));
+        new.iter().for_each(|node| assert_eq!(world.read(*node, &mailbox).ids, all));
+        old = new;
+    }
+    assert_eq!(world.network().roster.shards[0].history, 0);
+}
+
+#[test]
+fn a_move_waits_for_the_member_that_may_have_the_last_sound_copy() {
+    let (mut world, mailbox, old @ [away, rest @ ..]) = swarm::<5>();
+    let letter = world.item(200);
+    world.save(&mailbox, &letter);
+    world.save_many(&mailbox, 80);
+    world.run(seconds(10));
+    world.kill(away);
+    assert!(rest.iter().all(|node| world.damage(*node, &letter.body)));
+    old.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    world.insist(Request::Retire(old.to_vec()));
+    world.run(seconds(90));
+    assert!(world.status().shards[0].voters.contains(&away));
+    world.start(away);
+    world
+        .wait_for("the move", seconds(60), |world| old.iter().all(|node| world.copy(*node, SHARD).is_none()));
+    world.run(seconds(15));
+    assert!(!is_damage_named(&mut world));
 }
 
 #[test]
 fn damage_is_never_given_up_unasked_and_a_member_that_returns_mends_it_in_place() {
     let (mut world, mailbox, letter, mut later, [_, _, member, ..]) = sound_only_on_a_lost_member();
     world.run(Policy::default().replace_after);
-    assert!(world.status().is_blocked_by_damage(SHARD));
+    assert!(is_damage_named(&mut world));
     later.extend(world.save_many(&mailbox, 1));
     world.heal();
     later.insert(0, letter.id);
