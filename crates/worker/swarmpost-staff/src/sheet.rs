@@ -21,7 +21,23 @@ const NAME_CHARACTERS_MAX: usize = 100;
 /// That of any group's name.
 const TEAM_CHARACTERS_MAX: usize = 48;
 /// What programs write for an empty cell, folded. Some could be a team's name, so none is guessed at.
-const MISSING_VALUES: [&str; 7] = ["0", "0.0", "na", "nan", "<na>", "#nv", "\\n"];
+const MISSING_VALUES: [&str; 15] = [
+    "na",
+    "nan",
+    "nat",
+    "nil",
+    "\\n",
+    "undefined",
+    "blank",
+    "empty",
+    "missing",
+    "false",
+    "faux",
+    "falso",
+    "falsch",
+    "ложь",
+    "خطأ",
+];
 const PROBLEMS_SHOWN: usize = 20;
 /// Read after the file. If it does not come back as a row, a quote was left open and has swallowed the rest.
 const END: &str = "\0";
@@ -182,11 +198,14 @@ impl Layout {
             .all(|(&at, column)| record.get(at).is_some_and(|cell| fold(cell) == column))
     }
 
-    /// Fails if another cell may have shifted into the column of teams.
-    fn check_length(&self, record: &StringRecord) -> Result<(), String> {
-        if record.len() > self.cells {
+    /// Fails if another cell may have shifted into the column of teams, or the teams out of it.
+    fn check_length(&self, record: &StringRecord, has_teams: bool) -> Result<(), String> {
+        let [.., teams] = self.places;
+        if !has_teams && record.iter().skip(teams + 1).all(|cell| tidy(cell).is_empty()) {
+            Ok(())
+        } else if record.len() > self.cells {
             Err(self.too_many_cells())
-        } else if self.places.iter().any(|&at| at >= record.len()) {
+        } else if record.len() < self.width {
             Err("it has fewer cells than there are headings. Add the empty ones".into())
         } else {
             Ok(())
@@ -214,6 +233,11 @@ impl Layout {
         } else if !rest.is_empty() {
             return Err(self.too_many_cells());
         }
+        // The reader takes a quote for one only at the very start of a cell.
+        let is_quoted_late = |cell: &&str| !cell.starts_with('"') && tidy(cell).starts_with('"');
+        if [id, name, office, teams].iter().any(is_quoted_late) {
+            return Err("a space comes before a quote (\"). Remove it".into());
+        }
         let (id, name) = (cell("id", id, ID_CHARACTERS_MAX)?, cell("name", name, NAME_CHARACTERS_MAX)?);
         check_id(&id)?;
         if !name.contains(char::is_alphabetic) || name.starts_with('#') {
@@ -233,16 +257,14 @@ impl Layout {
             if team.starts_with('#') && (team.ends_with(['!', '?']) || team.contains('/')) {
                 return Err(format!("the team \"{team}\" is a formula's error"));
             }
-            if MISSING_VALUES.contains(&fold(&team).as_str()) {
+            if may_be_nothing(&team) {
                 return Err(format!("the team \"{team}\" may mean none. Empty the cell, or rename the team"));
             }
             if !is_nothing(&team) && fold(&team) != ALL_STAFF {
                 row.teams.insert(spellings.entry(fold(&team)).or_insert(team).clone());
             }
         }
-        if !row.teams.is_empty() {
-            self.check_length(record)?;
-        }
+        self.check_length(record, !row.teams.is_empty())?;
         if row.teams.len() > TEAMS_EACH_MAX {
             Err(format!("a person can be in {TEAMS_EACH_MAX} teams"))
         } else {
@@ -287,6 +309,24 @@ fn check_id(id: &str) -> Result<(), String> {
 /// What people write for no team. Taken as one, it would put all who have none in a group.
 fn is_nothing(team: &str) -> bool {
     team.chars().all(|c| "-‐–—−_.?/ ".contains(c)) || ["n/a", "none", "null"].contains(&fold(team).as_str())
+}
+
+/// Programs also write a zero, an error, a word in brackets or bare punctuation, in any language.
+fn may_be_nothing(team: &str) -> bool {
+    let folded = fold(team);
+    let is_enclosed = ["()", "[]", "{}", "<>", "''", "\"\""].iter().any(|pair| {
+        let (open, close) = pair.split_at(1);
+        folded
+            .strip_prefix(open)
+            .and_then(|rest| rest.strip_suffix(close))
+            .is_some_and(|it| !it.contains(close))
+    });
+    is_enclosed
+        || MISSING_VALUES.contains(&folded.as_str())
+        || folded.replace(',', ".").parse::<f64>() == Ok(0.0)
+        || folded.starts_with("err:")
+        || folded == "#nv"
+        || folded.starts_with("##")
 }
 
 fn is_blank(record: &StringRecord) -> bool {

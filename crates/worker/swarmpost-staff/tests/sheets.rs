@@ -119,8 +119,27 @@ fn no_shifted_cell_becomes_a_team() {
         ("id;name;office;teams\n1;Dupré; Zoé;Bukavu;Water\n", "line 2: it has more cells"),
         ("id;name;office;teams\n1;Zoé;Goma; Kivu;\n", "line 2: it has more cells"),
         ("id,name,teams,office\n1,Ann,Goma,Goma\n2,Zoé,Goma\n", "line 3: it has fewer cells"),
+        ("id,name,office,teams,role\n1,Bob,Water,Security\n", "line 2: it has fewer cells"),
+        ("id,name,teams,office,phone\n1,Bob,Goma,0991\n", "line 2: it has fewer cells"),
+        ("id,name,office,teams,role\n1,Doe, Cy,,Water,\n", "line 2: it has more cells"),
+        ("id, name, office, teams\n1, \"Bob\", \"Goma\", \"\"\n", "line 2: a space comes before a quote"),
     ] {
         assert!(parse(text).unwrap_err().to_string().contains(said), "{text}");
+    }
+}
+
+#[test]
+fn a_programs_mark_for_no_value_makes_no_team_in_any_language() {
+    for mark in
+        ["FALSE", "FAUX", "(blank)", "(vide)", "[]", "{}", "''", "undefined", "Err:502", "0.00", "###"]
+    {
+        let refusal = parse(&format!("id,name,office,teams\n1,Bob,Goma,{mark}\n")).unwrap_err().to_string();
+        assert!(refusal.contains("line 2") && refusal.contains("may mean none"), "{refusal}");
+    }
+    for team in ["Water (north)", "(A) and (B)", "#1", "10"] {
+        assert!(
+            parse(&format!("id,name,office,teams\n1,Bob,Goma,{team}\n")).unwrap()[0].teams.contains(team)
+        );
     }
 }
 

@@ -57,6 +57,11 @@ pub enum InputError {
         "you are renaming another group to \"{0}\", so the name leads to neither until that is made or given up"
     )]
     NameWanted(String),
+    /// A colleague has come by the name that somebody else gave to a group.
+    #[error(
+        "a colleague and a group are both called \"{0}\". Write \"{0} (group)\", or the colleague's ID; `swarmpost staff list` shows it"
+    )]
+    NameShared(String),
     /// Two of the worker's devices gave the name to different people or groups.
     #[error(
         "your devices have used \"{0}\" for different people or groups, so it leads to neither. Each now has that name with a number: see `swarmpost contact list` and `swarmpost group list`"

@@ -61,6 +61,11 @@ impl Tx<'_> {
     pub fn look_up(&self, text: &str) -> Result<PublicKey> {
         match (text.parse::<WrittenAddress>(), self.named(text)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
+            _ if let Some(name) = fold(text).strip_suffix("(group)")
+                && let Some(group) = self.group_called_as_colleague(name)? =>
+            {
+                Ok(group)
+            }
             (_, Some(key)) if self.group(&key)?.is_none() || !super::is_request(self, &key)? => Ok(key),
             _ if let Some(colleague) = self.staff().look_up(text)? => Ok(colleague),
             (_, Some(key)) => Ok(key),
@@ -82,10 +87,22 @@ impl Tx<'_> {
     /// [`Tx::look_up`], for anything that others will hear of. It refuses a name if only a backup says whose that is.
     pub fn look_up_current(&self, text: &str) -> Result<PublicKey> {
         let key = self.look_up(text)?;
+        if self.group_called_as_colleague(text)?.is_some() {
+            return Err(InputError::NameShared(tidy(text)).into());
+        }
         if self.unchecked_names()?.is_some_and(|names| names.contains(&self.name_hash(text))) {
             return Err(InputError::NameUnchecked(tidy(text)).into());
         }
         Ok(key)
+    }
+
+    /// A group that had this name, by somebody else's choice, before a colleague did. The worker may mean either.
+    fn group_called_as_colleague(&self, name: &str) -> Result<Option<PublicKey>> {
+        let Some(key) = self.named(name)? else { return Ok(None) };
+        let is_shared = self.is_named_by_another(&key, name)?
+            && self.staff().uses_name(name)?
+            && !super::is_request(self, &key)?;
+        Ok(is_shared.then_some(key))
     }
 
     /// `None` once the list has been read.

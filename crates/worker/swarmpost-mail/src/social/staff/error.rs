@@ -37,7 +37,7 @@ pub enum StaffError {
     UnknownId(String),
     /// Several colleagues have it.
     #[error(
-        "more than one colleague is called \"{name}\". Add the ID, as in \"{example}\"; `swarmpost staff list` shows them"
+        "more than one colleague is or was called \"{name}\". Add the ID, as in \"{example}\"; `swarmpost staff list` shows them"
     )]
     Namesakes {
         /// As it was given.

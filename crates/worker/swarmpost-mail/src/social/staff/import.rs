@@ -124,11 +124,19 @@ impl Tx<'_> {
                 number(&row.id).filter(|_| old.is_none()).map(|number| (number, (row.line, row.id.clone()))),
             );
             plan.teams.extend(row.teams.iter().cloned());
-            let has_namesake = bearers[&names::fold(&row.name)] > 1;
+            // The book has no former names, so a new device knows only this mark. A restored registrar keeps it.
+            let is_marked = |old: &Entry| {
+                old.details.has_namesake
+                    && old.holder.is_some()
+                    && names::fold(&old.details.name) == names::fold(&row.name)
+            };
+            let has_namesake = bearers[&names::fold(&row.name)] > 1
+                || old.as_ref().is_some_and(|old| is_marked(&old.entry))
+                || self.was_anothers_name(&row)?;
             plan.take_row(self, old, row, has_namesake);
         }
         let mut problems = Vec::new();
-        for old in known.into_values().filter(|old| !old.entry.ruling.is_revoked) {
+        for old in known.into_values() {
             if let Some((line, id)) = number(&old.entry.id).and_then(|number| numbers.get(&number)) {
                 let was = &old.entry.id;
                 problems.push((
@@ -136,12 +144,25 @@ impl Tx<'_> {
                     format!("the id \"{id}\" was \"{was}\". Format that column as text"),
                 ));
             }
+            if old.entry.ruling.is_revoked {
+                continue;
+            }
             let entry = Entry { ruling: self.staff().next_ruling(&old.entry, true), ..old.entry.clone() };
             plan.note(DifferenceKind::Revoked, &entry, Vec::new());
             plan.rows.push((Some(old.clone()), Person { entry, ..old }));
         }
         problems.sort();
         if problems.is_empty() { Ok(plan) } else { Err(refuse(Problems(problems)).into()) }
+    }
+
+    /// Whether mail by a row's name may have gone to somebody else.
+    fn was_anothers_name(&self, row: &Row) -> Result<bool> {
+        for id in self.staff().ids_ever_called(&row.name)?.iter().filter(|id| fold(id) != fold(&row.id)) {
+            if self.staff().person(id)?.is_some_and(|other| other.entry.addresses().next().is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

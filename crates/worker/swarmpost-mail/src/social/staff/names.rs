@@ -142,7 +142,7 @@ impl Staff<'_> {
         }
         let found = self.bearers(text)?;
         let Some(entry) = found.first() else { return Ok(None) };
-        if found.len() > 1 || entry.details.has_namesake && fold(text) == fold(&entry.details.name) {
+        if found.len() > 1 || self.has_namesake(entry)? && fold(text) == fold(&entry.details.name) {
             return Err(InputError::from(StaffError::Namesakes {
                 name: text.to_owned(),
                 example: in_full(entry),
@@ -157,7 +157,10 @@ impl Staff<'_> {
 
     /// Whether a group that took this name would get a colleague's mail.
     pub(in crate::social) fn uses_name(self, text: &str) -> Result<bool> {
-        Ok(self.organisation()?.is_some() && (fold(text) == REGISTRAR || !self.bearers(text)?.is_empty()))
+        Ok(self.organisation()?.is_some()
+            && (fold(text) == REGISTRAR
+                || !self.bearers(text)?.is_empty()
+                || !self.ids_ever_called(text)?.is_empty()))
     }
 
     pub(super) fn describe(self, person: Person) -> Result<Colleague> {
@@ -179,10 +182,10 @@ impl Staff<'_> {
         })
     }
 
+    /// Whoever could be written to under a name keeps it after a change, so that their mail never goes to a newcomer.
     pub(super) fn index_name(self, old: Option<&Entry>, new: &Entry) -> Result<()> {
         let change = |entry: &Entry, is_in| {
-            let name = fold(&entry.details.name);
-            let mut ids = IDS_OF_NAME.get(self.0, name.as_bytes())?.unwrap_or_default();
+            let (name, mut ids) = (fold(&entry.details.name), self.ids_ever_called(&entry.details.name)?);
             ids.remove(&entry.id);
             ids.extend(Some(entry.id.clone()).filter(|_| is_in));
             if ids.is_empty() {
@@ -193,15 +196,24 @@ impl Staff<'_> {
         };
         match old {
             Some(old) if old.details.name == new.details.name => Ok(()),
-            Some(old) => change(old, false).and_then(|()| change(new, true)),
-            None => change(new, true),
+            Some(old) if old.addresses().next().is_none() => {
+                change(old, false).and_then(|()| change(new, true))
+            }
+            _ => change(new, true),
         }
+    }
+
+    pub(super) fn ids_ever_called(self, name: &str) -> Result<BTreeSet<String>> {
+        Ok(IDS_OF_NAME.get(self.0, fold(name).as_bytes())?.unwrap_or_default())
+    }
+
+    fn has_namesake(self, entry: &Entry) -> Result<bool> {
+        Ok(entry.details.has_namesake || self.ids_ever_called(&entry.details.name)?.len() > 1)
     }
 
     /// Two of those whom `text` could mean, or all if there are fewer. The revoked count, or their mail would go to a namesake.
     fn bearers(self, text: &str) -> Result<Vec<Entry>> {
-        let mut ids =
-            Vec::from_iter(IDS_OF_NAME.get(self.0, fold(text).as_bytes())?.into_iter().flatten().take(2));
+        let mut ids = Vec::from_iter(self.ids_ever_called(text)?);
         let in_brackets =
             text.match_indices('(').filter_map(|(at, _)| text[at + 1..].trim_end().strip_suffix(')'));
         ids.extend(in_brackets.chain([text]).map(str::to_owned));
@@ -212,13 +224,16 @@ impl Staff<'_> {
             };
             let entry = self.person(&id)?.map(|person| person.entry).filter(is_meant);
             found.extend(entry.filter(|entry| found.iter().all(|other| other.id != entry.id)));
+            if found.len() == 2 {
+                break;
+            }
         }
         Ok(found)
     }
 
     fn called(self, entry: &Entry) -> Result<String> {
         let (name, owner) = (&entry.details.name, entry.holder.as_ref().map(|holder| holder.address.0));
-        let is_clear = !entry.details.has_namesake
+        let is_clear = !self.has_namesake(entry)?
             && fold(name) != REGISTRAR
             && self.bearers(name)?.len() == 1
             && owner.map_or(Ok(true), |owner| self.is_free(name, &owner))?;
