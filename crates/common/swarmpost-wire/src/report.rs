@@ -1,6 +1,7 @@
 //! What nodes tell the directory, and what it tells them.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use swarmpost_base::{Extra, Extras, NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
-use crate::{machine::Machine, peer::PeerFrame};
+use crate::{machine::Machine, peer::PeerFrame, testimony::Silence};
 
 /// The highest feature level that this release has.
 pub const FEATURE_LEVEL: u32 = 7;
@@ -115,6 +116,10 @@ pub enum Control {
     /// In place of [`PeerFrame::Deposits`], from [`WRAPPED_DEPOSITS_LEVEL`] on. A node that has missed the upgrade passes over
     /// a control that it does not know, but hangs up at a frame.
     Deposits(Bytes),
+    /// From the directory's leader to each signer: the nodes that it may soon call lost.
+    Doubts(BTreeSet<NodeId>),
+    /// The answer, which is sent at once and again when it changes.
+    Silent(Silence),
 }
 
 /// See [`Control::Hindrances`].

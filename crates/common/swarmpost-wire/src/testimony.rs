@@ -1,4 +1,6 @@
-//! The part of a report that a node signs, so that the directory's leader cannot make it up.
+//! What nodes sign, so that the directory's leader cannot make it up.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extra, NodeId, PublicKey, ShardId, Signature, SigningKey, codec};
@@ -11,6 +13,9 @@ pub const TESTIMONY_LEVEL: u32 = 6;
 /// Among a report's extras.
 pub const SIGNATURE: Extra<Signature> = Extra::new(0);
 const PURPOSE: &str = "swarmpost node's testimony 1";
+/// The feature level from which a node is called lost only on a [`Silence`] from most signers.
+pub const SILENCE_LEVEL: u32 = 7;
+const SILENCE_PURPOSE: &str = "swarmpost signer's silence 1";
 
 /// What a map repeats of a node's report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,5 +64,32 @@ impl Testimony {
     /// Whether `signature` is what [`Testimony::sign`] makes with `key`.
     pub fn is_by(&self, key: PublicKey, salt: &[u8; 32], signature: &Signature) -> bool {
         key.verify(PURPOSE, &codec::encode(&(salt, self)), signature).is_ok()
+    }
+}
+
+/// A directory node's signed word that it has asked some nodes for a report, in vain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silence {
+    /// The version of the network that it held.
+    pub version: u64,
+    /// Those nodes.
+    pub nodes: BTreeSet<NodeId>,
+    signature: Signature,
+}
+
+impl Silence {
+    /// Signs one, for the network with this salt.
+    pub fn sign(version: u64, nodes: BTreeSet<NodeId>, key: &SigningKey, salt: &[u8; 32]) -> Self {
+        Self {
+            signature: key.sign(SILENCE_PURPOSE, &codec::encode(&(salt, version, &nodes))),
+            version,
+            nodes,
+        }
+    }
+
+    /// Whether `key` has signed it.
+    pub fn is_by(&self, key: PublicKey, salt: &[u8; 32]) -> bool {
+        key.verify(SILENCE_PURPOSE, &codec::encode(&(salt, self.version, &self.nodes)), &self.signature)
+            .is_ok()
     }
 }

@@ -7,7 +7,7 @@ use swarmpost_base::{Extras, Moment, NodeId, Now, ShardId, WallTime};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan, SiteId, WebKey};
 use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, report_interval};
 
-use crate::hindrances::HindranceNews;
+use crate::{hindrances::HindranceNews, silences::Silences};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
@@ -41,6 +41,7 @@ pub(crate) struct Fleet {
     least_loads: Vec<[f64; 2]>,
     load_period_began: Moment,
     pub hindrances: HindranceNews,
+    pub silences: Silences,
 }
 
 /// The term and index of the last entry that a new history could keep, and the copy's own history.
@@ -82,6 +83,7 @@ impl Fleet {
             patience: patience(roster),
             sightings: BTreeMap::new(),
             hindrances: HindranceNews::default(),
+            silences: Silences::default(),
             shunned: Vec::new(),
             web_keys: BTreeMap::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),

@@ -28,6 +28,7 @@ mod roll_call;
 mod seat;
 mod seating;
 mod signatures;
+mod silences;
 mod site_status;
 mod slow_sites;
 mod state;
@@ -41,6 +42,7 @@ mod updates;
 mod vault;
 mod vigil;
 mod warrant;
+mod witness;
 
 use std::{io, sync::Arc};
 

@@ -1,5 +1,7 @@
 //! What a directory node does while it leads: one change at a time is drafted, committed, signed and sent out.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use crate::comparison::Comparisons;
 use crate::epochs::EpochNews;
 use crate::fleet::Fleet;
 use crate::recall::{self, Recall};
+use crate::requests::STILL_HEARD;
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
 use crate::state::{GENESIS_VERSION, State};
@@ -56,6 +59,8 @@ pub(crate) struct Office {
     pub began: Option<u64>,
     /// Nodes that the operator has declared lost while the directory still waits for others.
     given_up: BTreeSet<NodeId>,
+    /// The nodes that the signers were last asked about, and when.
+    doubted: (BTreeSet<NodeId>, Moment),
     /// When nodes last said that they were overloaded.
     overloaded: BTreeMap<NodeId, Moment>,
 }
@@ -117,6 +122,7 @@ impl Office {
             sure_from: None,
             began: None,
             given_up: BTreeSet::new(),
+            doubted: Default::default(),
             overloaded: BTreeMap::new(),
         }
     }
@@ -305,6 +311,7 @@ impl Office {
                     keepers.into_iter().for_each(|node| cx.send(node, Control::ProveDisk.frame()));
                 }
                 self.roll_calls.push(RollCall::start(cx, asked, self.fleet.up()));
+                self.voice_doubts(cx);
             }
             _ => self.queue(cx.now.moment, asked),
         }
@@ -410,6 +417,7 @@ impl Office {
     pub fn draft(&mut self, cx: &mut Context<'_>, state: &State, voters: &[NodeId]) -> Option<Bytes> {
         (self.last_round, self.has_news) = (cx.now.moment, false);
         self.fleet.advance(cx.now.moment, &state.network);
+        self.voice_doubts(cx);
         let is_early = cx.network.version > GENESIS_VERSION && !self.fleet.has_heard_most(&cx.network.roster);
         let is_sure = self.is_sure(cx, state);
         if self.recall.fleet_is_ahead(cx, &self.fleet)
@@ -422,10 +430,11 @@ impl Office {
         if !is_sure {
             draft.version += recall::versions_to_skip(&state.network, &self.fleet);
         }
-        for node in std::mem::take(&mut self.given_up) {
-            // One that has come back meanwhile is refused.
-            draft.grant(&Request::DeclareLost(vec![node]), &self.fleet, &state.network).ok();
-        }
+        // One that has come back meanwhile is refused.
+        self.given_up.retain(|&node| {
+            let granted = draft.grant(&Request::DeclareLost(vec![node]), &self.fleet, &state.network);
+            granted.is_err_and(|reason| reason == STILL_HEARD)
+        });
         draft.enforce(state.network.signers(), &self.fleet);
         let mut responses = Vec::new();
         self.requests.retain(|waiting| {
@@ -444,6 +453,12 @@ impl Office {
             };
             match granted {
                 Ok(response) => responses.push((waiting.asked.call, response)),
+                Err(reason) if reason == STILL_HEARD => {
+                    if waiting.deadline - cx.now.moment < REQUEST_WAIT / 2 {
+                        answer(cx, waiting.asked.call, &Answer::NotYet(reason));
+                        return false;
+                    }
+                }
                 // Its replacement may have been admitted a moment ago.
                 Err(_)
                     if matches!(waiting.asked.request, Request::Retire(_))

@@ -13,6 +13,9 @@ use crate::{decisions, warrant};
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
 /// The feature level of the first release that can read a roster with an annex.
 pub(crate) const ANNEX_LEVEL: u32 = 2;
+/// Why a node that the leader cannot hear is not lost yet.
+pub(crate) const STILL_HEARD: &str = "too few of its nodes find that node silent. Stop the node, or mend its link to the directory's leader. \
+    Upgrade any directory node that is too old";
 
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
@@ -131,11 +134,22 @@ impl Draft {
     }
 
     fn declare_lost(&mut self, node: NodeId, fleet: &Fleet) -> Result<(), String> {
-        self.record(node)?.state = NodeState::Lost;
+        self.record(node)?;
         if fleet.is_up(node) {
             return Err(format!("{node} is running and reporting; retire it instead"));
         }
-        Ok(())
+        self.call_lost(node, fleet).then_some(()).ok_or_else(|| STILL_HEARD.to_owned())
+    }
+
+    /// Returns whether `node` is lost now. That takes the word of most signers.
+    pub fn call_lost(&mut self, node: NodeId, fleet: &Fleet) -> bool {
+        let Some(record) = self.roster.nodes.get_mut(&node) else { return false };
+        if let Some(jury) = self.jury.as_ref().filter(|_| record.state != NodeState::Lost) {
+            let Some(proof) = fleet.silences.proof(node, jury) else { return false };
+            self.silences.extend(proof);
+        }
+        record.state = NodeState::Lost;
+        true
     }
 }
 

@@ -26,6 +26,7 @@ use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
 use crate::vault::Vault;
 use crate::vigil::Vigil;
+use crate::witness::Witness;
 use crate::{seating, warrant};
 
 const GROUP: GroupId = ShardId(0);
@@ -64,6 +65,7 @@ pub(crate) struct Seat {
     shunned: (Vec<NodeId>, Moment),
     office: Option<Office>,
     challenge: Challenge,
+    witness: Witness,
     lookout: Lookout,
     updates: Updates,
     vault: Vault,
@@ -115,6 +117,7 @@ impl Seat {
             shunned: Default::default(),
             office: None,
             challenge: Challenge::default(),
+            witness: Witness::default(),
             lookout: Lookout::default(),
             updates: Updates::default(),
             vault,
@@ -147,8 +150,14 @@ impl Seat {
         let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
         let (control, extras) = match control {
             Control::ReportWith(report, extras) => (Control::Report(report), extras),
+            Control::Doubts(nodes) if self.leader(cx.now, cx.me) == Some(from) => {
+                return self.witness.look_for(cx, from, nodes);
+            }
             control => (control, Extras::default()),
         };
+        if let Control::Report(report) = &control {
+            self.witness.hear(from, report);
+        }
         if role == Some(NodeRole::Directory) && from != cx.me {
             match control {
                 Control::Vouch(version) => self.take_vouch(cx, version),
@@ -189,6 +198,7 @@ impl Seat {
             Control::Hindrances(hindrances) if role == Some(NodeRole::Storage) => {
                 office.hear_hindrances(from, hindrances)
             }
+            Control::Silent(silence) => office.hear_silence(cx, from, silence),
             Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::RoundTrips(round_trips) => office.hear_round_trips(from, round_trips),
             Control::Unlinked(hops) => office.hear_unlinked(from, hops),
@@ -518,6 +528,7 @@ impl Role for Seat {
             // It was only away, and may sign maps that this node does not hear of.
             Some(Event::PeerUp(node)) if self.told_lost.remove(&node) => self.name_the_lost(cx),
             Some(Event::PeerDown(node)) => {
+                self.witness.give_up(node);
                 self.lookout.disconnect(node);
                 self.office.iter_mut().for_each(|office| office.disconnect(node));
             }
@@ -548,8 +559,8 @@ impl Role for Seat {
         self.take_or_leave_office(cx);
         self.steer_group(cx);
         let challenge_due = self.challenge.flush(cx, self.leader(cx.now, cx.me));
-        let wakes =
-            [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due, challenge_due];
+        let witness_due = self.witness.flush(cx, &self.key);
+        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         // A new log may have taken its place by the next flush.
         self.forget_any_former_log();
@@ -560,7 +571,7 @@ impl Role for Seat {
             self.stopping = false;
             cx.out.push(Action::Exit(Exit::Stopped));
         }
-        wakes.into_iter().flatten().fold(wake, Moment::min)
+        wakes.into_iter().chain([challenge_due, witness_due]).flatten().fold(wake, Moment::min)
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {

@@ -15,6 +15,7 @@ use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 use crate::changes::{Change, ChangeLog};
 use crate::decisions::Decided;
 use crate::planner::Layout;
+use crate::silences::{Jury, Silences};
 use crate::testimonies::Testimonies;
 use crate::{released, warrant};
 
@@ -23,6 +24,8 @@ const VERSION: u8 = 2;
 const UNDOES: Extra<()> = Extra::new(0);
 /// In a [`Tail`]: what nodes have signed of its changes. A snapshot has those of the last few entries.
 const TESTIMONIES: Extra<Testimonies> = Extra::new(1);
+/// In a [`Tail`]: why it calls nodes lost. A snapshot has that for all who still are.
+const SILENCES: Extra<Silences> = Extra::new(2);
 
 /// The version that every directory node works out from the network file. It is never signed.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -36,6 +39,7 @@ pub(crate) struct State {
     pub log: ChangeLog,
     pub decided: Arc<Decided>,
     pub testimonies: Testimonies,
+    pub silences: Silences,
     /// From the network file, which no entry can change.
     salt: [u8; 32],
     /// What the log's entries of format 1 come to, until one of this format follows them.
@@ -67,9 +71,11 @@ pub(crate) struct Draft {
     /// What the operator has changed in it.
     pub changes: Vec<String>,
     pub decided: Arc<Decided>,
-    pub testimonies: Testimonies,
     /// Those of them that the log is to gain.
     pub new_facts: Vec<Fact>,
+    pub testimonies: Testimonies,
+    pub silences: Silences,
+    pub jury: Option<Jury>,
     /// Whether the version before it takes reports that are not signed.
     pub takes_hearsay: bool,
 }
@@ -92,10 +98,17 @@ struct Tail {
 }
 
 impl Tail {
-    fn with<'a>(facts: impl IntoIterator<Item = &'a Fact>, testimonies: &Testimonies) -> Self {
+    fn with<'a>(
+        facts: impl IntoIterator<Item = &'a Fact>,
+        testimonies: &Testimonies,
+        silences: &Silences,
+    ) -> Self {
         let mut extras = Extras::default();
         if !testimonies.is_empty() {
             extras.set(TESTIMONIES, testimonies);
+        }
+        if !silences.is_empty() {
+            extras.set(SILENCES, silences);
         }
         Self { facts: facts.into_iter().map(Fact::to_bytes).collect(), extras }
     }
@@ -117,6 +130,7 @@ impl State {
             log: ChangeLog::default(),
             decided: Arc::default(),
             testimonies: Testimonies::default(),
+            silences: Silences::default(),
             salt: genesis.salt,
             released: released::State::default(),
         }
@@ -139,6 +153,8 @@ impl State {
             decided: self.decided.clone(),
             new_facts: Vec::new(),
             testimonies: Testimonies::default(),
+            silences: Silences::default(),
+            jury: Jury::of(&self.network),
             takes_hearsay: roster.policy.feature_level < TESTIMONY_LEVEL,
             version: version + 1,
             map: map.clone(),
@@ -150,8 +166,19 @@ impl State {
 
     /// The entry that turns this state into `draft`, unless there is nothing to record.
     pub fn entry_for(&self, draft: Draft) -> Option<Bytes> {
-        let Draft { now, version, map, roster, ledger, handover, changes, new_facts, testimonies, .. } =
-            draft;
+        let Draft {
+            now,
+            version,
+            map,
+            roster,
+            ledger,
+            handover,
+            changes,
+            new_facts,
+            testimonies,
+            silences,
+            ..
+        } = draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
         let same = version == self.network.version + 1
             && ledger.is_none()
@@ -166,8 +193,12 @@ impl State {
                 self.network.next_at(version, map, roster, handover).update_for_node(self.network.version);
             let log =
                 Logged::More(changes.into_iter().map(|what| Change { at: now, version, what }).collect());
-            encode_with_tail(VERSION, &Record { network, ledger, log }, &Tail::with(&new_facts, &testimonies))
-                .into()
+            encode_with_tail(
+                VERSION,
+                &Record { network, ledger, log },
+                &Tail::with(&new_facts, &testimonies, &silences),
+            )
+            .into()
         })
     }
 
@@ -214,8 +245,12 @@ impl State {
                 ledger: Some(self.ledger.clone()),
                 log: Logged::Whole(self.log.clone()),
             };
-            encode_with_tail(VERSION, &record, &Tail::with(self.decided.facts.iter(), &self.testimonies))
-                .into()
+            encode_with_tail(
+                VERSION,
+                &record,
+                &Tail::with(self.decided.facts.iter(), &self.testimonies, &self.silences),
+            )
+            .into()
         })
     }
 
@@ -244,6 +279,8 @@ impl State {
             let news = facts.filter(|fact| !self.decided.facts.contains(fact)).collect();
             self.decided.add(Fact::genuine(news, &self.salt));
             extras.get(TESTIMONIES).into_iter().for_each(|later| self.testimonies.extend(later));
+            self.silences.extend(extras.get(SILENCES).unwrap_or_default());
+            self.silences.forget_spent(&network.roster);
             self.network = network;
             if let Some(ledger) = ledger {
                 self.ledger = ledger;

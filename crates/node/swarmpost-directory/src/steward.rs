@@ -116,21 +116,22 @@ impl Steward {
 
     /// Declares lost whoever has been away for `replace_after`, and takes back whoever has returned.
     fn judge_absences(&self, draft: &mut Draft, fleet: &Fleet) {
-        let roster = &mut draft.roster;
-        for node in roster.nodes.keys().copied().collect::<Vec<_>>() {
+        for node in draft.roster.nodes.keys().copied().collect::<Vec<_>>() {
+            let roster = &draft.roster;
             let lost = roster.nodes[&node].state == NodeState::Lost;
             let state = if lost && fleet.has_returned(node) {
                 if draft.ledger.leaving.contains(&node) { NodeState::Retiring } else { NodeState::Active }
             } else if !lost
                 && fleet.absence(node) >= roster.policy.replace_after
                 && !would_be_third_bad_disk(roster, fleet, node)
+                && draft.call_lost(node, fleet)
             {
                 NodeState::Lost
             } else {
                 continue;
             };
             tracing::info!(%node, ?state, "a node's state has changed");
-            roster.nodes.entry(node).and_modify(|record| record.state = state);
+            draft.roster.nodes.entry(node).and_modify(|record| record.state = state);
         }
     }
 

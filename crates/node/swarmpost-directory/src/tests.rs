@@ -10,7 +10,7 @@ use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::testing::{node_key, node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, NodeReport, ShardReport, UNREACHED};
-use swarmpost_wire::testimony::{SIGNATURE, Testimony};
+use swarmpost_wire::testimony::{SIGNATURE, Silence, Testimony};
 
 use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
@@ -118,6 +118,11 @@ impl Bench {
 
     fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {
         self.fleet.advance(self.now, &self.state.network);
+        let network = &self.state.network;
+        for signer in network.signing_nodes().filter(|_| !self.silent.is_empty()) {
+            let silence = Silence::sign(network.version, self.silent.clone(), &node_key(signer), &[0; 32]);
+            self.fleet.silences.hear(signer, silence, network);
+        }
         let mut draft = self.state.draft(WallTime(0));
         let response = request
             .map_or(Ok(Response::Done), |request| draft.grant(&request, &self.fleet, &self.state.network));

@@ -38,6 +38,7 @@ pub(crate) fn lacking_in(state: &State, signed: &Network) -> Option<&'static str
         let Network { map, roster, .. } = network;
         lacking(signed, map, roster, &decided.rulings)
             .or_else(|| fleet::lacking(signed, map, roster, &decided.rulings, &state.testimonies))
+            .or_else(|| fleet::unwitnessed(signed, roster, &state.silences))
     }
 }
 
@@ -46,6 +47,7 @@ pub(crate) fn lacking_in_draft(draft: &Draft, signed: &Network) -> Option<&'stat
     let Draft { map, roster, decided, testimonies, .. } = draft;
     lacking(signed, map, roster, &decided.rulings)
         .or_else(|| fleet::lacking(signed, map, roster, &decided.rulings, testimonies))
+        .or_else(|| fleet::unwitnessed(signed, roster, &draft.silences))
 }
 
 /// What decides who controls the network.

@@ -7,7 +7,7 @@ use swarmpost_base::WallTime;
 use swarmpost_disk::MemoryDisk;
 use swarmpost_facts::{Decision, Fact};
 use swarmpost_map::testing::{node_key, node_record};
-use swarmpost_map::{Departure, Genesis, Network, NodeCard, PassRecord, Signers};
+use swarmpost_map::{Departure, Genesis, Network, NodeCard, NodeState, PassRecord, Signers};
 use swarmpost_service::Service;
 
 use super::*;
@@ -143,6 +143,17 @@ impl Three {
     fn signed(&self, node: NodeId) -> Arc<Network> {
         self.agents[node.0 as usize - 1].network().clone()
     }
+}
+
+#[test]
+fn nobody_signs_that_a_running_node_is_lost() {
+    let mut three = Three::new();
+    let before = three.signed(NODES[0]).version;
+    *three.forgery.lock().unwrap() =
+        Some(|draft, leader| draft.record(others(leader)[0]).unwrap().state = NodeState::Lost);
+    three.run(5);
+    assert!(three.forgery.lock().unwrap().is_none());
+    assert_eq!(NODES.map(|node| three.signed(node).version), [before; 3]);
 }
 
 #[test]

@@ -67,13 +67,40 @@ fn a_signer_with_only_a_snapshot_and_an_earlier_map_finds_a_retirement_warranted
 }
 
 #[test]
-#[should_panic(expected = "a running node is called lost")]
-fn open_k38_no_signer_takes_the_leaders_word_that_a_node_is_lost() {
+fn a_node_is_called_lost_only_on_the_recent_word_of_most_signers() {
+    let mut bench = upgraded();
+    (100..106).for_each(|seconds| bench.replace_after(seconds));
+    let (network, now) = (&bench.state.network, bench.state.network.version);
+    // Besides the leader's own: whose word it is said to be, who signed it, when, and of whom.
+    let cases = [
+        (2, 2, now, MEMBER, true),
+        (1, 1, now - 1, MEMBER, false),
+        (2, 1, now, MEMBER, false),
+        (4, 4, now, MEMBER, false),
+        (2, 2, now - 5, MEMBER, false),
+        (2, 2, now, RELAY, false),
+    ];
+    for case @ (signer, key, version, node, is_enough) in cases {
+        let word =
+            |key, version, node| Silence::sign(version, [node].into(), &node_key(NodeId(key)), &[0; 32]);
+        let words = vec![(NodeId(1), word(1, now, MEMBER)), (NodeId(signer), word(key, version, node))];
+        let (mut state, mut draft) = (bench.state.clone(), bench.state.draft(WallTime(0)));
+        draft.record(MEMBER).unwrap().state = NodeState::Lost;
+        draft.silences = codec::decode(&codec::encode(&words)).unwrap();
+        state.apply(&bench.state.entry_for(draft).unwrap()).unwrap();
+        state.apply_snapshot(&state.snapshot().unwrap(), &bench.state).unwrap();
+        assert_eq!(warrant::lacking_in(&state, network).is_none(), is_enough, "{case:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a swarm's members are hidden")]
+fn open_k38_no_signer_lets_the_leader_hide_members_from_workers() {
     let bench = upgraded();
     let mut draft = bench.state.draft(WallTime(0));
-    draft.record(MEMBER).unwrap().state = NodeState::Lost;
+    draft.map.swarms.values_mut().for_each(|members| members.truncate(1));
     let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
-    assert!(lacking.is_some(), "a running node is called lost");
+    assert!(lacking.is_some(), "a swarm's members are hidden");
 }
 
 #[test]

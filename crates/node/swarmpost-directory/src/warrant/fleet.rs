@@ -1,5 +1,6 @@
 //! The warrants for changes to relays, storage nodes and shards.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{NodeId, ShardId};
@@ -7,6 +8,7 @@ use swarmpost_facts::Rulings;
 use swarmpost_map::{Host, Map, Network, NodeRecord, NodeRole, NodeState, Relay, Roster, ShardPlan};
 use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
+use crate::silences::{Jury, Silences};
 use crate::testimonies::Testimonies;
 
 /// What `map` and `roster` change in `signed` on the leader's word alone, if anything. Several versions may lie between.
@@ -34,6 +36,16 @@ pub(super) fn lacking(
     } else {
         None
     }
+}
+
+/// As [`lacking`], for the nodes that `roster` calls lost. Elections count those as bad disks, and do not wait for them.
+pub(super) fn unwitnessed(signed: &Network, roster: &Roster, silences: &Silences) -> Option<&'static str> {
+    let (jury, silences) = (Jury::of(signed)?, LazyCell::new(|| silences.genuine(signed)));
+    let is_lost =
+        |roster: &Roster, node| roster.nodes.get(node).is_some_and(|it| it.state == NodeState::Lost);
+    let mut lost =
+        roster.nodes.keys().filter(|node| is_lost(roster, *node) && !is_lost(&signed.roster, *node));
+    lost.any(|&node| silences.proof(node, &jury).is_none()).then_some("the nodes that are lost")
 }
 
 pub(crate) fn may_retire(node: NodeId, signed: &Network, rulings: &Rulings) -> bool {

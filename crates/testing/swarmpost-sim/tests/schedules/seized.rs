@@ -81,6 +81,22 @@ fn the_status_names_signers_that_report_but_leave_a_version_unsigned() {
     assert_eq!(world.status().not_signing, []);
 }
 
+/// A seized leader would only pretend not to hear it.
+#[test]
+fn a_node_that_only_the_leader_cannot_hear_is_not_called_lost_until_it_stops() {
+    let mut world = World::new(1, Layout::default());
+    world.insist(world.setting(Setting::ReplaceAfter(seconds(20))));
+    let (leader, member) = (world.status().leader, world.nodes(NodeRole::Storage)[0]);
+    world.partition(&[leader], &[member]);
+    world.run(seconds(40));
+    ask_as_seized_leader(&mut world, &Request::DeclareLost(vec![member]));
+    world.run(seconds(10));
+    assert_eq!(world.network().roster.nodes[&member].state, NodeState::Active);
+    world.set_paused(member, true);
+    world.run(seconds(5));
+    assert_eq!(world.network().roster.nodes[&member].state, NodeState::Lost);
+}
+
 /// Only the leader sees who called, so a seized one can take any request for the operator's.
 fn ask_as_seized_leader(world: &mut World, request: &Request) -> NodeId {
     let (leader, caller) = (world.status().leader, world.operator_key());
