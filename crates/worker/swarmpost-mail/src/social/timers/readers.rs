@@ -22,7 +22,7 @@ const READERS_MAX: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Reader {
-    /// Version 8 of the store had none for a reader by token. The next new one past its place takes it over.
+    /// Version 8 of the store had none for a reader by token. Nothing shows which that was, so it is waited for until it lapses.
     name: Option<String>,
     place: i64,
     heard_at: WallTime,
@@ -39,13 +39,6 @@ impl Tx<'_> {
     /// Hears that a reader has taken the feed's mail as far as `place`.
     pub fn note_reader(&self, name: &str, place: i64) -> Result<()> {
         let (mut readers, now) = (self.timers().readers()?, self.wall());
-        if place > 0 && readers.iter().all(|it| it.name.as_deref() != Some(name)) {
-            let nameless = readers.iter_mut().filter(|it| it.name.is_none() && it.place <= place);
-            nameless
-                .max_by_key(|it| it.place)
-                .into_iter()
-                .for_each(|it| (it.name, it.heard_at) = (Some(name.to_owned()), WallTime(0)));
-        }
         match readers.iter_mut().find(|it| it.name.as_deref() == Some(name)) {
             Some(known) if known.place >= place && now - known.heard_at < RENEWAL_GAP => return Ok(()),
             Some(known) => (known.place, known.heard_at) = (known.place.max(place), now),
@@ -121,15 +114,28 @@ mod tests {
     use super::*;
     use crate::Store;
 
-    #[test]
-    fn a_reader_that_had_no_name_is_not_waited_for_beside_itself() {
+    /// The slowest place, after readers without names were left at `places`, and a program has polled twice at 5.
+    fn slowest_after_upgrade(places: &[i64]) -> i64 {
         let invite = TestNetwork::new(4, 1, 5, 1).invite;
         let store =
             Store::in_memory(Identity::from_seed([1; 32]), &invite, &mut Random::seed_from_u64(1)).unwrap();
         let slowest = |tx: &Tx| {
-            tx.set_setting(READERS, &vec![Reader { name: None, place: 3, heard_at: tx.wall() }])?;
-            tx.note_reader("back", 5).and_then(|()| tx.timers().untaken(Row(1)))
+            let nameless = places.iter().map(|&place| Reader { name: None, place, heard_at: tx.wall() });
+            tx.set_setting(READERS, &nameless.collect())?;
+            ["first poll", "second poll"].iter().try_for_each(|name| tx.note_reader(name, 5))?;
+            tx.timers().untaken(Row(1))
         };
-        assert_eq!(store.write(WallTime(1), slowest).unwrap().0.slowest.unwrap().0, 5);
+        store.write(WallTime(1), slowest).unwrap().0.slowest.unwrap().0
+    }
+
+    #[test]
+    fn no_reader_takes_the_place_of_one_that_had_no_name() {
+        assert_eq!([slowest_after_upgrade(&[3]), slowest_after_upgrade(&[3, 5])], [3, 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N2503")]
+    fn open_n2503_a_reader_that_had_no_name_is_not_waited_for_beside_itself() {
+        assert_eq!(slowest_after_upgrade(&[3]), 5, "N2503");
     }
 }
