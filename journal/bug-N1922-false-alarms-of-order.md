@@ -23,7 +23,7 @@ Going by when a device first showed a message raised four false alarms in the `l
 
 That record, with three losses, now raises no alarm of order. With two resent posts swapped on one device it raises 11, where the first fix raised none. All 67 plants are still found. No plant shows the narrower excuses for late mail and for repeats.
 
-It still raises one alarm of "file arrives", with either checker. A device called a long text lost just after a restore had taken it, and then waiting again. Its sender sent it again, and the reader's other devices got it. That was not looked into further.
+It still raises one alarm of "file arrives", with either checker. A device called a long text lost just after a restore had taken it, and then waiting again. Its sender sent it again, and the reader's other devices got it. That was [a false alarm too](bug-N2662-false-alarm-of-a-lost-file.md).
 
 ## A long text before urgent mail
 

@@ -6,7 +6,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 49 times, of which 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
-- One run of the load's `losses` profile raised one alarm, that a file had not arrived.
 
 ## Read in the code
 
@@ -16,5 +15,4 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A device's proof of a restore may miss a backup that was taken just after a recovery.
 - A repeat's stub may revive expired mail, and a text that is sent again alone may block its file's hand-over.
 - After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.
-- Any new reader can take a nameless reader's place, so timers may erase mail that it has yet to take.
 - A member that returns after half the retention discards posts whose record is not back.
