@@ -150,6 +150,9 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             (it.group, GroupChange::Cancel, "Gave up the held changes to", it.delivery)
         }
     };
+    if matches!(change, GroupChange::Leave | GroupChange::Close) {
+        super::people::check_name(&client, &name, delivery.limit()).await?;
+    }
     let request = ask::ChangeGroup { group: Who::Named(name.clone()), change };
     let mut queued = client.call(request.clone());
     if let Err(Error::Input(error)) = &queued

@@ -200,7 +200,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::History(history) => people::history(session, history),
         Command::Search(given) => search::search(session, given),
         Command::MarkRead { who } => linking::mark_read(session, who),
-        Command::Contact(command) => people::contact(session, command),
+        Command::Contact(command) => people::contact(session, command).await,
         Command::Group(command) => groups::group(session, command).await,
         Command::RollCall(command) => safety_calls::run(session, command).await,
         Command::Outbox => send::outbox(session),
@@ -209,7 +209,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::TcpOnly { mode } => link::tcp_only(session, mode == Switch::On),
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),
         Command::Delete(delete) => disk::delete(session, delete),
-        Command::Timer(given) => seizure::timer(session, given),
+        Command::Timer(given) => seizure::timer(session, given).await,
         Command::Wipe(given) => seizure::wipe(session, given),
         Command::DiskBudget(budget) => disk::budget(session, budget),
         Command::Drop { unopened, patience } => {

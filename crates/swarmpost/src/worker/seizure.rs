@@ -33,8 +33,11 @@ fn parse_seconds(text: &str) -> Result<u32, &'static str> {
     seconds.or((text == "off").then_some(0)).ok_or("give a time such as 1h or 7d, or `off`")
 }
 
-pub fn timer(session: &Session, given: Timer) -> anyhow::Result<()> {
+pub async fn timer(session: &Session, given: Timer) -> anyhow::Result<()> {
     let client = session.offline()?;
+    if given.time.is_some() {
+        super::people::check_name(&client, &given.who, super::send::BRIEF_WAIT).await?;
+    }
     let conversation = match given.time {
         Some(_) => client.call(ask::LookUpCurrent { name: given.who })?,
         None => client.call(ask::LookUp { name: given.who })?,

@@ -54,6 +54,42 @@ fn a_device_that_has_fallen_behind_gives_no_groups_key_to_a_names_former_address
 }
 
 #[test]
+fn a_device_that_has_fallen_behind_sets_no_timer_and_blocks_and_leaves_nothing_by_a_former_name() {
+    let world = World::running();
+    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
+    laptop.ok(&["group", "create", "team", "--wait"]);
+    let phone = linked(&world, &laptop, "phone");
+    phone.ok(&["sync"]);
+    give_name(&laptop, "Bob", &bob);
+    phone.fails(&["timer", "Bob", "1h"], 2, "on another device");
+    assert!(phone.json(&["timer", &former.address])[0]["disappears_after"].is_null());
+    give_name(&laptop, "Bob", &former);
+    phone.fails(&["contact", "block", "Bob"], 2, "on another device");
+    assert_eq!(phone.json(&["contact", "block", "Bob"])[0]["address"], former.address);
+
+    laptop.ok(&["group", "rename", "team", "old team", "--wait"]);
+    laptop.ok(&["group", "create", "team", "--wait"]);
+    laptop.ok(&["sync"]);
+    phone.fails(&["group", "leave", "team", "--close", "--wait"], 2, "on another device");
+    phone.ok(&["sync"]);
+    phone.send("old team", "still here");
+}
+
+#[test]
+fn a_name_that_moves_away_and_back_and_away_again_leads_no_mail_astray() {
+    let world = World::running();
+    let ([laptop, first], second) = (pair(&world), world.worker("new bob"));
+    let phone = linked(&world, &laptop, "phone");
+    for owner in [&second, &first, &second] {
+        phone.ok(&["sync"]);
+        give_name(&laptop, "Bob", owner);
+        phone.fails(&["send", "Bob", "astray", "--wait"], 1, "on another device");
+        phone.send("Bob", "meant");
+    }
+    assert_eq!([first.fetch().join(" "), second.fetch().join(" ")], ["one meant", "meant meant"]);
+}
+
+#[test]
 #[should_panic(expected = "N1820")]
 fn open_n1820_a_device_that_has_never_heard_of_another_sends_nothing_to_a_names_former_address() {
     let world = World::running();

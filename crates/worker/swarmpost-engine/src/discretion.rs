@@ -23,8 +23,8 @@ pub(crate) struct Discretion {
     is_read_telling: bool,
     is_read_near: bool,
     held_until: Moment,
-    /// The swarm of the worker's list, and until when writes to it wait after a check of names.
-    checked: Option<(SwarmId, Moment)>,
+    /// Until when writes to a swarm wait, after it has answered a check of names.
+    checked: BTreeMap<SwarmId, Moment>,
     /// When each swarm last saw something that can cause a notice, or a change to the list of groups.
     caused_at: BTreeMap<SwarmId, Moment>,
 }
@@ -37,7 +37,7 @@ impl Discretion {
             is_read_telling: false,
             is_read_near: false,
             held_until: Moment::default(),
-            checked: None,
+            checked: BTreeMap::new(),
             caused_at: BTreeMap::new(),
         }
     }
@@ -68,11 +68,12 @@ impl Discretion {
         }
     }
 
-    /// Hears the answer to a read of the `list` for which mail has waited. A wait that is running is not prolonged, or
+    /// Hears the answer to a read of the `list`, or of a flag, for which mail has waited. A wait that is running is not prolonged, or
     /// a stream of mail would never leave.
     pub(crate) fn note_check(&mut self, now: Moment, map: &Map, list: &MailboxId, random: &mut Random) {
-        if self.checked.is_none_or(|(_, until)| until + DELAY.start <= now) {
-            self.checked = Some((swarm_of(map, list), now + random.random_range(DELAY)));
+        let swarm = swarm_of(map, list);
+        if self.checked.get(&swarm).is_none_or(|&until| until + DELAY.start <= now) {
+            self.checked.insert(swarm, now + random.random_range(DELAY));
         }
     }
 
@@ -85,8 +86,8 @@ impl Discretion {
         mailbox: &MailboxId,
         random: &mut Random,
     ) -> Option<Moment> {
-        if let Some((swarm, until)) = self.checked.filter(|(_, until)| duty != Duty::Read && *until > now)
-            && swarm == swarm_of(map, mailbox)
+        if duty != Duty::Read
+            && let Some(&until) = self.checked.get(&swarm_of(map, mailbox)).filter(|&&until| until > now)
         {
             return Some(until);
         }

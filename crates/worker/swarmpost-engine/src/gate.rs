@@ -62,8 +62,9 @@ impl Gate {
         self.held.clear();
     }
 
-    pub(crate) fn timer(&self) -> Option<Moment> {
-        self.shut_until
+    /// A routine read that waited for something else to wake the device would often leave together with a send.
+    pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
+        self.shut_until.into_iter().chain(self.next_read)
     }
 
     pub(crate) fn advance(

@@ -129,7 +129,9 @@ impl Keeper {
             _ => job.is_answered() || job.keeps_failing(),
         };
         self.looked_at.is_some()
-            && self.jobs.iter().all(|(name, job)| is_notice(name) || *name == TaskName::Names || is_over(job))
+            && self.jobs.iter().all(|(name, job)| {
+                is_notice(name) || matches!(name, TaskName::Names | TaskName::ReadFlag(_)) || is_over(job)
+            })
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -381,7 +383,7 @@ impl Job {
         if is_read {
             ask_for_read_link(network, &mut self.has_asked_for_link);
         }
-        let is_list = matches!(name, TaskName::List | TaskName::Names);
+        let is_list = matches!(name, TaskName::List | TaskName::Names | TaskName::ReadFlag(_));
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) => put.piece > 0 || !put.last,
@@ -430,6 +432,7 @@ fn ask_for_read_link(network: &mut Network, has_asked: &mut bool) {
 fn is_sequel(name: TaskName, op: &Op) -> bool {
     match (name, op) {
         (TaskName::List, Op::PutRecord(put)) => !put.slots.is_empty(),
+        (TaskName::RaiseFlag(_), _) => true,
         _ => is_notice(&name),
     }
 }

@@ -603,7 +603,7 @@ impl Work {
             .timers()
             .chain(self.downloads.timers())
             .chain(self.dropper.timer())
-            .chain(self.gate.timer())
+            .chain(self.gate.timers())
             .chain(self.keeper.timers())
             .chain(self.custodian.timers())
             .filter(|&at| at > now);

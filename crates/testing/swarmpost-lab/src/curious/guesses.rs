@@ -8,7 +8,7 @@ use swarmpost_sim::{Sighted, Sighting, Worker};
 
 use super::{
     score::Score,
-    trial::{MARK_BYTES, POLL_GAP, Trial},
+    trial::{MARK_BYTES, POLL_GAP, Request, Trial},
 };
 
 /// How long after it was written a message may still leave, through a new link or a dead guard.
@@ -70,8 +70,8 @@ pub fn workers_of_a_dead_swarm(trial: &Trial) -> Option<Score> {
 }
 
 /// A member puts each send down to the owner of the signed read that reached it nearest in time.
-pub fn authors(trial: &Trial) -> Score {
-    let (reads, sends): (Vec<_>, Vec<_>) = trial.requests.iter().partition(|request| request.is_signed);
+pub fn authors(requests: &[Request]) -> Score {
+    let (reads, sends): (Vec<_>, Vec<_>) = requests.iter().partition(|request| request.is_signed);
     let truth = Vec::from_iter(sends.iter().map(|send| send.from));
     Score::best([300, 1000, 3000].map(Duration::from_millis).map(|window| {
         let guesses = sends.iter().enumerate().filter_map(|(place, send)| {

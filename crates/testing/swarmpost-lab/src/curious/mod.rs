@@ -4,6 +4,7 @@
 //! conditions than a real node has.
 
 mod guesses;
+mod names;
 mod resends;
 mod score;
 mod trial;
@@ -12,6 +13,7 @@ mod urgency;
 use swarmpost_base::NodeId;
 use swarmpost_sim::Sighting;
 
+use names::By;
 use resends::Resends;
 use score::Score;
 use trial::{Conditions, Trial};
@@ -54,7 +56,13 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
         Some(best_relay(trial, guesses::recipients_swarms))
     });
     print("Guards name the workers whose own swarm is down", &guesses::workers_of_a_dead_swarm);
-    print("Members name a message's author", &|trial| Some(guesses::authors(trial)));
+    print("Members name a message's author", &|trial| Some(guesses::authors(&trial.requests)));
+    println!("\nThey do so where everybody has two devices, and only sends");
+    for (how, by) in
+        [("by address", By::Address), ("by name", By::Name), ("by a name given back", By::ReturnedName)]
+    {
+        println!("  {how:<24} {}", names::authors(by, messages, seed));
+    }
     print("A guard finds the worker to whom it wrote 5,000 bytes", &guesses::marked_workers);
     let resends = Resends::run(messages, seed);
     println!("\nA send guard names the messages that went to a swarm which has burnt, of {}", resends.lost);
@@ -99,6 +107,21 @@ mod tests {
     }
 
     #[test]
+    fn a_check_of_a_name_shows_no_member_who_is_sending() {
+        for by in [By::Address, By::Name] {
+            let authors = names::authors(by, 400, 1);
+            assert!(!authors.beats_chance(), "{authors}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a member guesses authors")]
+    fn open_n2661_nor_does_a_check_of_a_name_that_was_given_back() {
+        let authors = names::authors(By::ReturnedName, 800, 1);
+        assert!(!authors.beats_chance(), "a member guesses authors: {authors}");
+    }
+
+    #[test]
     #[should_panic(expected = "a guard finds whom it has marked")]
     fn open_k34_a_read_guard_does_not_find_the_worker_to_whom_it_wrote() {
         let trial = Trial::run(Conditions { is_heavy: false, polls: false, has_faults: false }, 400, 1);
@@ -118,7 +141,7 @@ mod tests {
     #[should_panic(expected = "a member guesses authors")]
     fn open_k34_a_member_of_a_quiet_network_does_not_guess_authors() {
         let trial = Trial::run(Conditions { is_heavy: false, polls: false, has_faults: false }, 600, 1);
-        let authors = guesses::authors(&trial);
+        let authors = guesses::authors(&trial.requests);
         assert!(!authors.beats_chance(), "a member guesses authors: {authors}");
     }
 }

@@ -68,16 +68,7 @@ pub struct Trial {
 
 impl Trial {
     pub fn run(conditions: Conditions, messages: usize, seed: u64) -> Self {
-        let node_delay = Duration::from_millis(10)..Duration::from_millis(80);
-        let layout = Layout {
-            relays: 9,
-            storage: 15,
-            shards: 6,
-            node_delay,
-            segment_bytes: 1 << 20,
-            ..Layout::default()
-        };
-        let mut world = World::new(seed, layout);
+        let mut world = World::new(seed, layout());
         world.watch_relays();
         let workers = Vec::from_iter((0..WORKERS).map(|number| add_worker(&mut world, conditions, number)));
         let letters = exchange_mail(&mut world, conditions, &workers, messages);
@@ -98,6 +89,11 @@ impl Trial {
         let (relays, sightings) = (world.nodes(NodeRole::Relay), world.sightings().to_vec());
         Self { conditions, relays, workers, members, letters, sightings, requests, outage }
     }
+}
+
+pub fn layout() -> Layout {
+    let node_delay = Duration::from_millis(10)..Duration::from_millis(80);
+    Layout { relays: 9, storage: 15, shards: 6, node_delay, segment_bytes: 1 << 20, ..Layout::default() }
 }
 
 fn add_worker(world: &mut World, conditions: Conditions, number: usize) -> Worker {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_mail::social::Conversation;
+use swarmpost_mail::social::{Addressed, Conversation};
 use swarmpost_mail::{Result, Tx};
 
 use crate::request::{commands, queries};
@@ -89,6 +89,11 @@ queries!(
         tx.look_up_current(&name)
     }
 
+    /// Whether [`CheckName`] has had its answer.
+    fn IsNameChecked(tx: &Tx, key: PublicKey) -> Result<bool> {
+        Ok(!tx.awaits_name_check(Addressed::Command(key))?)
+    }
+
     /// The person that a name or an address stands for. An address of another network is refused.
     fn FindPerson(tx: &Tx, person: String) -> Result<Person> {
         Person::of(tx, tx.resolve_person(&person)?)
@@ -106,6 +111,12 @@ queries!(
 );
 
 commands!(
+    /// [`LookUpCurrent`], which also has the network asked whether another device has moved the name.
+    fn CheckName(tx: &Tx, name: String) -> Result<PublicKey> {
+        let key = tx.look_up_current(&name)?;
+        tx.check_names(Addressed::Command(key), vec![(name, key)]).map(|()| key)
+    }
+
     /// Names a person, or renames them.
     fn AddContact(tx: &Tx, name: String, person: String) -> Result<Address> {
         tx.resolve_person(&person).and_then(|key| tx.add_contact(&name, &key).map(|()| key))

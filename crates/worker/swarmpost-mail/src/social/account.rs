@@ -49,8 +49,13 @@ impl Tx<'_> {
     }
 
     pub(super) fn claims(&self, name: &str) -> Result<Claims> {
-        let mut facts = self.db.account().on(&self.name_hash(name))?;
-        facts.extend(self.db.account().on(&self.former_hash(name))?);
+        let mut claims = self.claims_by_hash(&self.name_hash(name))?;
+        claims.0.extend(self.claims_by_hash(&self.former_hash(name))?.0);
+        Ok(claims)
+    }
+
+    pub(super) fn claims_by_hash(&self, name: &[u8; 32]) -> Result<Claims> {
+        let facts = self.db.account().on(name)?;
         let claim = |fact| if let Fact::Name(claim) = fact { Some(claim) } else { None };
         Ok(Claims(facts.into_iter().filter_map(claim).collect()))
     }

@@ -12,6 +12,7 @@ mod listing;
 mod locks;
 mod missed;
 mod name_checks;
+mod name_flags;
 mod names;
 mod needs;
 mod progress;
@@ -41,6 +42,7 @@ pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, 
 pub use locks::Access;
 pub use missed::Missed;
 pub use name_checks::{Addressed, NAME_MOVED};
+pub use name_flags::Flag;
 pub use names::NAME_CHARACTERS_MAX;
 pub use needs::{Need, NeedKind};
 pub use progress::Progress;

@@ -1,6 +1,7 @@
 //! What is addressed by a name waits for the worker's list, if another of their devices may have moved that name.
 //!
 //! Only a read that begins afterwards will do. If it shows that the name has moved, the mail fails, or the change is held.
+//! For a message, its name's [flag](super::name_flags) is read instead, and the list only if that is raised.
 
 use std::collections::BTreeSet;
 
@@ -11,11 +12,14 @@ use swarmpost_group::account::AccountState;
 use swarmpost_group::{Cause, Wish};
 use swarmpost_store::{Loss, Phase, Problem, Setting, Stage};
 
+use super::Flag;
 use super::table::{Kind, Table};
 use crate::{Result, Row, State, Tx};
 
 const CHECKS: Table<Check> = Table::new(Kind::NameCheck);
 const LAST: Setting<u64> = Setting::new("last check of names");
+/// Each answer for a flag goes through all checks, so more than these wait for one read of the list.
+const CHECKS_BY_FLAG_MAX: u32 = 256;
 
 /// Why a message with [`Loss::NameMoved`] has failed.
 pub const NAME_MOVED: &str =
@@ -30,6 +34,8 @@ pub enum Addressed {
     Unqueued(u64),
     /// The changes that wait for a group.
     Changes(PublicKey),
+    /// A conversation on which a command is about to act.
+    Command(PublicKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +76,8 @@ impl Tx<'_> {
         check.map_or(Ok(()), |check| self.check_names(Addressed::Message(row), Vec::from_iter(check.names)))
     }
 
-    pub(crate) fn awaits_name_check(&self, subject: Addressed) -> Result<bool> {
+    /// Whether [`Tx::check_names`] still has it wait.
+    pub fn awaits_name_check(&self, subject: Addressed) -> Result<bool> {
         Ok(self.has_name_checks()? && CHECKS.get(self, &codec::encode(&subject))?.is_some())
     }
 
@@ -100,8 +107,25 @@ impl Tx<'_> {
         }
     }
 
-    pub(super) fn end_name_checks(&self, last: u64) -> Result<()> {
-        for Check { subject, names, .. } in CHECKS.all(self)?.into_iter().filter(|it| it.number <= last) {
+    /// The flags that can end all checks. `None` if the list must be read.
+    pub(super) fn awaited_flags(&self) -> Result<Option<BTreeSet<Flag>>> {
+        let checks = CHECKS.some(self, CHECKS_BY_FLAG_MAX + 1)?;
+        if checks.is_empty() || checks.len() > CHECKS_BY_FLAG_MAX as usize {
+            return Ok(checks.is_empty().then(BTreeSet::new));
+        }
+        let Some(spent) = self.spent_flags()? else { return Ok(None) };
+        Ok(checks.iter().map(|check| self.flag_for(check).filter(|flag| !spent.contains(flag))).collect())
+    }
+
+    fn flag_for(&self, check: &Check) -> Option<Flag> {
+        let is_simple = check.names.len() == 1 && !matches!(check.subject, Addressed::Changes(_));
+        check.names.first().filter(|_| is_simple).map(|(name, owner)| self.flag(self.name_hash(name), *owner))
+    }
+
+    /// Ends those up to number `last`: all after a read of the list, or those of a `flag` that is not raised.
+    pub(super) fn end_name_checks(&self, last: u64, flag: Option<Flag>) -> Result<()> {
+        let is_ended = |it: &Check| it.number <= last && (flag.is_none() || self.flag_for(it) == flag);
+        for Check { subject, names, .. } in CHECKS.all(self)?.into_iter().filter(is_ended) {
             CHECKS.remove(self, &codec::encode(&subject))?;
             if let Addressed::Message(_) = subject {
                 self.changes.borrow_mut().outbox.extend(names.iter().map(|(_, key)| MailboxId(*key)));
@@ -140,6 +164,8 @@ impl Tx<'_> {
             Addressed::Unqueued(id) => self.update_unqueued(id, |one| {
                 one.problem = Some(Problem { text: format!("Not sent: {NAME_MOVED}."), is_location: false })
             }),
+            // It looks the name up again.
+            Addressed::Command(_) => Ok(()),
             Addressed::Changes(group) => {
                 let is_held = |wish: &Wish| match wish {
                     Wish::Release(..) | Wish::Close(..) | Wish::Renew => false,

@@ -74,6 +74,7 @@ impl Devices<'_> {
         if listed.is_none_or(|it| !others.is_empty() && is_time_to_repeat(it.seen_at, tx.wall())) {
             tx.share([Fact::Presence(Presence { key, id, seen_at: tx.wall(), added_at })])?;
         }
+        tx.share([Fact::Device(mark_of_flags(id))])?;
         let peers = BTreeSet::from_iter(others.iter().filter(|it| self.is_in_use(it)).map(|it| it.id));
         let before = tx.setting(PEERS)?.filter(|(of, _)| *of == key).map(|(_, ids)| ids).unwrap_or_default();
         if peers == before {
@@ -89,6 +90,14 @@ impl Devices<'_> {
         let age = (tx.wall() - added_at).min(CLAIMED_AGE_MAX);
         let since = WallTime(tx.wall().0.saturating_sub(age.as_millis() as u64));
         tx.set_setting(SINCE, &since).and_then(|()| self.owe_recent())
+    }
+
+    /// Whether this device, and each other that is in use, has said that it raises names' flags. Up to 0.5.0 none did.
+    pub(in crate::social) fn all_raise_flags(self) -> Result<bool> {
+        let (facts, Some(own)) = (self.0.device_facts()?, self.own_id()?) else { return Ok(false) };
+        let others = self.presences()?.1.into_iter().filter(|it| self.is_in_use(it)).map(|it| it.id);
+        Ok(!facts.contains(&Fact::RELEASED_DEVICES)
+            && others.chain([own]).all(|id| facts.contains(&Fact::Device(mark_of_flags(id)))))
     }
 
     /// From when every other device may be told what this one has sent. Only linking hands over what is older.
@@ -130,4 +139,9 @@ impl Devices<'_> {
     fn is_in_use(self, presence: &Presence) -> bool {
         self.0.wall() - presence.seen_at < SILENCE_MAX
     }
+}
+
+/// It goes on the list as one more device, since that is a fact which 0.5.0 keeps.
+fn mark_of_flags(id: [u8; 8]) -> [u8; 16] {
+    [id, *b"hasflags"].as_flattened().try_into().expect("each has 8 bytes")
 }

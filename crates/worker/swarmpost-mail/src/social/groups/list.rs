@@ -130,6 +130,12 @@ impl Groups<'_> {
         self.list_state().map(|state| state.is_in_doubt())
     }
 
+    /// Whether the list is to be neither fetched nor written.
+    pub(in crate::social) fn is_list_in_step(self) -> Result<bool> {
+        let state = self.list_state()?;
+        Ok(!(state.is_behind || state.has_news || state.is_in_doubt()) && state.search == Search::Over)
+    }
+
     /// Whether the list is to be fetched or written for the sake of a group.
     pub(super) fn is_list_owed(self) -> Result<bool> {
         let state = self.list_state()?;
@@ -175,7 +181,10 @@ impl Groups<'_> {
         let next = list.with(&held, &account).filter(|_| !is_empty);
         let next = next.or_else(|| (is_time && held.lacking() == Shelves::default()).then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
-            Some(put) => task(&list, Op::PutRecord(put.into())),
+            Some(put) => {
+                self.0.owe_flags(&self.facts_in(&put)?)?;
+                task(&list, Op::PutRecord(put.into()))
+            }
             None => {
                 let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
                 let state = ListState { is_behind: false, has_news: false, renewed_at, ..state };
@@ -186,7 +195,7 @@ impl Groups<'_> {
 
     /// A read for what waits under a name. It is a task of its own, so that a stream of mail starves no write to the list.
     pub(super) fn names_task(self) -> Result<Option<Task>> {
-        if !self.0.has_name_checks()? || self.is_list_in_doubt()? || self.0.locks().holds_up_list()? {
+        if self.0.awaited_flags()?.is_some() || self.is_list_in_doubt()? || self.0.locks().holds_up_list()? {
             return Ok(None);
         }
         self.ask_of_list(TaskName::Names, &self.list()?, get(self.list_record()?.id())).map(Some)
@@ -206,9 +215,12 @@ impl Groups<'_> {
             return self.read_list_again();
         }
         self.0.db.set_setting(RECORD, &next)?;
-        let written = Held::default().followed_by(put.record.clone(), put.slots.clone());
-        self.0.merge_facts(self.list()?.state(&written).facts().cloned())?;
+        self.0.merge_facts(self.facts_in(put)?.facts().cloned())?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
+    }
+
+    fn facts_in(self, put: &Put) -> Result<AccountState> {
+        Ok(self.list()?.state(&Held::default().followed_by(put.record.clone(), put.slots.clone())))
     }
 
     /// The swarm's list stands, even if it is older than the one held: whatever it lacks is then written again.
@@ -249,7 +261,7 @@ impl Groups<'_> {
             return Ok(());
         }
         self.align_names()?;
-        tx.end_name_checks(task.name_check)?;
+        tx.end_name_checks(task.name_check, None)?;
         self.follow_kept_blocks()?;
         tx.devices().review()?;
         tx.review_blocked_mail(task.doubts, || list.state(&next))?;

@@ -11,7 +11,7 @@ use swarmpost_wire::record::{Known, RecordPage};
 
 use super::{Evidence, Groups, Kept, Route};
 use crate::Result;
-use crate::social::Addressed;
+use crate::social::{Addressed, Flag};
 
 /// A piece of work that has one request open at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +36,10 @@ pub enum TaskName {
     WriteCopies,
     /// Sending the answer to a roll call, or its receipt.
     SafetyReply(MessageId),
+    /// Asking whether another device has moved one name.
+    ReadFlag(Flag),
+    /// Saying that this one has.
+    RaiseFlag(Flag),
 }
 
 /// Who waits for a piece of work.
@@ -92,7 +96,12 @@ pub struct Task {
 }
 
 impl Task {
-    pub(super) fn new(name: TaskName, mailbox: MailboxId, op: Op, key: Option<SigningKey>) -> Self {
+    pub(in crate::social) fn new(
+        name: TaskName,
+        mailbox: MailboxId,
+        op: Op,
+        key: Option<SigningKey>,
+    ) -> Self {
         Self {
             name,
             request: Request { mailbox, op },
@@ -109,6 +118,10 @@ impl Task {
     /// A send that is no group's, and of which no custody is kept.
     pub(in crate::social) fn unrepeatable(name: TaskName, mailbox: MailboxId, op: Op, doubts: u32) -> Self {
         Self { doubts, is_repeatable: false, ..Self::new(name, mailbox, op, None) }
+    }
+
+    pub(in crate::social) fn ending_name_check(self, name_check: u64) -> Self {
+        Self { name_check, ..self }
     }
 
     /// Whether mail may be waiting for its answer, since it was addressed by a name.
@@ -179,6 +192,7 @@ impl Groups<'_> {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
         tasks.extend(self.names_task()?.map(|task| (task.name, Urgency::Plain)));
+        tasks.extend(self.0.flag_tasks()?);
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
@@ -207,6 +221,8 @@ impl Groups<'_> {
             TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
             TaskName::List => self.list_task(),
             TaskName::Names => self.names_task(),
+            TaskName::ReadFlag(flag) => self.0.read_flag_task(flag),
+            TaskName::RaiseFlag(flag) => self.0.raise_flag_task(flag),
             TaskName::Answers => self.answers_task(),
             TaskName::Notice(place) => self.notice_task(place),
             TaskName::Lock(person) => self.0.locks().task(person),
@@ -233,6 +249,12 @@ impl Groups<'_> {
                 }
             }
             (TaskName::List | TaskName::Names, Some((known, pages))) => self.take_list(task, known, pages)?,
+            (TaskName::ReadFlag(flag), Some((_, pages))) => {
+                match pages.iter().any(|it| it.record.is_some()) {
+                    true => self.0.note_raised(flag)?,
+                    false => self.0.end_name_checks(task.name_check, Some(flag))?,
+                }
+            }
             (TaskName::Lock(person), Some((_, pages))) => {
                 return self.0.locks().take_record(person, Some(task.doubts), &pages);
             }
@@ -306,6 +328,9 @@ impl Groups<'_> {
         match (task.name, &task.request.op, reply) {
             (TaskName::Lock(person), op, _) if is_done || is_refused => {
                 return self.0.locks().take_reply(person, op, refusal);
+            }
+            (TaskName::RaiseFlag(flag), ..) if is_done || refusal == Some(&Refusal::Stale) => {
+                return self.0.note_raised(flag).map(|()| Answered::Done);
             }
             (TaskName::Book, Op::PutRecord(put), _) if is_done || is_outdated => {
                 self.0.staff().book_put_answered(put, is_done)?
