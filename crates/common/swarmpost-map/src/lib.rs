@@ -12,6 +12,7 @@ mod exclusions;
 mod genesis;
 mod history;
 mod invite;
+mod leavers;
 mod map;
 mod network;
 mod news;

@@ -2,10 +2,10 @@
 
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Founder, History, NodeState, Roster, ShardPlan};
+use swarmpost_map::{Founder, History, NodeRole, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, Order, ShardReport};
 
-use crate::{fleet::Fleet, state::Draft};
+use crate::{fleet::Fleet, reach, requests::ANNEX_LEVEL, state::Draft};
 
 impl Draft {
     /// It changes nothing while the last founder can still do its work, since a later history would supersede that one.
@@ -74,6 +74,11 @@ impl Draft {
         plan.history = next_history.max(log_history_after(founders, self.now));
         // What is left may end before the recorded configuration, and would then never campaign or be believed.
         plan.config_index = 0;
+        for holder in plan.holders.clone() {
+            if self.roster.owes_mail(holder).is_some() {
+                self.roster.set_owes_mail(holder, true);
+            }
+        }
         Ok(())
     }
 }
@@ -97,18 +102,31 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
         .collect()
 }
 
-/// Whether `node` last said that it has a log from before a loss, whose mail it has yet to offer.
-pub(crate) fn is_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
-    let is_given_up =
-        roster.nodes.get(&node).is_none_or(|it| it.state == NodeState::Lost && !fleet.is_up(node));
+/// Notes in the roster which retiring nodes may have mail from before a loss, so that every later leader knows.
+pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
+    // A node of 0.4.0 could read no annex.
+    let can_note = roster.policy.feature_level >= ANNEX_LEVEL;
+    for &node in ledger.leaving.iter().filter(|_| can_note) {
+        let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
+            continue;
+        };
+        // To retire a node that is lost is to give it up.
+        if fleet.is_up(node) || roster.owes_mail(node).is_none() && record.state != NodeState::Lost {
+            roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet));
+        }
+    }
+}
+
+/// Whether `node` has yet to say that it has no log from before a loss, with mail to offer.
+fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
     let is_former = |copy: &ShardReport| {
         roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| copy.history < plan.history)
             && !copy.health.is_unreadable()
     };
-    let last = fleet.last_sighting(node).filter(|_| !is_given_up);
-    last.is_some_and(|last| {
-        last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former)
-    })
+    match fleet.last_sighting(node).filter(|_| !reach::is_too_old(node, roster, fleet)) {
+        Some(last) => last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former),
+        None => roster.names_a_loss(),
+    }
 }
 
 /// Whether damage has cut the founder's log since it was chosen, so that another node's is better.

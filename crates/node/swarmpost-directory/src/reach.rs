@@ -39,8 +39,10 @@ pub(crate) fn cut_off(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<Nod
         running(Duty::Read).chain(running(Duty::Send)).filter(|&guard| reaches_none(guard, &middles));
     let unreached = (members.iter().copied())
         .filter(|&member| !middles.is_empty() && middles.iter().all(|&middle| is_parted(middle, member)));
-    let spares =
-        unreached_spares(map, roster, fleet).into_iter().filter(|&node| fleet.up_for(node) >= LINKED_BY);
+    let has_middles = running(Duty::Middle).next().is_some();
+    let spares = unreached_spares(map, roster, fleet)
+        .into_iter()
+        .filter(|&node| has_middles && fleet.up_for(node) >= LINKED_BY);
     undiallable(roster, fleet)
         .into_iter()
         .chain(dead_ends)
@@ -52,10 +54,10 @@ pub(crate) fn cut_off(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<Nod
 
 /// The running storage nodes in no swarm to which no middle has a link yet. A middle of 0.5.0 does not say.
 pub(crate) fn unreached_spares(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
-    let middles = map.relays_with(Duty::Middle).filter(|(node, _)| roster.founded && fleet.is_up(*node));
-    let mut said = middles.map(|(node, _)| fleet.last_sighting(node)?.extras.get(UNREACHED)).peekable();
+    let middles = map.relays_with(Duty::Middle).filter(|(node, _)| fleet.is_up(*node));
+    let said = middles.map(|(node, _)| fleet.last_sighting(node)?.extras.get(UNREACHED));
     let storage = roster.with_role(NodeRole::Storage).map(|(node, _)| node);
-    let mut spares = BTreeSet::from_iter(storage.filter(|&node| fleet.is_up(node) && said.peek().is_some()));
+    let mut spares = BTreeSet::from_iter(storage.filter(|&node| fleet.is_up(node) && roster.founded));
     map.swarms.values().flatten().for_each(|member| _ = spares.remove(member));
     for word in said {
         spares.retain(|node| {

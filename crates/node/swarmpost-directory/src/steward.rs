@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
 use swarmpost_map::{Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId};
-use swarmpost_wire::report::report_interval;
+use swarmpost_wire::{report::report_interval, testimony::TESTIMONY_LEVEL};
 
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
@@ -60,7 +60,12 @@ impl Steward {
         }
         publish_nodes(draft, fleet);
         seating::reseat(draft, fleet, signers, voters);
+        losses::note_owed_mail(draft, fleet);
         self.release_retired(draft, fleet, voters);
+        if draft.takes_hearsay && draft.roster.policy.feature_level >= TESTIMONY_LEVEL {
+            draft.ledger.leaving.iter().for_each(|&node| draft.roster.add_unsigned_leaver(node));
+        }
+        draft.roster.keep_leavers(&draft.ledger.leaving);
     }
 
     /// Whether a change in the fleet is waiting to be planned for.
@@ -152,7 +157,7 @@ impl Steward {
                 });
             }
         }
-        unneeded.retain(|&node| !losses::is_handing_over(node, roster, fleet));
+        unneeded.retain(|&node| roster.owes_mail(node) != Some(true));
         self.unneeded_since.retain(|node, _| unneeded.contains(node));
         for node in unneeded {
             if fleet.now() - *self.unneeded_since.entry(node).or_insert(fleet.now()) >= DRAIN {
@@ -187,8 +192,14 @@ impl Draft {
         // A copy that readers cannot reach is better than none.
         let is_gone =
             |node: &&NodeId| self.roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
-        let hosts = BTreeSet::from_iter(reached.values().map(|candidate| candidate.host));
-        if hosts.len() < SWARM_MEMBERS_MIN && placed.iter().any(is_gone) { all } else { reached }
+        let mut hosts = BTreeSet::from_iter(reached.values().map(|candidate| candidate.host));
+        let is_short = placed.iter().any(is_gone);
+        for (node, candidate) in all {
+            if is_short && hosts.len() < SWARM_MEMBERS_MIN && hosts.insert(candidate.host) {
+                reached.insert(node, candidate);
+            }
+        }
+        reached
     }
 
     pub fn weights(&self, fleet: &Fleet) -> Vec<Weight> {

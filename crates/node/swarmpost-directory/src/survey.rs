@@ -43,7 +43,7 @@ pub(crate) fn status(
         settled: roster.founded
             && !planning
             && !reach::expects_a_link(network, fleet, reach::LINKED_BY)
-            && ledger.leaving.is_empty()
+            && ledger.leaving.iter().all(|&node| roster.owes_mail(node) == Some(true) && !fleet.is_up(node))
             && ledger.next_signers.is_none()
             && shards.iter().all(|shard| shard.moving.is_none()),
         suspects_itself: fleet.suspects_itself(),

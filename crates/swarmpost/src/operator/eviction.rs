@@ -8,7 +8,8 @@ use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
 use swarmpost_facts::Decision;
 use swarmpost_local::Operator;
-use swarmpost_map::{Contact, Network, NodeRole, NodeState, Signers};
+use swarmpost_map::{Contact, Network, NodeRole, NodeState, Roster, Signers};
+use swarmpost_wire::report::CopyHealth;
 use tokio::task::JoinSet;
 
 use super::{nodes::Selection, session::Session, words};
@@ -52,7 +53,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
             "Every node there has left already.",
         );
     }
-    let costs = costs(&session.glance().await?, &nodes);
+    let costs = costs(&session.glance().await?, &network.roster, &nodes);
     let lines: String = costs.iter().map(|cost| format!("\n- {cost}")).collect();
     let warning = format!("Evicting {} cannot be undone.{lines}", words::some(&nodes));
     if !confirmed {
@@ -115,7 +116,7 @@ async fn shun(operator: &mut Operator, signers: &Signers, staying: Vec<Contact>,
     }
 }
 
-fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {
+fn costs(status: &Status, roster: &Roster, nodes: &[NodeId]) -> Vec<String> {
     let takes = |role| nodes.iter().any(|&node| status.node(node).is_some_and(|node| node.role == role));
     let staying = |role| {
         status.nodes.iter().filter(move |node| node.role == role && node.up && !nodes.contains(&node.node))
@@ -142,8 +143,24 @@ fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {
         if !swarms.is_empty() {
             costs.push(format!(
                 "Saved mail in {} may be lost, and new mail waits for `network accept-loss`.",
-                words::some(swarms)
+                words::some(&swarms)
             ));
+        }
+        // A majority has saved each message. After a loss that may be one node.
+        let may_lack_copy = |shard: &&&ShardStatus| {
+            let sound = shard.copies.iter().filter(|copy| copy.health == Some(CopyHealth::Current));
+            let left = sound.filter(|copy| shard.voters.contains(&copy.node) && !nodes.contains(&copy.node));
+            !swarms.contains(&shard.swarm) && 2 * left.count() < shard.voters.len()
+        };
+        let unsure: BTreeSet<_> = held.iter().filter(may_lack_copy).map(|shard| shard.swarm).collect();
+        if !unsure.is_empty() {
+            costs.push(format!(
+                "Saved mail in {} may be lost: too few other members are known to have it all.",
+                words::some(unsure)
+            ));
+        }
+        if roster.names_a_loss() {
+            costs.push("Any mail from before a loss that it has yet to hand over is given up.".to_owned());
         }
         let hosts: BTreeSet<_> = staying(NodeRole::Storage).map(|node| &node.host).collect();
         if hosts.len() < SWARM_MEMBERS_MIN {

@@ -51,7 +51,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
     going_back::add_findings(&mut session, &status, &mut findings).await;
-    super::deposits::add_findings(&mut session, &mut findings).await;
+    super::deposits::add_findings(&mut session, &status, &mut findings).await;
     Hindrances::ask(&mut session, &status).await.add_to(&mut findings);
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);

@@ -245,6 +245,18 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
         {
             return Err(Exit::Refused.because(format!("the retirement of {kept} was cancelled")));
         }
+        let is_gone =
+            |node: &NodeId| status.node(*node).is_some_and(|it| it.state == NodeState::Lost && !it.up);
+        if nodes.iter().all(is_gone)
+            && let roster = session.network().await?.roster
+            && nodes.iter().all(|&node| roster.owes_mail(node) == Some(true))
+        {
+            return Err(Exit::Refused.because(format!(
+                "{} may have the last copy of mail from before a loss. Start each, and it hands that over and retires. \
+                 To give that mail up, run `swarmpost node evict`",
+                words::some(&nodes)
+            )));
+        }
         let held =
             status.shards.iter().filter(|shard| shard.copies.iter().any(|copy| nodes.contains(&copy.node)));
         let bytes_left: u64 = held.clone().filter_map(|shard| Some(shard.moving.as_ref()?.bytes_left)).sum();

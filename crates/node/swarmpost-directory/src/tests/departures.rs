@@ -4,8 +4,11 @@ use swarmpost_base::{NodeId, Now, ShardId, SigningKey, WallTime};
 use swarmpost_map::testing::node_key;
 use swarmpost_map::{Contact, Duty, NodeCard, NodeRole};
 
+use swarmpost_map::NodeState;
+
 use super::{Bench, FIRST_STORAGE, card};
 use crate::admin::{Request, Response};
+use crate::fleet::Fleet;
 use crate::survey;
 
 const GB: u64 = 1_000_000_000;
@@ -242,14 +245,86 @@ fn a_stalled_retirement_keeps_no_evicted_key_signing() {
 #[test]
 fn a_retiring_node_stays_until_it_has_handed_over_what_it_set_aside() {
     let mut bench = Bench::new(8, 1);
-    let spare = (FIRST_STORAGE..).map(NodeId).find(|node| !bench.configs[0].voters.contains(node)).unwrap();
-    bench.handing_over = Some(spare);
+    let spare = a_spare(&bench);
+    (bench.handing_over, bench.feature_level) = (Some(spare), |_| 4);
+    bench.run(1);
     bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
     bench.run(10);
     bench.silent.insert(spare);
     bench.run(30);
-    assert!(bench.state.network.roster.nodes.contains_key(&spare));
+    // A new leader has never heard from it, and comes to call it lost.
+    bench.fleet = Fleet::new(bench.now, &bench.state.network.roster, 1);
+    bench.replace_after(10);
+    bench.run(30);
+    assert_eq!(bench.state.network.roster.nodes.get(&spare).map(|it| it.state), Some(NodeState::Lost));
     (bench.handing_over, bench.silent) = Default::default();
     bench.run(5);
     assert!(!bench.state.network.roster.nodes.contains_key(&spare));
+}
+
+fn a_spare(bench: &Bench) -> NodeId {
+    (FIRST_STORAGE..).map(NodeId).find(|node| !bench.configs[0].voters.contains(node)).unwrap()
+}
+
+fn lose(bench: &mut Bench, nodes: &[NodeId]) {
+    bench.silent.extend(nodes);
+    nodes.iter().for_each(|&node| bench.fleet.disconnect(node));
+    bench.decide(Some(Request::DeclareLost(nodes.to_vec()))).unwrap();
+}
+
+#[test]
+fn a_loss_keeps_the_members_that_were_retired_while_they_ran_and_no_others() {
+    let mut bench = Bench::new(5, 1);
+    bench.feature_level = |_| 4;
+    let old = bench.configs[0].voters.clone();
+    bench.admit(15..20);
+    bench.run(1);
+    bench.decide(Some(Request::Retire(old[..2].to_vec()))).unwrap();
+    lose(&mut bench, &old);
+    bench.decide(Some(Request::Retire(old.clone()))).unwrap();
+    bench.run(10);
+    bench.decide(Some(Request::AcceptLoss(vec![ShardId(0)]))).unwrap();
+    bench.configs[0].history = 1;
+    bench.finish_moves();
+    bench.run(10);
+    let roster = &bench.state.network.roster;
+    assert_eq!(Vec::from_iter(old.iter().copied().filter(|node| roster.nodes.contains_key(node))), old[..2]);
+}
+
+#[test]
+fn a_lost_nodes_retirement_outlasts_the_end_of_an_upgrade() {
+    let mut bench = Bench::new(7, 1);
+    bench.feature_level = |_| 4;
+    bench.run(1);
+    let dead = bench.configs[0].voters[0];
+    lose(&mut bench, &[dead]);
+    bench.decide(Some(Request::Retire(vec![dead]))).unwrap();
+    bench.feature_level = |_| swarmpost_wire::report::FEATURE_LEVEL;
+    bench.run(10);
+    bench.finish_moves();
+    for _ in 0..10 {
+        let signed = bench.state.network.clone();
+        bench.run(1);
+        assert_eq!(crate::warrant::lacking_in(&bench.state, &signed), None);
+    }
+    let roster = &bench.state.network.roster;
+    assert!(!roster.nodes.contains_key(&dead) && roster.unsigned_leavers().is_empty());
+}
+
+#[test]
+fn a_missing_copy_takes_one_node_that_no_middle_reaches_and_silent_middles_take_none() {
+    let mut bench = Bench::new(5, 12);
+    bench.unreached = (15..21).map(NodeId).collect();
+    bench.admit(15..21);
+    bench.silent.extend(middles(&bench));
+    middles(&bench).into_iter().for_each(|middle| bench.fleet.disconnect(middle));
+    let placed = |bench: &mut Bench| {
+        bench.run(40);
+        bench.state.ledger.layout.swarms.values().flatten().filter(|node| node.0 >= 15).count()
+    };
+    assert_eq!(placed(&mut bench), 0);
+    bench.silent.clear();
+    bench.run(1);
+    lose(&mut bench, &[NodeId(FIRST_STORAGE)]);
+    assert_eq!(placed(&mut bench), 1);
 }

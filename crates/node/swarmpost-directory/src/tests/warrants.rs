@@ -19,11 +19,12 @@ fn upgraded() -> Bench {
 #[test]
 fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
     type Forgery = fn(&mut Draft);
-    let forgeries: [(&str, Forgery); 12] = [
+    let forgeries: [(&str, Forgery); 13] = [
         ("the nodes", |draft| draft.record(MEMBER).unwrap().contact.key = node_key(NodeId(99)).public()),
         ("the nodes", |draft| draft.record(RELAY).unwrap().contact.address.set_port(1)),
         ("the nodes", |draft| draft.record(MEMBER).unwrap().state = NodeState::Retiring),
         ("the nodes", |draft| draft.remove(MEMBER, Departure::Evicted)),
+        ("the nodes", |draft| draft.roster.add_unsigned_leaver(MEMBER)),
         ("the hosts", |draft| draft.roster.hosts.values_mut().for_each(|it| it.duty = Some(Duty::Read))),
         ("the hosts", |draft| _ = draft.roster.hosts.insert(draft.roster.next_host_id(), Host::named("H4"))),
         ("the relays", |draft| draft.map.relays.get_mut(&RELAY).unwrap().contact.address.set_port(1)),

@@ -25,6 +25,7 @@ pub(super) fn lacking(
         Some("the hosts")
     } else if !lists_only_the_admitted(&signed.roster, roster, rulings)
         || !keeps_nodes(signed, roster, rulings)
+        || !roster.unsigned_leavers().is_subset(&signed.roster.unsigned_leavers())
     {
         Some("the nodes")
     } else if !shows_true_relays(&signed.map, map, roster) {
@@ -51,6 +52,7 @@ pub(super) fn unwitnessed(signed: &Network, roster: &Roster, silences: &Silences
 pub(crate) fn may_retire(node: NodeId, signed: &Network, rulings: &Rulings) -> bool {
     let record = signed.roster.nodes.get(&node);
     signed.roster.policy.feature_level < TESTIMONY_LEVEL
+        || signed.roster.unsigned_leavers().contains(&node)
         || record.is_none_or(|it| it.state == NodeState::Retiring || rulings.retires(it.contact.key))
 }
 

@@ -1,0 +1,21 @@
+"""`node evict` without `--yes` "says what it would cost" (operator's guide). It must say that saved mail may be lost, when the node
+has the only copy: here it is the one survivor, from which `accept-loss` has gone on, and no replacement has been admitted yet.
+
+--control: it is asked before `accept-loss`.
+"""
+
+import signal
+
+from local_network import CONTROL, Worker, each, need, verdict, within
+from rig import found, op, run
+
+_, _, (survivor, *burnt) = found()
+sender, reader = Worker(), Worker()
+need(sender.send(reader.address, "saved"), "mail does not flow")
+numbers = [one.number() for one in burnt]
+each(lambda one: one.stop(signal.SIGKILL), burnt)
+need(within(30, lambda: run("node", "declare-lost", *numbers).code == 0), "they were not declared lost")
+if not CONTROL:
+    need(within(90, lambda: op("network", "accept-loss", "all", "--yes").code == 0), "no loss was accepted")
+said = op("node", "evict", survivor.number()).err
+verdict("may be lost" in said, " ".join(said.split()))
