@@ -113,7 +113,12 @@ impl Member {
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
         let (me, network) = (settings.me, settings.network);
-        let settings = Settings { is_for_all: command::is_for_all, passes_holes: true, ..settings };
+        let settings = Settings {
+            is_for_all: command::is_for_all,
+            passes_holes: true,
+            checks_old_logs: true,
+            ..settings
+        };
         let replicas =
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {

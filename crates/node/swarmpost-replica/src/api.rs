@@ -47,6 +47,8 @@ pub struct Settings {
     pub is_for_all: fn(&[u8]) -> bool,
     /// Whether the owner can get past an entry that no log has, and declines the lead until it has. Only then do moves go on.
     pub passes_holes: bool,
+    /// Whether the owner reads [unchecked](crate::SetAside::is_unchecked) logs, and deletes those that hold nothing lost.
+    pub checks_old_logs: bool,
 }
 
 impl Settings {
@@ -64,6 +66,7 @@ impl Settings {
             jumps_kept: 256,
             is_for_all: |_| false,
             passes_holes: false,
+            checks_old_logs: false,
         }
     }
 }

@@ -98,6 +98,8 @@ pub enum End {
     Reopen,
     /// The group has moved away, and no longer needs this copy.
     Left(Tombstone),
+    /// It has left, or must make way for a snapshot, and the group may have been restored since its last entry.
+    Unchecked(Option<Tombstone>),
 }
 
 /// Everything whose change the owner is told of.

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
-use swarmpost_map::{Epochs, Network};
-use swarmpost_replica::Lead;
+use swarmpost_map::{Epochs, Lives, ServedTime};
+use swarmpost_replica::{Lead, SetAside};
 use swarmpost_service::{Context, Running};
 use swarmpost_wire::custody::EPOCHS;
 use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
@@ -45,13 +45,6 @@ pub struct OldMail {
     /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
     pub item: Item,
-}
-
-/// Whether posts still wait for their records. A member that restarts meanwhile offers its whole log again, so this ends well
-/// before the rest of that mail expires.
-pub fn awaits_records(epochs: &Epochs, network: &Network) -> bool {
-    let wait = network.roster.policy.retention / 2;
-    epochs.last_loss().is_some_and(|loss| network.roster.time().since(loss.began) < wait)
 }
 
 #[derive(Default)]
@@ -162,14 +155,16 @@ impl HandOver {
             task.tries = 0;
         }
         if rest == Some(NotSaved::Refused(Refusal::Stale))
-            && let Some((log, mailbox)) = task.log.as_mut().zip(task.mail.first().map(|mail| mail.mailbox))
+            && let Some((log, first)) = task.log.as_mut().zip(task.mail.first())
         {
-            log.postpone(mailbox);
+            let mailbox = first.mailbox;
+            log.postpone(first);
             task.mail.retain(|mail| mail.mailbox != mailbox || mail.record.0 == 0);
             task.tries = 0;
         }
         let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
-        if let Some(log) = task.log.take_if(OldLog::start_round) {
+        let roster = &cx.network.roster;
+        if let Some(log) = task.log.take_if(|log| log.start_round(roster.time(), roster.policy.retention)) {
             let (now, name) = (cx.now.moment, mem::take(&mut task.name));
             let waited = now - *self.resting_since.entry(name.clone()).or_insert(now);
             self.tried.insert(name.clone(), now + (waited / 8).clamp(ROUND_GAPS[0], ROUND_GAPS[1]));
@@ -178,26 +173,40 @@ impl HandOver {
         }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
-        let (lives, has_rested) = (cx.network.map.lives(), self.resting_since.contains_key(&name));
-        let is_too_late = !awaits_records(&epochs, cx.network);
-        task.step = Step::Reading(cx.start_job(move || {
-            let is_marked_in_part = folder.is_marked_in_part(&name);
-            if has_rested && !is_marked_in_part {
-                folder.mark_in_part(&name)?;
+        let (lives, time) = (cx.network.map.lives(), roster.time());
+        let job = move || read_on(&folder, (shard, &name), log, (&epochs, &lives, time));
+        task.step = Step::Reading(cx.start_job(job));
+    }
+}
+
+/// Opens a log if need be, and takes its next step. Blocks.
+fn read_on(
+    folder: &SetAside,
+    (shard, name): (ShardId, &str),
+    log: Option<OldLog>,
+    (epochs, lives, time): (&Epochs, &Lives, ServedTime),
+) -> swarmpost_log::Result<Option<Read>> {
+    let log = match log {
+        None => match folder.open(shard, name) {
+            Err(error @ swarmpost_log::Error::Unreadable(_)) => {
+                tracing::warn!(name, %error, "a set-aside log is too damaged to hand anything over");
+                None
             }
-            let log = match log {
-                None if is_marked_in_part && is_too_late => None,
-                None => match folder.open(shard, &name) {
-                    Err(swarmpost_log::Error::Unreadable(_)) => None,
-                    found => found?.map(|(log, _)| OldLog::new(log)),
-                },
-                opened => opened,
-            };
-            match log.filter(|log| !log.is_spent()) {
-                Some(mut log) => log.step(&epochs, &lives).map(|mail| Some((log, mail))),
-                None => Ok(folder.mark(&name).map(|()| None)?),
+            found => {
+                let left = folder.part_mark(name).ok().flatten().unwrap_or_default();
+                found?.map(|(log, _)| OldLog::new(log, &left, SetAside::is_unchecked(name)))
             }
-        }));
+        },
+        opened => opened,
+    };
+    match log {
+        Some(mut log) if log.has_unnoted_posts() => {
+            folder.mark_in_part(name, &log.note_posts_left(time))?;
+            Ok(Some((log, Vec::new())))
+        }
+        Some(log) if log.is_needless() => Ok(folder.delete(name).map(|()| None)?),
+        Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
+        _ => Ok(folder.mark(name).map(|()| None)?),
     }
 }
 

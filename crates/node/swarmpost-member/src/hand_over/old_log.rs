@@ -1,15 +1,17 @@
 //! Finding what a set-aside log has that its shard has lost. All of this blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{mem, ops::RangeInclusive};
+use std::{ops::RangeInclusive, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_log::{Entry, Error, Log, Result};
 use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
-use swarmpost_wire::mail::Lane;
+use swarmpost_wire::mail::{ItemId, Lane};
 
 use super::OldMail;
+use crate::checkpoints::{seal, unseal};
 use crate::command::{Command, Lanes};
 use crate::custody::{Custody, FULL_RECORD_LEVEL};
 use crate::ledger;
@@ -17,6 +19,14 @@ use crate::ledger;
 const SCAN_BYTES: usize = 4 << 20;
 const PARCEL_ITEMS_MAX: usize = 256;
 const PARCEL_BYTES: usize = 128 << 10;
+const LEFT_VERSION: u8 = 1;
+
+/// The posts whose records are not back. After a restart only these are offered, since the rest may have come and expired.
+#[derive(Serialize, Deserialize)]
+struct Left {
+    since: ServedTime,
+    posts: BTreeMap<u64, MailboxId>,
+}
 
 pub struct OldLog {
     log: Box<Log>,
@@ -27,8 +37,13 @@ pub struct OldLog {
     undated: Vec<SavedAt>,
     /// The mailboxes whose records are not back. Their posts wait for the next round.
     postponed: BTreeSet<MailboxId>,
-    /// The posts that this round has come to.
-    posts: BTreeMap<u64, MailboxId>,
+    /// The posts that this round has come to, each with its ID if it has been offered.
+    posts: BTreeMap<u64, (MailboxId, Option<ItemId>)>,
+    /// As the log's folder has it.
+    left: Option<Left>,
+    /// Whether it is an unchecked log, in which no saved mail has been found lost so far.
+    seems_needless: bool,
+    is_damaged: bool,
     custody: Option<Custody>,
     /// The time of the mail that is being scanned, if the log has said.
     served: Option<ServedTime>,
@@ -39,7 +54,7 @@ pub struct OldLog {
 }
 
 impl OldLog {
-    pub fn new(log: Box<Log>) -> Self {
+    pub fn new(log: Box<Log>, left: &[u8], is_unchecked: bool) -> Self {
         let (custody, expired) = ledger::custody_and_expiry(&log.snapshot().data);
         let (lost, undated, postponed, posts, dropped, records) = Default::default();
         Self {
@@ -49,6 +64,9 @@ impl OldLog {
             undated,
             postponed,
             posts,
+            left: unseal(LEFT_VERSION, left),
+            seems_needless: is_unchecked && left.is_empty(),
+            is_damaged: false,
             custody,
             served: None,
             expired,
@@ -57,23 +75,53 @@ impl OldLog {
         }
     }
 
-    /// A log without epochs is an earlier release's. It may have lain here for any time, so it has nothing to offer.
+    /// A sound log without epochs is an earlier release's. It may have lain here for any time, so it has nothing to offer.
     pub fn is_spent(&self) -> bool {
-        self.unscanned.is_empty() && (self.lost.is_empty() || self.custody.is_none())
+        self.unscanned.is_empty() && (self.lost.is_empty() || self.predates_epochs())
     }
 
-    pub fn postpone(&mut self, mailbox: MailboxId) {
-        self.postponed.insert(mailbox);
+    fn predates_epochs(&self) -> bool {
+        self.custody.is_none() && !self.is_damaged
     }
 
-    /// Once it is spent, has the posts that were postponed offered again. Returns whether there are any.
-    pub fn start_round(&mut self) -> bool {
-        if !self.is_spent() || self.postponed.is_empty() {
+    /// Whether the cold start that it missed was only a reboot, as far as its mail goes.
+    pub fn is_needless(&self) -> bool {
+        self.unscanned.is_empty() && self.seems_needless
+    }
+
+    /// Has this post, and its mailbox's later ones, wait for the next round.
+    pub fn postpone(&mut self, OldMail { mailbox, item, .. }: &OldMail) {
+        let first = self.posts.iter().rfind(|(_, post)| **post == (*mailbox, Some(item.item_id())));
+        let first = first.map_or(0, |(index, _)| *index);
+        self.posts.retain(|index, (of, _)| of != mailbox || *index >= first);
+        self.postponed.insert(*mailbox);
+    }
+
+    fn postponed_posts(&self) -> BTreeMap<u64, MailboxId> {
+        let all = self.posts.iter().map(|(&index, &(mailbox, _))| (index, mailbox));
+        all.filter(|(_, mailbox)| self.postponed.contains(mailbox)).collect()
+    }
+
+    /// Whether a round has ended with other posts left than the folder's note has.
+    pub fn has_unnoted_posts(&self) -> bool {
+        self.is_spent()
+            && !self.postponed.is_empty()
+            && self.left.as_ref().is_none_or(|left| left.posts != self.postponed_posts())
+    }
+
+    /// A new such note.
+    pub fn note_posts_left(&mut self, now: ServedTime) -> Vec<u8> {
+        let since = self.left.as_ref().map_or(now, |left| left.since);
+        seal(LEFT_VERSION, self.left.insert(Left { since, posts: self.postponed_posts() }))
+    }
+
+    /// Once those are noted, has them offered again, unless they have waited for `wait_max`. Returns whether there are any.
+    pub fn start_round(&mut self, now: ServedTime, wait_max: Duration) -> bool {
+        let is_due = self.is_spent() && !self.postponed.is_empty() && !self.has_unnoted_posts();
+        let Some(left) = self.left.as_ref().filter(|left| is_due && now.since(left.since) < wait_max) else {
             return false;
-        }
-        let postponed = mem::take(&mut self.postponed);
-        self.lost = mem::take(&mut self.posts);
-        self.lost.retain(|_, mailbox| postponed.contains(mailbox));
+        };
+        (self.lost, self.posts, self.postponed) = (left.posts.clone(), BTreeMap::new(), BTreeSet::new());
         true
     }
 
@@ -89,6 +137,10 @@ impl OldLog {
             if let Some(entry) = self.command_at(index)? {
                 self.note(&entry, epochs, lives);
                 bytes += entry.data.len();
+            } else if self.log.is_damaged(index) {
+                tracing::warn!(index, "an entry of a set-aside log is damaged, and cannot be handed over");
+                // It may have been the epochs, or a later time.
+                (self.is_damaged, self.served) = (true, None);
             }
         }
         Ok(Vec::new())
@@ -105,7 +157,13 @@ impl OldLog {
                 // Parts live as long as their head does.
                 let time = self.served.filter(|_| mail.kind.lane() == Lane::Main);
                 let saved = SavedAt { epoch, term, index, time: time.unwrap_or(ServedTime(u32::MAX)) };
-                if epochs.has_lost(saved, lives) {
+                let is_left = self.left.as_ref().is_none_or(|left| left.posts.contains_key(&index));
+                if is_left && epochs.has_lost(saved, lives) {
+                    // Any reboot may cut off entries that were never committed.
+                    let follows_loss =
+                        epochs.after(epoch).is_none_or(|later| later.iter().any(|it| it.loss.is_some()));
+                    let may_be_saved = index <= self.log.hard_state().commit || follows_loss;
+                    self.seems_needless &= !may_be_saved || self.predates_epochs();
                     self.lost.insert(index, mail.mailbox);
                     self.undated.extend((time.is_none() && mail.kind.lane() == Lane::Main).then_some(saved));
                 }
@@ -142,7 +200,7 @@ impl OldLog {
             && let Some((index, mailbox)) = self.lost.pop_first()
         {
             if self.postponed.contains(&mailbox) {
-                self.posts.insert(index, mailbox);
+                self.posts.insert(index, (mailbox, None));
                 continue;
             }
             let Some(Entry { data, .. }) = self.command_at(index)? else { continue };
@@ -152,7 +210,7 @@ impl OldLog {
                 && self.dropped.get(&mail.mailbox).is_none_or(|gone| mail.number > gone[lane])
             {
                 let record = (mail.record, self.records.get(&(mail.mailbox, mail.record)).copied());
-                self.posts.extend((mail.record > 0).then_some((index, mailbox)));
+                self.posts.extend((mail.record > 0).then_some((index, (mailbox, Some(mail.item_id())))));
                 all.push(OldMail { mailbox: mail.mailbox, record, item: mail.item(&data) });
             }
             bytes += data.len();

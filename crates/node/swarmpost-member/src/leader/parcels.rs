@@ -7,7 +7,7 @@ use swarmpost_wire::record::RecordId;
 
 use super::judge::Stop;
 use super::{Asker, Desk, Held};
-use crate::hand_over::{OldMail, Parcel, awaits_records};
+use crate::hand_over::{OldMail, Parcel};
 use crate::ledger::Fault;
 use crate::peer::Outcome;
 
@@ -54,8 +54,7 @@ impl Desk<'_> {
         }
         self.open_deposits(mailbox)?;
         let held = self.held(mailbox);
-        let is_ahead = *number > held.id().number && !held.is_lock();
-        if is_ahead && self.custody().is_some_and(|custody| awaits_records(&custody.epochs, self.network)) {
+        if *number > held.id().number && !held.is_lock() {
             // Stored now, it could be passed by a reader who cannot open it yet.
             return Err(Refusal::Stale.into());
         }
@@ -63,7 +62,7 @@ impl Desk<'_> {
             Some(tag) => held.descends_from(RecordId { number: *number, tag }),
             None => *number <= held.id().number,
         };
-        if !is_ahead && (is_in_line || held.is_lock() || held.check_post(None, None).is_ok()) {
+        if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
             self.append(mailbox, item, parts)?;
         }

@@ -11,8 +11,8 @@ use super::{End, ShardCopy};
 use crate::gaps::Gaps;
 use crate::node::Node;
 use crate::rule::Standing;
-use crate::store;
 use crate::wire::{Append, Body, Heartbeat, Position, SnapshotPart};
+use crate::{TERM_JUMP_MIN, store};
 
 /// A leader whose node is live but that has said nothing of this group for this long is given up.
 const LEADER_SILENCE: Duration = Duration::from_secs(12);
@@ -108,6 +108,9 @@ impl ShardCopy {
         self.learn_commit(position);
         let cannot_write_it = self.disk.is_refusing && position.index > self.log().last_index();
         if position.index > self.raft.raft_log.committed || cannot_write_it {
+            if self.has_missed_cold_start(node, position) {
+                return self.end = Some(End::Unchecked(None));
+            }
             let result = self.reset_to(node, snapshot, part);
             if !self.survive(result) {
                 return;
@@ -116,6 +119,14 @@ impl ShardCopy {
         }
         let commit = self.raft.raft_log.committed;
         self.send_once_synced(from, Body::Appended { term, index: position.index, commit });
+    }
+
+    /// Whether the term has jumped between this log's entries and `commit`. The others may then have been restored without them.
+    pub(super) fn has_missed_cold_start(&self, node: &Node, commit: Position) -> bool {
+        let last = self.log().last_index();
+        node.settings.checks_old_logs
+            && last > self.log().snapshot().index
+            && commit.term.saturating_sub(self.position(last).term) >= TERM_JUMP_MIN
     }
 
     /// A log that began with the leader's snapshot has seen none of the gaps before it.

@@ -121,7 +121,7 @@ impl ShardCopy {
                 self.ask_where(node);
             }
         }
-        self.leave_if_safe();
+        self.leave_if_safe(node);
     }
 
     /// The voters whose tombstones the map denies, if the rest could elect a leader once those were declared lost.
@@ -173,7 +173,7 @@ impl ShardCopy {
         heard.filter(|heard| heard.index > self.membership.index).unwrap_or(&self.membership)
     }
 
-    fn leave_if_safe(&mut self) {
+    fn leave_if_safe(&mut self, node: &Node) {
         let newest = self.newest_membership();
         let may_be_rejoining =
             self.last_config_index() > newest.index || !self.raft.raft_log.unstable_entries().is_empty();
@@ -183,14 +183,21 @@ impl ShardCopy {
             && !(may_be_rejoining && self.leader().is_some())
             && self.new_voters_can_go_on_alone(newest)
         {
+            if !self.departure.diverged.is_empty() {
+                return self.set_aside_as_diverged();
+            }
             let heard = self.departure.newest.as_ref().map(|(_, commit)| *commit).unwrap_or_default();
             let commit = std::cmp::max_by_key(heard, self.commit_position(), |commit| commit.index);
-            self.end = Some(End::Left(Tombstone {
+            let tombstone = Tombstone {
                 identity: self.disk.recorded.identity,
                 membership: newest.clone(),
                 commit,
                 gaps: self.disk.recorded.gaps.clone(),
-            }));
+            };
+            self.end = Some(match self.has_missed_cold_start(node, commit) {
+                true => End::Unchecked(Some(tombstone)),
+                false => End::Left(tombstone),
+            });
         }
     }
 

@@ -13,13 +13,14 @@ use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
-use super::set_aside::{MARK, SET_ASIDE};
+use super::set_aside::{MARK, PART_MARK, SET_ASIDE, UNCHECKED};
 use crate::group::{End, ShardCopy};
 use crate::identity::{History, Identity};
 use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
+use crate::tombstone::Tombstone;
 use crate::{GROUPS_MAX, GroupId, Io, Plan, Settings, tombstone};
 
 const FOLDER: &str = "groups";
@@ -54,6 +55,8 @@ pub struct Founding {
 pub enum Fate {
     Delete,
     SetAside,
+    /// It is set aside until the owner has read it.
+    Check,
 }
 
 /// A copy that is on the disk but not running.
@@ -198,14 +201,19 @@ impl Replicas {
             Some(End::Reopen) => drop(self.parked.insert(id, Parked::new(State::Unopened))),
             Some(End::Left(tombstone)) => {
                 tracing::debug!(group = %id, "deleting a copy that has moved away");
-                if self.node.peers.disk_full {
-                    self.node.reserve_file.give_up(TOMBSTONE_ROOM_BYTES).ok();
-                }
-                self.tombstones.insert(id, tombstone);
-                self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete)));
+                self.discard(id, Some(tombstone), Fate::Delete);
             }
+            Some(End::Unchecked(tombstone)) => self.discard(id, tombstone, Fate::Check),
             None => {}
         }
+    }
+
+    fn discard(&mut self, id: GroupId, tombstone: Option<Tombstone>, fate: Fate) {
+        if self.node.peers.disk_full {
+            self.node.reserve_file.give_up(TOMBSTONE_ROOM_BYTES).ok();
+        }
+        self.tombstones.extend(tombstone.map(|tombstone| (id, tombstone)));
+        self.parked.insert(id, Parked::new(State::Unwanted(fate)));
     }
 
     /// Whatever is opened here next has to prove itself by a barrier.
@@ -258,7 +266,8 @@ impl Replicas {
         for id in due {
             let (state, job) = match self.parked[&id].state {
                 State::Unwanted(fate @ Fate::Delete) => (State::Removing(fate), self.delete_job(id)),
-                State::Unwanted(fate @ Fate::SetAside) => (State::Removing(fate), self.set_aside_job(id)),
+                State::Unwanted(fate @ Fate::SetAside) => (State::Removing(fate), self.set_aside_job(id, "")),
+                State::Unwanted(fate @ Fate::Check) => (State::Removing(fate), self.check_job(id)),
                 State::TakingBack(ref name) => self.take_back_job(id, name.clone()),
                 _ => self.open_job(id),
             };
@@ -279,7 +288,8 @@ impl Replicas {
     }
 
     fn take_back_job(&self, id: GroupId, name: String) -> (State, Job) {
-        let (disk, make_way, (state, open)) = (self.data.clone(), self.set_aside_job(id), self.open_job(id));
+        let (disk, make_way, (state, open)) =
+            (self.data.clone(), self.set_aside_job(id, ""), self.open_job(id));
         let job = move || {
             make_way()?;
             disk.rename(&format!("{SET_ASIDE}/{name}"), &folder(id))?;
@@ -302,14 +312,23 @@ impl Replicas {
         })
     }
 
-    fn set_aside_job(&self, id: GroupId) -> Job {
+    /// The log moves first, since a restart would delete one that lay beside its tombstone.
+    fn check_job(&self, id: GroupId) -> Job {
+        let (set_aside, bury) = (self.set_aside_job(id, UNCHECKED), self.delete_job(id));
+        Box::new(move || set_aside().and_then(|_| bury()))
+    }
+
+    fn set_aside_job(&self, id: GroupId, suffix: &'static str) -> Job {
         let disk = self.data.clone();
         Box::new(move || {
             if !disk.list(&folder(id))?.is_empty() {
                 // An operator may have put it back from there.
-                disk.remove(&format!("{}/{MARK}", folder(id))).ok();
+                for mark in [MARK, PART_MARK] {
+                    disk.remove(&format!("{}/{mark}", folder(id))).ok();
+                }
                 let taken = disk.list(SET_ASIDE)?;
-                let name = (1..).map(|count| format!("{}-{count}", id.0)).find(|name| !taken.contains(name));
+                let name =
+                    (1..).map(|count| format!("{}-{count}{suffix}", id.0)).find(|name| !taken.contains(name));
                 disk.rename(&folder(id), &format!("{SET_ASIDE}/{}", name.unwrap_or_default()))?;
                 disk.sync_folder(SET_ASIDE)?;
                 disk.sync_folder(FOLDER)?;
@@ -333,7 +352,7 @@ impl Replicas {
             }
             (Some(State::Removing(fate)), Ok(_)) => {
                 self.node.totals.copies_deleted += u64::from(matches!(fate, Fate::Delete));
-                self.sealed.unknown.extend(matches!(fate, Fate::SetAside).then_some(id));
+                self.sealed.unknown.extend((!matches!(fate, Fate::Delete)).then_some(id));
                 self.parked.remove(&id);
                 self.failures.remove(&id);
             }

@@ -1,4 +1,5 @@
-//! The logs that a group cannot use, but that may hold the last copy of something. Only the operator deletes them.
+//! The logs that a group cannot use, but that may hold the last copy of something. Only the operator deletes them, unless
+//! they were merely unchecked.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -13,8 +14,10 @@ use crate::{GroupId, History, Settings};
 pub const SET_ASIDE: &str = "set-aside";
 /// An empty file in the folder of a log whose group has all that it wants of it.
 pub const MARK: &str = "handed-over";
-/// The same while the group lacks only some posts, which it cannot take yet.
-const PART_MARK: &str = "handed-over-in-part";
+/// The owner's note of what is left, while the group cannot take it all yet.
+pub const PART_MARK: &str = "handed-over-in-part";
+/// Ends the name of a log that would have been deleted, but for a cold start that it missed.
+pub const UNCHECKED: &str = "-unchecked";
 
 /// The set-aside folder. It may go to any thread.
 #[derive(Clone)]
@@ -56,14 +59,25 @@ impl SetAside {
         })
     }
 
-    /// Notes that only posts are left which the group cannot take yet. Blocks.
-    pub fn mark_in_part(&self, name: &str) -> io::Result<()> {
-        self.disk.replace(&format!("{SET_ASIDE}/{name}/{PART_MARK}"), &[])
+    /// Whether a log is here only until it is known to hold nothing that its group has lost.
+    pub fn is_unchecked(name: &str) -> bool {
+        name.ends_with(UNCHECKED)
     }
 
-    /// Whether that has been noted. Blocks.
-    pub fn is_marked_in_part(&self, name: &str) -> bool {
-        self.disk.size(&format!("{SET_ASIDE}/{name}/{PART_MARK}")).is_ok()
+    /// Deletes such a log. Blocks.
+    pub fn delete(&self, name: &str) -> io::Result<()> {
+        let _turn = self.opening.lock();
+        Log::destroy(self.disk.clone(), &format!("{SET_ASIDE}/{name}"))().map(drop)
+    }
+
+    /// Keeps the owner's `note` of what the group cannot take yet. Blocks.
+    pub fn mark_in_part(&self, name: &str, note: &[u8]) -> io::Result<()> {
+        self.disk.replace(&format!("{SET_ASIDE}/{name}/{PART_MARK}"), note)
+    }
+
+    /// That note. Blocks.
+    pub fn part_mark(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.disk.read(&format!("{SET_ASIDE}/{name}/{PART_MARK}"))
     }
 
     /// Notes that the group has all that it wants of this log. Blocks.
