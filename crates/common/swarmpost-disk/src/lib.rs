@@ -35,6 +35,10 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file.
     fn remove(&self, path: &str) -> io::Result<()>;
+    /// Removes an empty folder, on a disk that keeps such.
+    fn remove_folder(&self, _folder: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes the names in `folder` durable, and the folder's own name too. Blocks.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
     /// The space left for writing.

@@ -81,6 +81,11 @@ impl Disk for RealDisk {
         fs::remove_file(&path).map_err(naming(&path))
     }
 
+    fn remove_folder(&self, folder: &str) -> io::Result<()> {
+        let path = self.root.join(folder);
+        fs::remove_dir(&path).map_err(naming(&path))
+    }
+
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         Path::new(folder).ancestors().try_for_each(|each| {
             let each = self.root.join(each);

@@ -73,3 +73,14 @@ pub fn with_deposits<'a, 'b>(
     }
     held
 }
+
+/// Those of `deposits` that would add something to `ledger`.
+pub fn unlogged(deposits: &Deposits, ledger: &Ledger) -> Deposits {
+    let mut rest = Deposits(&deposits.0 - &ledger.recovery().deposits.0);
+    for (mailbox, lease) in ledger.leases() {
+        if let Cow::Borrowed(_) = with_deposits(&mailbox, &lease.held, rest.of(&mailbox), ledger.custody()) {
+            rest.forget(&mailbox);
+        }
+    }
+    rest
+}

@@ -123,14 +123,7 @@ impl Member {
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
             me,
-            shards: Shards::new(
-                replicas,
-                index,
-                disks.runtime.clone(),
-                network,
-                now,
-                Random::from_rng(random),
-            ),
+            shards: Shards::new(replicas, index, disks.clone(), network, now, Random::from_rng(random)),
             queue: Queue::default(),
             openers: Openers::default(),
             respite: Respite::default(),
@@ -290,6 +283,7 @@ impl Member {
                 self.transfers.hear_question(cx, &self.shards, from, question)
             }
             Ok(Message::Ledger(piece)) => self.transfers.hear_piece(cx, from, &piece),
+            Ok(Message::Unlogged(shard, deposits)) => self.shards.hear_unlogged(cx, from, shard, &deposits),
             Err(error) => tracing::debug!(%from, %error, "ignoring a frame from another member"),
         }
     }
@@ -377,7 +371,7 @@ impl Role for Member {
                 if self.told_lost.extract_if(.., |lost| *lost == peer).count() > 0 {
                     placement::name_the_lost(cx, &mut self.shards.replicas, &self.told_lost);
                 }
-                self.shards.node_up(cx.now.moment, peer);
+                self.shards.node_up(cx, peer);
                 self.isolation.peer_up(cx, peer)
             }
             Some(Event::PeerDown(peer)) => {

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{Extras, NodeId};
+use swarmpost_base::{Extras, NodeId, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_service::Context;
+use swarmpost_wire::deposits::Deposits;
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::PeerFrame;
 
@@ -32,6 +33,8 @@ pub enum Message {
     AskLedger(Question),
     /// The answer.
     Ledger(Piece),
+    /// Locks that the sender has borrowed, and that full disks keep out of the log.
+    Unlogged(ShardId, Deposits),
 }
 
 impl Message {

@@ -69,3 +69,9 @@ pub fn others(cx: &Context<'_>, shard: ShardId) -> Vec<NodeId> {
 pub fn elsewhere(cx: &Context<'_>, shard: ShardId) -> Refusal {
     Refusal::Elsewhere(others(cx, shard))
 }
+
+/// The other nodes that hold `shard`, or are to.
+pub fn fellows(cx: &Context<'_>, shard: ShardId) -> Vec<NodeId> {
+    let plan = cx.network.roster.shards.get(shard.0 as usize);
+    plan.into_iter().flat_map(|plan| plan.members()).filter(|member| *member != cx.me).collect()
+}

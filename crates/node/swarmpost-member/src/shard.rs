@@ -188,6 +188,7 @@ impl Shard {
     pub fn start_round(&mut self) {
         self.applied_at_rounds = [self.applied_at_rounds[1], self.ledger.as_ref().map_or(0, Ledger::applied)];
         self.compacted = 0;
+        self.loan.iter_mut().for_each(Loan::review);
     }
 }
 

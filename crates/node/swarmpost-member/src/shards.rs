@@ -5,11 +5,11 @@ use std::{io, mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId};
-use swarmpost_disk::Disk;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
-use swarmpost_service::Context;
-use swarmpost_wire::deposits::{Change, Slip, Stock};
+use swarmpost_service::{Context, Disks};
+use swarmpost_wire::deposits::{Change, Deposits, Slip, Stock};
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Refusal, Reply};
 
 use crate::clock::Clock;
@@ -24,6 +24,7 @@ use crate::ledger::{Fault, Image, Ledger, stamp_gap};
 use crate::loan::Loan;
 use crate::locks;
 use crate::peer::Outcome;
+use crate::placement::fellows;
 use crate::shard::{Shard, Standing};
 
 /// Once a flush has applied this much, shards that are far behind wait for the next.
@@ -58,7 +59,7 @@ pub struct Shards {
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
     pub ration: Ration,
-    runtime: Arc<dyn Disk>,
+    disks: Disks,
     random: Random,
 }
 
@@ -66,16 +67,21 @@ impl Shards {
     pub fn new(
         replicas: Replicas,
         index: Arc<dyn Index>,
-        runtime: Arc<dyn Disk>,
+        disks: Disks,
         network: NetworkId,
         now: Now,
-        random: Random,
+        mut random: Random,
     ) -> Self {
         let (keeper, ledgers) = Keeper::open(index, network);
+        let mut held =
+            BTreeMap::from_iter(ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))));
+        for id in Loan::kept(&disks) {
+            held.entry(id).or_default().loan = Some(Loan::new(Age::default(), random.random(), &disks, id));
+        }
         Self {
             replicas,
             keeper,
-            held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
+            held,
             held_up: BTreeSet::new(),
             outcomes: Vec::new(),
             letters: Vec::new(),
@@ -89,7 +95,7 @@ impl Shards {
             unfinished: BTreeSet::new(),
             next_retry: None,
             ration: Ration::default(),
-            runtime,
+            disks,
             random,
         }
     }
@@ -188,8 +194,12 @@ impl Shards {
     /// The rules may have changed, and with them how often chores are due. A move that begins needs the time logged.
     pub fn network_changed(&mut self, cx: &Context<'_>) {
         self.next_round = self.next_round.min(cx.now.moment + stamp_gap(&Rules::of(cx.network)));
-        let is_concerned =
-            |id, shard: &Shard| shard.leader.is_some() || shard.awaits_locks(id, cx.network, &self.replicas);
+        self.held.values_mut().flat_map(|shard| &mut shard.loan).for_each(Loan::review);
+        let is_concerned = |id, shard: &Shard| {
+            shard.leader.is_some()
+                || shard.loan.is_some()
+                || shard.awaits_locks(id, cx.network, &self.replicas)
+        };
         self.due.extend(self.held.iter().filter(|(id, shard)| is_concerned(**id, shard)).map(|(&id, _)| id));
     }
 
@@ -254,7 +264,7 @@ impl Shards {
         }
     }
 
-    fn borrow_deposits(&mut self, cx: &Context<'_>, id: ShardId) {
+    fn borrow_deposits(&mut self, cx: &mut Context<'_>, id: ShardId) {
         let Some(shard) = self.held.get_mut(&id).filter(|shard| shard.serving().is_some()) else { return };
         let mut is_unfinished = shard.awaits_locks(id, cx.network, &self.replicas);
         if self.replicas.has_full_voter(id)
@@ -263,8 +273,12 @@ impl Shards {
             let age = locks::age(cx.network, &self.replicas, id);
             shard.loan.take_if(|loan| loan.age != age);
             let loan =
-                shard.loan.get_or_insert_with(|| Loan::new(age, self.random.random(), &*self.runtime, id));
+                shard.loan.get_or_insert_with(|| Loan::new(age, self.random.random(), &self.disks, id));
             is_unfinished |= loan.ask(cx.now.moment, cx.network, id, &mut self.slips);
+        }
+        if let Some((loan, ledger)) = shard.loan.as_mut().zip(shard.ledger.as_ref()) {
+            loan.keep(cx, id, ledger, &self.disks);
+            is_unfinished |= loan.is_stale;
         }
         if is_unfinished {
             self.look_again(cx.now, id);
@@ -275,9 +289,21 @@ impl Shards {
     pub fn hear_stock(&mut self, from: NodeId, answer: Slip<Stock>) {
         let Some(shard) = self.held.get_mut(&answer.shard) else { return };
         self.due.insert(answer.shard);
-        shard.loan.iter_mut().for_each(|loan| loan.hear(from, &answer, &*self.runtime));
+        shard.loan.iter_mut().for_each(|loan| loan.hear(from, &answer, &*self.disks.runtime));
         if let Some(leader) = &mut shard.leader {
             leader.depositor.hear(from, answer);
+        }
+    }
+
+    pub fn hear_unlogged(&mut self, cx: &Context<'_>, from: NodeId, id: ShardId, deposits: &Deposits) {
+        if fellows(cx, id).contains(&from) {
+            let new = || Loan::new(Age::default(), self.random.random(), &self.disks, id);
+            self.held.entry(id).or_default().loan.get_or_insert_with(new).add(
+                id,
+                deposits,
+                &*self.disks.runtime,
+            );
+            self.due.insert(id);
         }
     }
 
@@ -294,9 +320,18 @@ impl Shards {
         }
     }
 
-    /// Has the time logged before `node` can be handed the lead.
-    pub fn node_up(&mut self, now: Moment, node: NodeId) {
+    /// Has the time logged before `node` can be handed the lead, and brings it and the loans up to date.
+    pub fn node_up(&mut self, cx: &mut Context<'_>, node: NodeId) {
+        let now = cx.now.moment;
         for (&id, shard) in &mut self.held {
+            match &mut shard.loan {
+                Some(loan) if fellows(cx, id).contains(&node) => loan.tell(cx, id, node),
+                Some(loan) if cx.network.signing_nodes().any(|signer| signer == node) => {
+                    loan.ask_at_once(node);
+                    self.due.insert(id);
+                }
+                _ => {}
+            }
             if let Some(leader) = shard.leader.as_mut().filter(|_| self.replicas.voters(id).contains(&node)) {
                 (leader.owes_time, shard.next_chores) = (true, now);
                 self.due.insert(id);

@@ -13,6 +13,7 @@ use swarmpost_service::{Context, Running};
 use crate::checkpoints::{seal, unseal};
 use crate::ledger::Image;
 use crate::peer::Message;
+use crate::placement::fellows;
 use crate::shards::Shards;
 
 const VERSION: u8 = 1;
@@ -82,7 +83,7 @@ impl Transfers {
         if offset == 0
             && !self.offers.contains_key(&key)
             && self.offers.len() < OFFERS_MAX
-            && peers(cx, shard).contains(&from)
+            && fellows(cx, shard).contains(&from)
             && let Some(ledger) = shards.held.get(&shard).and_then(|shard| shard.serving())
             && let Some(log) = shards.replicas.log(shard)
             && damaged.first().is_some_and(|first| *first <= ledger.applied())
@@ -142,7 +143,7 @@ impl Transfers {
     fn begin(&mut self, cx: &mut Context<'_>, shards: &Shards) -> Option<Download> {
         // A copy that is still being filled does not know of all its holes.
         let shard = *shards.held_up.iter().filter(|id| shards.replicas.is_current(**id)).choose(cx.random)?;
-        let (peers, last) = (peers(cx, shard), self.asked.get(&shard));
+        let (peers, last) = (fellows(cx, shard), self.asked.get(&shard));
         let peer = *peers.iter().filter(|peer| Some(*peer) > last).min().or(peers.iter().min())?;
         self.asked.insert(shard, peer);
         let (now, ticket) = (cx.now.moment, cx.random.random());
@@ -176,9 +177,4 @@ impl Download {
         }
         Some(self)
     }
-}
-
-fn peers(cx: &Context<'_>, shard: ShardId) -> Vec<NodeId> {
-    let plan = cx.network.roster.shards.get(shard.0 as usize);
-    plan.into_iter().flat_map(|plan| plan.members()).filter(|member| *member != cx.me).collect()
 }

@@ -33,7 +33,8 @@ impl Tx<'_> {
         Ok(self.db.seen().missing_from(&sender.0)?)
     }
 
-    pub(crate) fn take_head(&self, arrival: &Arrival, opened: Opened, digest: [u8; 32]) -> Result<()> {
+    pub(crate) fn take_head(&self, arrival: &Arrival, mut opened: Opened, digest: [u8; 32]) -> Result<()> {
+        self.rename_if_caption_came_alone(arrival, &mut opened)?;
         let (mailbox, id) = (arrival.mailbox, opened.message.unwrap_or(arrival.id));
         if arrival.awaited.any && self.pass_if_resent(arrival)? {
             return Ok(());

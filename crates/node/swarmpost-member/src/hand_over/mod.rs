@@ -201,10 +201,12 @@ fn read_on(
     };
     match log {
         Some(mut log) if log.has_unnoted_posts() => {
-            folder.mark_in_part(name, &log.note_posts_left(time))?;
+            // A disk with no room for the note must not hold the posts up.
+            folder.mark_in_part(name, &log.note_posts_left(time)).ok();
             Ok(Some((log, Vec::new())))
         }
         Some(log) if log.is_needless() => Ok(folder.delete(name).map(|()| None)?),
+        None if SetAside::is_unchecked(name) => Ok(folder.delete(name).map(|()| None)?),
         Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
         _ => Ok(folder.mark(name).map(|()| None)?),
     }

@@ -67,7 +67,9 @@ impl SetAside {
     /// Deletes such a log. Blocks.
     pub fn delete(&self, name: &str) -> io::Result<()> {
         let _turn = self.opening.lock();
-        Log::destroy(self.disk.clone(), &format!("{SET_ASIDE}/{name}"))().map(drop)
+        let folder = format!("{SET_ASIDE}/{name}");
+        Log::destroy(self.disk.clone(), &folder)()?;
+        self.disk.remove_folder(&folder)
     }
 
     /// Keeps the owner's `note` of what the group cannot take yet. Blocks.

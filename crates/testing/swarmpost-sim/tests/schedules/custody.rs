@@ -276,3 +276,31 @@ fn members_that_return_after_an_accepted_loss_hand_over_what_was_not_dropped_onc
         assert!(world.report(node).metrics.contains(&("member_items_handed_over_total".into(), 0)));
     }
 }
+
+#[test]
+fn a_member_that_missed_a_cold_start_and_a_compaction_keeps_its_log_only_if_that_has_lost_mail() {
+    for is_restore in [true, false] {
+        let policy = Policy { retention: seconds(14), ..Policy::default() };
+        let (mut world, mailbox, [leader, .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+        let others = Vec::from_iter(world.all_nodes().into_iter().filter(|node| *node != late));
+        let backups = Vec::from_iter(others.iter().map(|node| world.backup(*node)));
+        let last = world.save_many(&mailbox, 1)[0];
+        world.run(seconds(2));
+        each(&mut world, &[&others[..], &[late]].concat(), World::power_cut);
+        if is_restore {
+            others.iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+            world.give_up(&[SHARD], &[leader]);
+        }
+        each(&mut world, &others, World::start);
+        world.insist(Order::DeclareLost(vec![late]));
+        world.save_many(&mailbox, 30);
+        world.run(seconds(25));
+        world.start(late);
+        world.run(seconds(10));
+        assert_eq!(world.read(leader, &mailbox).ids.contains(&last), is_restore);
+        assert_eq!(
+            world.disk(late).files().iter().any(|(path, _)| path.starts_with("set-aside")),
+            is_restore
+        );
+    }
+}

@@ -353,8 +353,7 @@ fn a_thief_who_is_first_to_lock_after_a_restore_is_overruled_by_whoever_saw_the_
 }
 
 #[test]
-#[should_panic(expected = "the thief reads")]
-fn open_n2524_a_reboot_forgets_no_sign_out_that_was_put_back_on_full_disks() {
+fn a_reboot_forgets_no_sign_out_that_was_put_back_on_full_disks() {
     let (mut org, [_]) = Org::of(77, 1);
     let (owner, backups) = (device(&mut org.world), org.world.back_up_swarms());
     let thief = org.seize(owner);
@@ -368,9 +367,17 @@ fn open_n2524_a_reboot_forgets_no_sign_out_that_was_put_back_on_full_disks() {
     org.give_back(&deposits);
     assert!(!org.is_open_now(thief));
     org.world.nodes(NodeRole::Directory).into_iter().for_each(|node| org.world.kill(node));
-    org.world.reboot_cleanly(storage[4]);
-    org.world.run(Duration::from_secs(20));
-    assert!(!org.is_open_now(thief), "the thief reads");
+    for has_room in [false, true] {
+        for &node in storage.iter().rev() {
+            has_room.then(|| org.world.set_free_space(node, None));
+            org.world.reboot_cleanly(node);
+            org.world.run(Duration::from_secs(20));
+            assert!(!org.is_open_now(thief), "the thief reads");
+        }
+    }
+    // By now most have rebooted, and await the directory.
+    org.world.nodes(NodeRole::Directory).into_iter().for_each(|node| org.world.start(node));
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
 }
 
 /// `LOSS_SEEDS=0..500` runs more.

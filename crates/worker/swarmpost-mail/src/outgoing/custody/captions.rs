@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use swarmpost_base::{MessageId, PublicKey};
-use swarmpost_envelope::{Message, Packed};
+use swarmpost_envelope::{Content, Message, Opened, Packed};
 use swarmpost_store::{Body, Listed, Loss, Record, Setting};
 
-use crate::{Result, Row, Tx, stored, take::short_hash};
+use crate::take::{Arrival, short_hash};
+use crate::{Result, Row, Tx, stored};
 
 /// The messages that are in the outbox as plain texts.
 const TEXTS_ALONE: Setting<BTreeMap<Row, DeletedFile>> = Setting::new("texts that go alone");
@@ -38,6 +39,24 @@ impl Tx<'_> {
     /// Whether readers know this ID as a plain text, and so would take its file for a repeat.
     pub(crate) fn went_as_text_alone(&self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
         Ok(self.db.seen().contains(&mark(conversation, id))?)
+    }
+
+    /// A file that a member hands over after its text has come alone is no repeat. It is shown under an ID of its own.
+    pub(crate) fn rename_if_caption_came_alone(&self, arrival: &Arrival, opened: &mut Opened) -> Result<()> {
+        let id = opened.message.unwrap_or(arrival.id);
+        let is_file = matches!(&opened.content, Content::Chat { message, .. } if message.file_name.is_some());
+        if !is_file || self.first_sight(&arrival.mailbox, id)? {
+            return Ok(());
+        }
+        for row in self.db.messages().received_among(None, id..=id)? {
+            if let Some(Record { mailbox, from, body: Body::Chat { file_name: None, .. }, .. }) =
+                self.intact(row)?
+                && (mailbox, from) == (arrival.mailbox, opened.from.0)
+            {
+                opened.message = Some(MessageId(mark(&from, id)));
+            }
+        }
+        Ok(())
     }
 
     /// Undoes [`Tx::begin_text_alone`] for a message that has left the outbox, so that its sender is told of the file.

@@ -58,8 +58,8 @@ impl Custody<'_> {
                 }
                 _ => {}
             }
-            // The swarm may still hold parts of the file.
-            if let Some(message) = message.as_ref().filter(|it| is_alone && stored::parts(&it.record) > 0) {
+            // The swarm may still hold parts of the file, and a member may yet hand all of it over.
+            if let Some(message) = message.as_ref().filter(|_| is_alone) {
                 tx.take_next_item(message.row, &message.record, message.record.id)?;
             }
             // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
