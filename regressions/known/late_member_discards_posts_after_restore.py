@@ -29,7 +29,9 @@ def new_history() -> None:
 
 def has_handed_over() -> bool:
     logs = list(away.data.glob("set-aside/*"))
-    return len(logs) == len(list(restored[0].data.glob("groups/*"))) and all((log / "handed-over").exists() for log in logs)
+    return len(logs) == len(list(restored[0].data.glob("groups/*"))) and all(
+        (log / "handed-over").exists() for log in logs
+    )
 
 
 if CONTROL:

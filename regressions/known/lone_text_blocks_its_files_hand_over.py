@@ -33,4 +33,7 @@ need(within(60, lambda: len(list(away.data.glob("set-aside/*/handed-over"))) == 
 shown = [line for _ in range(2) for line in reader("fetch").lines("message")]
 need(shown, "not even the caption came")
 has_file = any(path.is_file() and path.read_bytes() == file.read_bytes() for path in reader.home.rglob("*.bin"))
-verdict(has_file, f"every log is marked handed-over; the reader got {[line['text'] for line in shown]}, and the file: {has_file}")
+verdict(
+    has_file,
+    f"every log is marked handed-over; the reader got {[line['text'] for line in shown]}, and the file: {has_file}",
+)

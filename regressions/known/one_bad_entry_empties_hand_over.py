@@ -36,4 +36,6 @@ for path in [] if CONTROL else away.data.glob("groups/*/*.segment"):
 away.start()
 shards = len(list(burnt[0].data.glob("groups/*")))
 is_marked = within(60, lambda: len(list(away.data.glob("set-aside/*/handed-over"))) == shards)
-verdict(len(reader.fetch()) == 5, f"{len(reader.shown)} of 5 sound texts came; every log is marked handed-over: {is_marked}")
+verdict(
+    len(reader.fetch()) == 5, f"{len(reader.shown)} of 5 sound texts came; every log is marked handed-over: {is_marked}"
+)
