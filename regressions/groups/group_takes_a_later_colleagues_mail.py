@@ -22,5 +22,5 @@ sync(dina, registrar, dina, bob)
 sent = bob("send", "Dina Okello", "Your salary", "--wait")
 need(bob.send("E4", "Welcome") and "Welcome" in dina.fetch(), "the colleague cannot be reached")
 group = "Dina Okello-2" if CONTROL else "Dina Okello (group)"
-need(bob.send(group, "She is hired") and "She is hired" in cy.fetch(), "the group cannot be reached")
-verdict("Your salary" not in cy.shown, f"exit {sent.code} {sent.err!r}; Dina has {dina.fetch()}, Cy {cy.shown}")
+bob("send", group, "She is hired", "--wait")
+verdict(cy.fetch() == ["She is hired"], f"exit {sent.code} {sent.err!r}; Dina has {dina.fetch()}, Cy {cy.shown}")

@@ -62,6 +62,16 @@ pub enum InputError {
         "a colleague and a group are both called \"{0}\". Write \"{0} (group)\", or the colleague's ID; `swarmpost staff list` shows it"
     )]
     NameShared(String),
+    /// This device has numbered one group, and that is another's real name.
+    #[error(
+        "two groups are called \"{name}\". Write \"{other}\" for the one that its admins call so, or \"{name} (group)\" for the one that this device has numbered"
+    )]
+    NumberShared {
+        /// As it was typed.
+        name: String,
+        /// The other group's name on this device.
+        other: String,
+    },
     /// Two of the worker's devices gave the name to different people or groups.
     #[error(
         "your devices have used \"{0}\" for different people or groups, so it leads to neither. Each now has that name with a number: see `swarmpost contact list` and `swarmpost group list`"

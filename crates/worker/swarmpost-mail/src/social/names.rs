@@ -62,7 +62,7 @@ impl Tx<'_> {
         match (text.parse::<WrittenAddress>(), self.named(text)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
             _ if let Some(name) = fold(text).strip_suffix("(group)")
-                && let Some(group) = self.group_called_as_colleague(name)? =>
+                && let Some((group, _)) = self.contested_group(name)? =>
             {
                 Ok(group)
             }
@@ -87,8 +87,8 @@ impl Tx<'_> {
     /// [`Tx::look_up`], for anything that others will hear of. It refuses a name if only a backup says whose that is.
     pub fn look_up_current(&self, text: &str) -> Result<PublicKey> {
         let key = self.look_up(text)?;
-        if self.group_called_as_colleague(text)?.is_some() {
-            return Err(InputError::NameShared(tidy(text)).into());
+        if let Some((_, refusal)) = self.contested_group(text)? {
+            return Err(refusal.into());
         }
         if self.unchecked_names()?.is_some_and(|names| names.contains(&self.name_hash(text))) {
             return Err(InputError::NameUnchecked(tidy(text)).into());
@@ -96,13 +96,18 @@ impl Tx<'_> {
         Ok(key)
     }
 
-    /// A group that had this name, by somebody else's choice, before a colleague did. The worker may mean either.
-    fn group_called_as_colleague(&self, name: &str) -> Result<Option<PublicKey>> {
+    /// The group that has a name which the worker did not choose, if they may mean a colleague or another group by it.
+    fn contested_group(&self, name: &str) -> Result<Option<(PublicKey, InputError)>> {
         let Some(key) = self.named(name)? else { return Ok(None) };
-        let is_shared = self.is_named_by_another(&key, name)?
-            && self.staff().uses_name(name)?
-            && !super::is_request(self, &key)?;
-        Ok(is_shared.then_some(key))
+        let refusal = if !self.is_named_by_another(&key, name)? || super::is_request(self, &key)? {
+            None
+        } else if self.staff().uses_name(name)? {
+            Some(InputError::NameShared(tidy(name)))
+        } else {
+            let other = self.groups().really_called(name, &key)?;
+            other.map(|other| InputError::NumberShared { name: tidy(name), other })
+        };
+        Ok(refusal.map(|refusal| (key, refusal)))
     }
 
     /// `None` once the list has been read.

@@ -16,7 +16,7 @@ use super::{GroupEventKind, Groups, Kept};
 use crate::Result;
 use crate::social::contacts::About;
 use crate::social::is_request;
-use crate::social::names::{is_numbered_from, shapes};
+use crate::social::names::{fold, is_numbered_from, shapes};
 
 const NAMELESS: Setting<BTreeSet<PublicKey>> = Setting::new("groups that only the spare list had");
 const FOLLOWS_BLOCKS: Setting<()> = Setting::new("follows blocks");
@@ -257,6 +257,20 @@ impl Groups<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// If `holder` has a name only by its number: what this device calls the worker's group whose real name that is.
+    pub(in crate::social) fn really_called(self, name: &str, holder: &PublicKey) -> Result<Option<String>> {
+        let (tx, is_called) = (self.0, |kept: &Kept| fold(&kept.named_after) == fold(name));
+        if self.get(holder)?.is_none_or(|kept| is_called(&kept)) {
+            return Ok(None);
+        }
+        for kept in self.all()?.into_iter().filter(|kept| is_called(kept) && kept.tracker.is_in()) {
+            if !is_request(tx, &kept.key())? {
+                return Ok(tx.about(&kept.key())?.and_then(|about| about.name));
+            }
+        }
+        Ok(None)
     }
 
     /// Frees the name that a group has just taken, if that was among the worker's wishes before.
