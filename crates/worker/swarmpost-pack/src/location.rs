@@ -106,7 +106,7 @@ fn in_file(file: &[u8], files_left: usize, budget: &mut Budget) -> Option<Locati
     budget.spend(metadata.inflated_bytes);
     let in_pieces = metadata.pieces.iter().map(|piece| match piece.content {
         Content::Exif(exif) => in_exif(exif).max(search(exif)),
-        Content::Text(ref text) => in_text(text),
+        Content::Text(ref text) => in_text(text).max(in_covers(text, files_left, budget)),
         Content::Appended(rest) if rest.len() <= PADDING_BYTES_MAX => Location::Absent,
         Content::Appended(rest) => {
             let next = &rest[rest.iter().position(|&byte| byte != 0).unwrap_or(0)..];
@@ -119,6 +119,21 @@ fn in_file(file: &[u8], files_left: usize, budget: &mut Budget) -> Option<Locati
         Content::Placeless => Location::Absent,
     });
     Some(in_pieces.fold(if metadata.is_complete { Location::Absent } else { in_opaque(file) }, Location::max))
+}
+
+/// An MP4 keeps its covers among its words, each in a box of 16 bytes and a picture.
+fn in_covers(words: &[u8], files_left: usize, budget: &mut Budget) -> Location {
+    let (mut rest, mut found) = (words, Location::Absent);
+    while let Some(at) = memmem::find(rest, b"covr") {
+        rest = &rest[at + 4..];
+        while let [a, b, c, d, b'd', b'a', b't', b'a', ..] = *rest {
+            let length = u32::from_be_bytes([a, b, c, d]) as usize;
+            let mut look = || in_file(rest.get(16..length)?, files_left.checked_sub(1)?, budget);
+            let Some(in_cover) = look() else { return found.max(Location::Unknown) };
+            (rest, found) = (&rest[length..], found.max(in_cover));
+        }
+    }
+    found
 }
 
 pub(crate) fn in_other_format(file: &[u8]) -> Location {

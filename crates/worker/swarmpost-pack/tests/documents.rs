@@ -185,3 +185,26 @@ fn the_start_of_a_damaged_stream_is_not_taken_for_all_of_it() {
     });
     assert_eq!(verdicts, [[Absent, Unknown]; 6]);
 }
+
+#[test]
+fn a_picture_is_found_beside_a_pdf_in_its_strings_after_a_zip_and_as_a_cover() {
+    let boxed = |name: &str, contents: &[u8]| {
+        [&(contents.len() as u32 + 8).to_be_bytes(), name.as_bytes(), contents].concat()
+    };
+    let (located, pdf) = (stored("located.png"), sample("plain.pdf"));
+    for (png, verdict) in [(without_metadata(&located).unwrap(), Absent), (located, Present)] {
+        let link = format!("(data:image/png;base64,{})", data_encoding::BASE64.encode(&png)).into_bytes();
+        let cover = boxed("covr", &boxed("data", &[b"\0\0\0\x0e\0\0\0\0", &png[..]].concat()));
+        let words = boxed("udta", &boxed("meta", &[&[0; 4], &boxed("ilst", &cover)[..]].concat()));
+        let files = [
+            [&pdf[..], &png].concat(),
+            [b"Subject: Pump\n\n", &pdf[..], &link].concat(),
+            [&pdf[..], &png, &pdf].concat(),
+            [&pdf[..], b"99 0 obj\n", &link, b"\nendobj\n%%EOF\n"].concat(),
+            pdf_with("/Filter/FlateDecode", &deflated(&link), 1),
+            [zipped(b"notes", 1), png].concat(),
+            [stored("plain.mp4"), words].concat(),
+        ];
+        assert_eq!(files.map(|file| location(&file)), [verdict; 7]);
+    }
+}

@@ -8,7 +8,7 @@ use regex::bytes::Regex;
 use super::{Budget, PART_BYTES, Part, Visit, fixed};
 use crate::metadata::Metadata;
 
-const ZIP_END_BYTES: usize = 22;
+pub(super) const ZIP_END_BYTES: usize = 22;
 
 /// Each but TIFF's and JPEG's is too long to come about by chance.
 static START: LazyLock<Regex> = LazyLock::new(|| {

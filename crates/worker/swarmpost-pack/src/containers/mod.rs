@@ -147,6 +147,10 @@ fn walk_zip(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
         // Entries may share their packed bytes.
         budget.spend(archive.by_index_raw(index).ok()?.compressed_size().try_into().ok()?)?;
     }
+    let end = memmem::rfind(file, b"PK\x05\x06")? + embedded::ZIP_END_BYTES;
+    if let Some(appended @ [_, ..]) = file.get(end..) {
+        visit(Part::File(appended), budget);
+    }
     is_whole.then_some(())
 }
 

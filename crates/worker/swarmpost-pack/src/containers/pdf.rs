@@ -9,7 +9,7 @@ use memchr::memmem;
 use regex::bytes::Regex;
 use weezl::{BitOrder, LzwStatus, decode::Decoder};
 
-use super::{Budget, PART_BYTES, Part, Visit};
+use super::{Budget, PART_BYTES, Part, Visit, text};
 use crate::formats::is_markup;
 use crate::metadata::Metadata;
 
@@ -29,6 +29,7 @@ const PIXEL_FILTERS: [&[u8]; 7] = [
     b"ASCII85Decode",
     b"ASCIIHexDecode",
 ];
+const MARK: &[u8] = b"%PDF-";
 const END: &[u8] = b"endstream";
 
 static KEYWORD: LazyLock<Regex> = LazyLock::new(|| {
@@ -42,12 +43,13 @@ static WRAPPED_INLINE: LazyLock<Regex> = LazyLock::new(|| {
 
 pub(super) fn is_pdf(file: &[u8]) -> bool {
     // A text may speak of PDFs.
-    memmem::find(&file[..file.len().min(PROLOGUE_BYTES_MAX)], b"%PDF-")
+    memmem::find(&file[..file.len().min(PROLOGUE_BYTES_MAX)], MARK)
         .is_some_and(|at| at == 0 || memmem::find(file, END).is_some())
 }
 
 pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
     let (mut at, mut object, mut is_whole, mut has_ended) = (0, None, true, false);
+    let (mut outside, mut outside_from) = (Vec::new(), 0);
     while let Some(keyword) = KEYWORD.find_at(file, at) {
         (at, has_ended) = (keyword.end(), false);
         match keyword.as_bytes() {
@@ -56,14 +58,32 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
             [b'>', ..] => {
                 let dictionary = dictionary(&file[object.take()?..at], budget)?;
                 let packed = contents(&dictionary, &file[at..])?;
+                outside.extend(&file[outside_from..at]);
                 at += packed.len();
+                outside_from = at;
                 at += memmem::find(&file[at..], END)? + END.len();
                 is_whole &= visit_stream(&dictionary, packed, budget, visit).is_some();
             }
             _ => object = Some(at),
         }
     }
-    (is_whole && has_ended).then_some(())
+    outside.extend(&file[outside_from..at]);
+    // The PDF may be one part of an email, say.
+    for beside in [&file[..memmem::find(file, MARK)?], &file[at..]] {
+        if has_ended && !beside.trim_ascii().is_empty() {
+            visit(Part::File(beside), budget);
+        }
+    }
+    // It is not to be found again inside itself.
+    for mark in Vec::from_iter(memmem::find_iter(&outside, MARK)) {
+        outside[mark] = b' ';
+    }
+    visit_records(&outside, budget, visit).filter(|()| is_whole && has_ended)
+}
+
+fn visit_records(records: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    visit(Part::Records(records), budget);
+    text::walk_marked(records, budget, visit)
 }
 
 /// A dictionary and the word `stream` have the form of a drawing command, which the library parses by itself.
@@ -112,7 +132,7 @@ fn visit_stream(dictionary: &Dictionary, packed: &[u8], budget: &mut Budget, vis
     } else if dictionary.has_type(b"EmbeddedFile") || dictionary.has(b"Params") || is_form(&bytes) {
         visit(Part::File(&bytes), budget);
     } else {
-        visit(Part::Records(&bytes), budget);
+        visit_records(&bytes, budget, visit)?;
         (!WRAPPED_INLINE.is_match(&bytes)).then_some(())?;
     }
     Some(())
