@@ -32,6 +32,7 @@ mod sketches;
 pub mod social;
 mod store;
 mod stored;
+mod sweeping;
 mod take;
 #[cfg(test)]
 mod tests;
