@@ -51,8 +51,9 @@ impl Tx<'_> {
         let before = owed.len();
         for decided in written.claims().filter(|claim| claim.version > 0) {
             let claims = self.claims_by_hash(&decided.name)?;
-            let colleague = decided.text().and_then(|name| self.staff().look_up(name).ok().flatten());
-            let owners = claims.0.iter().map(|claim| claim.owner).chain(colleague);
+            let colleagues = decided.text().map_or(Ok(Vec::new()), |name| self.staff().bearers(name))?;
+            let colleagues = colleagues.into_iter().filter_map(|entry| Some(entry.holder?.address.0));
+            let owners = claims.0.iter().map(|claim| claim.owner).chain(colleagues);
             owed.extend(
                 owners.filter(|it| Some(*it) != claims.holder()).map(|it| self.flag(decided.name, it)),
             );

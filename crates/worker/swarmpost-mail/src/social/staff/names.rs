@@ -212,7 +212,7 @@ impl Staff<'_> {
     }
 
     /// Two of those whom `text` could mean, or all if there are fewer. The revoked count, or their mail would go to a namesake.
-    fn bearers(self, text: &str) -> Result<Vec<Entry>> {
+    pub(in crate::social) fn bearers(self, text: &str) -> Result<Vec<Entry>> {
         let mut ids = Vec::from_iter(self.ids_ever_called(text)?);
         let in_brackets =
             text.match_indices('(').filter_map(|(at, _)| text[at + 1..].trim_end().strip_suffix(')'));
