@@ -37,6 +37,12 @@ impl Extras {
         self
     }
 
+    /// These, less one.
+    pub fn without<V>(mut self, extra: Extra<V>) -> Self {
+        self.0.remove(&extra.0);
+        self
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

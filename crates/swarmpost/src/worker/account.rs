@@ -105,6 +105,7 @@ fn restore_key(
 ) -> anyhow::Result<Home> {
     let reclaimed = Home::reclaim(&session.folder, identity.clone());
 
+    let is_personal = Code::of(&invite).is_some();
     let (home, note) = match reclaimed {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.
@@ -140,6 +141,9 @@ fn restore_key(
     }
     print_address(session, &home, false)?;
     session.output.note(note);
+    if is_personal {
+        session.output.note("Restoring enrols nobody. If this address is not enrolled yet, give that invite to `swarmpost rejoin`.");
+    }
     Ok(home)
 }
 

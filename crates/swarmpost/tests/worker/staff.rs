@@ -343,3 +343,17 @@ fn somebody_who_has_an_address_enrols_with_it() {
     assert_eq!(amina.json(&["staff", "list", "E2"])[0]["address"], zoe.address);
     assert_eq!(groups(&zoe), ["Water", "all-staff"]);
 }
+
+#[test]
+fn a_restore_by_a_personal_invite_leaves_it_unused_and_says_how_to_enrol() {
+    let (office, []) = Office::running();
+    let (old, new) = (office.world.worker("old"), office.world.newcomer("new"));
+    let invite = office.world.path("invites/E1");
+    let restored = new.run_with_input(&["restore", "--invite", &invite], old.ok(&["phrase"]));
+    // The web app offers a link's invite unless it is this one.
+    assert_eq!(new.ok(&["device", "invite"]), old.ok(&["device", "invite"]));
+    assert!(restored.stderr.contains("rejoin"), "{restored:?}");
+    new.ok(&["rejoin", "--invite", &invite]);
+    [&new, &office.registrar, &new].iter().for_each(|worker| drop(worker.ok(&["sync"])));
+    assert_eq!(new.status()["enrolment"]["you"]["id"], "E1");
+}

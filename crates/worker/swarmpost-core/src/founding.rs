@@ -81,7 +81,7 @@ impl Founder {
         tx.create().and_then(|()| tx.set_invite(&self.invite))?;
         match &self.grant {
             Some(grant) => tx.devices().note_linked(grant),
-            None if self.is_restored => tx.groups().note_restored(),
+            None if self.is_restored => tx.leave_invite_unused().and_then(|()| tx.groups().note_restored()),
             None => tx.enrol(&self.invite),
         }
     }

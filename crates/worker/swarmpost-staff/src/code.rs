@@ -42,6 +42,11 @@ impl Code {
         invite.extras.get(CODE)
     }
 
+    /// The same invite, as nobody's.
+    pub fn taken_from(invite: &Invite) -> Invite {
+        Invite { extras: invite.extras.clone().without(CODE), ..invite.clone() }
+    }
+
     /// A personal invite to the network of `shared`.
     pub fn invite(&self, shared: &Invite) -> Invite {
         Invite { extras: shared.extras.clone().with(CODE, self), ..shared.clone() }

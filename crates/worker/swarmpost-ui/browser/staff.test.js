@@ -116,3 +116,16 @@ test("the phrase signs out a thief who was first", async (context) => {
   await screenshot("signed-out");
   assert.throws(() => run("--home", thief, "fetch"), /signed this one out/);
 });
+
+test("the page says unasked that somebody else has used the worker's invite", UI_ONLY, async (context) => {
+  const registrar = newWorker();
+  const [invites, first, second] = ["invites", "first", "second"].map((name) => `${registrar.home}-${name}`);
+  registrar.run("staff", "import", file("taken.csv", "id,name,office,teams\nE1,Zoe,Goma,\n"), "--invites", invites);
+  for (const home of [first, second]) {
+    run("--home", home, "init", "--invite", join(invites, "E1"));
+    run("--home", home, "sync");
+    registrar.run("sync");
+  }
+  const { page } = await open(context, second);
+  await page.locator("#shut-out").getByText("another device has used that invite").waitFor();
+});

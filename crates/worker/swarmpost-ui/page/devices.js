@@ -16,8 +16,9 @@ const [dialog, linkForm] = [find("dialog", "devices"), find("form", "link-form")
 let [isAsked, isLinkAsked] = [false, false];
 
 /** @param {import("./api.js").State} state */
-export function showDevices({ standing: { access, lock_open, awaits_upgrade, holds_phrase } }) {
-  find("span", "shut-out").textContent = lock_open ? "" : SHUT_OUT[access];
+export function showDevices({ standing: { access, enrolment, lock_open, awaits_upgrade, holds_phrase } }) {
+  const rebuff = enrolment.state === "rebuffed" ? `You are not enrolled: ${enrolment.reason}.` : "";
+  find("span", "shut-out").textContent = (lock_open ? "" : SHUT_OUT[access]) || rebuff;
   find("p", "holds-phrase").hidden = !holds_phrase;
   showBackups(holds_phrase);
   if (dialog.open) attempt(showOthers)();

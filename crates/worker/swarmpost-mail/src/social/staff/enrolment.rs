@@ -76,6 +76,11 @@ impl Tx<'_> {
         self.staff().ask_to_enrol(code).and_then(|()| self.staff().take_role(Role::Worker(by)))
     }
 
+    /// Keeps only the network's part of the invite, so that a personal one is still new to this device.
+    pub fn leave_invite_unused(&self) -> Result<()> {
+        self.set_invite(&Code::taken_from(&self.invite()?))
+    }
+
     /// Where this device stands.
     pub fn enrolment(&self) -> Result<Enrolment> {
         let staff = self.staff();
