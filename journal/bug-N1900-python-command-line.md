@@ -12,6 +12,9 @@ Status: partly fixed
 
 **Cost.** `program=` must name 0.6.0 or later.
 
-**Left.** The access list on Windows. It was not tried: no Windows is at hand, and a wrong list would lock workers out of their own mail. So it has no test either. The default home is inside the user's profile, which is private.
+**On Windows,** a home that is made in a new or empty folder now gets an access list of its own: its user, the system and the administrators, with nothing inherited. It is set through Microsoft's `windows-sys`.
+That function was run once, by itself, in Wine 8. Wine then gave the folder the mode 770, where a plain one got 755, and a file in it could still be written and read. CI only compiles it, and no real Windows has run it.
+
+**Left.** A home from before, or one in a folder that holds other files, keeps its folder's list. Changing that could shut others out of their own files. No test shows it, since CI has no Windows.
 
 **Test.** `test_no_invite_or_name_is_on_a_command_line` in `python/tests`.

@@ -1,5 +1,4 @@
-//! A new file or folder gets the access list of the folder that it is in. Under a user's profile that admits only them and
-//! the administrators.
+//! A new file or folder gets the access list of the folder that it is in. See [`crate::make_private`].
 
 #![expect(missing_docs, reason = "unix.rs has them")]
 #![expect(unsafe_code, reason = "std does not wrap these calls")]

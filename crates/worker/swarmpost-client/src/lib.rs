@@ -39,6 +39,7 @@ mod overwriting;
 mod owner;
 mod preparing;
 mod printed;
+mod set_aside;
 mod trial;
 mod wipe;
 mod wiping;
