@@ -16,7 +16,7 @@ use crate::group::{post_key, read_key, seal_body};
 use crate::review::{Review, carry_forward};
 use crate::tree::{Holder, Shape, Start, Tree, write_start};
 use crate::{
-    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, LatestKeys,
+    ADMINS_MAX, Admin, Books, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, LatestKeys,
     MEMBERS_MAX, Mark, MembershipId, Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Secret, State,
     Step, Wish,
 };
@@ -56,6 +56,8 @@ pub(crate) struct Plan<'a> {
     /// Lost steps that the author knew, and so is not overtaken by.
     pub known: Vec<IntentId>,
     pub keys: &'a LatestKeys,
+    /// One that the last record does not name calls for a record by itself.
+    pub books: Books,
     /// The dispute that it ends.
     pub overruled: Option<Overruled>,
 }
@@ -72,6 +74,7 @@ impl<'a> Plan<'a> {
             nonce: None,
             known: Vec::new(),
             keys: &NONE,
+ books: group.books(),
             overruled: None,
         }
     }
@@ -181,6 +184,7 @@ impl Group {
                 || !changed.carried.is_empty()
                 || self.needs_record()
                 || self.has_outdated_leaves(plan.keys)
+                || !plan.books.is_subset(&self.books())
                 || plan.mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, plan, None, changed.carried.clone(), random)?);
@@ -525,8 +529,9 @@ impl Work {
         }
         group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
-        if self.leaves.len() <= LISTED_MAX && !self.state.announce {
-            draft.put_followed(&key.1, self.holders.iter().flatten());
+        let lists_moves = self.leaves.len() <= LISTED_MAX && !self.state.announce;
+        if lists_moves || !plan.books.is_empty() {
+            draft.put_followed(&key.1, self.holders.iter().flatten().filter(|_| lists_moves), &plan.books);
         }
 
         self.state.count = self.leaves.len() as u32;

@@ -36,7 +36,7 @@ pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
 pub use merge::{Lost, Merge};
-pub use moves::LatestKeys;
+pub use moves::{BOOKS_MAX, Books, LatestKeys};
 pub use review::{Cause, Question};
 pub use roll::Authors;
 pub use secret::Secret;

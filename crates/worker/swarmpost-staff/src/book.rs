@@ -12,7 +12,7 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::lock::Organisation;
 use swarmpost_wire::record::{PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot};
 
-use crate::Entry;
+use crate::{Entry, hints};
 
 const VERSION: u8 = 1;
 /// After so many changes of the list's key, the book's stays the same.
@@ -42,7 +42,7 @@ impl BookKey {
 
     /// The entries in the slots that were written after record `number`.
     pub fn entries(&self, held: &Held, number: u32) -> Vec<Entry> {
-        let slots = held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.0));
+        let slots = held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.with(hints::SHELF).0));
         self.open(slots).into_iter().flat_map(|(_, entries)| entries).collect()
     }
 
@@ -122,17 +122,19 @@ impl Registry {
                 slot.entry(old.id.clone()).and_modify(|new| *new = new.merged(&old)).or_insert(old);
             }
         }
-        let (mut draft, mut bytes) = (Draft::after(held), 0);
+        let (mut draft, mut hinted, mut bytes) = (Draft::after(held), hints::Changes::default(), 0);
         for (place, entries) in slots {
             if bytes > WRITTEN_BYTES_MAX {
                 break;
             }
             let entries = Vec::from_iter(entries.into_values());
+            let hint_bytes: usize = entries.iter().map(|entry| hinted.follow(held, entry)).sum();
             let padding = vec![0_u8; PADDING_BYTES - 1 - codec::encoded_len(&entries) % PADDING_BYTES];
             let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, padding))].concat();
-            bytes += data.len() + SLOT_OVERHEAD_BYTES;
+            bytes += data.len() + SLOT_OVERHEAD_BYTES + hint_bytes;
             draft.put(place.0, place.1, data);
         }
+        hinted.0.iter().for_each(|(index, hints)| draft.put(hints::SHELF, *index, codec::encode(hints)));
         // Shelves that the swarm has lost are emptied, and then written again.
         (FIRST_SHELF..SHELVES)
             .filter(|&shelf| held.lacking().contains(shelf))

@@ -7,6 +7,7 @@ mod book;
 mod code;
 mod entry;
 pub mod export;
+pub mod hints;
 mod moves;
 pub mod sheet;
 

@@ -8,6 +8,7 @@ mod devices;
 mod earlier;
 mod in_force;
 mod losses;
+mod outsiders;
 mod roll_calls;
 mod shut_out;
 mod silence;

@@ -139,20 +139,6 @@ fn a_member_who_has_not_heard_and_only_posts_reaches_nobody_who_is_shut_out() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked member reads")]
-fn open_n1847_no_post_of_an_outsider_reaches_the_revoked() {
-    let (mut org, [amina]) = Org::of(329, 1);
-    let outsider = device(&mut org.world);
-    let key = claims::found(&mut org, outsider, "friends", amina);
-    org.try_sync(amina);
-    org.world.command(amina, |tx| tx.join_group(&key)).unwrap();
-    let revoked = org.shut_out(amina, true);
-    org.try_sync(outsider);
-    org.post(outsider, key, "secret");
-    assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
-}
-
-#[test]
 fn a_registrar_who_only_announces_shuts_the_device_out() {
     let (mut org, [amina, _]) = Org::of(324, 1);
     let (thief, key) = (org.shut_out(amina, false), org.key(amina, "all-staff"));

@@ -11,7 +11,7 @@ use super::exposed::judge_exposure;
 use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
 use crate::bridge::may_follow;
 use crate::tree::open_leaf;
-use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
+use crate::{BOOKS_MAX, Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -152,6 +152,8 @@ impl Tracker {
             self.fetch.whole = Some(group.shelves());
             return;
         }
+        let named = group.books();
+        *cx.books = cx.books.iter().chain(named.difference(cx.books)).take(BOOKS_MAX).copied().collect();
         let exposure = judge_exposure(cx, &group);
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
@@ -159,7 +161,7 @@ impl Tracker {
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
             // Word of a leave may wait in the admin's mailbox.
             _ if group.is_admin() && !group.takes_notes() => Some(Chore::Rekey),
-            _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
+            _ => (group.is_admin() && (group.needs_record() || !cx.books.is_subset(&named))).then_some(Chore::Renew),
         };
         if group.is_admin() {
             let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);

@@ -261,6 +261,8 @@ pub struct Context<'a, R> {
     pub posted: &'a crate::PostedNotes,
     /// What the worker has chosen to post in spite of.
     pub waived: &'a mut BTreeSet<Exposure>,
+    /// The members' books, as far as the device knows them. An admin has the record name them all.
+    pub books: &'a mut crate::Books,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// Those of its last upload.

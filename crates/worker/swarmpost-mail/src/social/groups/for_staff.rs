@@ -55,6 +55,12 @@ impl<'a> Revocations<'a> {
         })
     }
 
+    /// The worker's book, if the members of this group must read it.
+    pub(super) fn own_book(&self, kept: &Kept) -> Result<Option<MailboxId>> {
+        let admins = kept.tracker.view.as_ref().map_or(&[][..], |view| &view.state.admins);
+        Ok(self.tx.staff().organisation()?.filter(|_| self.concern(admins)).map(|by| by.book))
+    }
+
     fn answer<T: Default>(&self, result: Result<T>) -> T {
         result.map_err(|error| self.error.set(Some(error))).unwrap_or_default()
     }
@@ -62,7 +68,7 @@ impl<'a> Revocations<'a> {
 
 impl Revoked for Revocations<'_> {
     fn includes(&self, person: &Address) -> bool {
-        self.registrar.is_some() && self.answer(self.tx.staff().has_revoked(person))
+        self.answer(self.tx.groups().is_revoked(person))
     }
 
     fn left_to(&self, admins: &[Admin]) -> Vec<Address> {
@@ -223,11 +229,11 @@ impl Groups<'_> {
     /// then, this device could not put them out.
     pub(super) fn take_office(self, key: &PublicKey) -> Result<()> {
         let (staff, mut revoked) = (self.0.staff(), BTreeSet::new());
-        if staff.organisation()?.is_none() || is_request(self.0, key)? {
+        if staff.organisation()?.is_none() && self.books(key)?.is_empty() || is_request(self.0, key)? {
             return Ok(());
         }
         for member in self.0.members_to_be(key)? {
-            if staff.has_revoked(&member)? {
+            if self.is_revoked(&member)? {
                 revoked.insert(member);
             }
         }

@@ -15,6 +15,7 @@ mod mending;
 mod naming;
 mod news;
 mod notices;
+mod other_books;
 mod owed;
 mod pages;
 mod posted_notes;
@@ -160,6 +161,9 @@ impl Groups<'_> {
         let hides_sign_out = is_strangers && !tx.locks().has_just_moved()?;
         let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
         let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
+        let books_before = self.books(&key)?;
+        let mut books = books_before.clone();
+        books.extend(revoked.own_book(kept)?);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
@@ -167,6 +171,7 @@ impl Groups<'_> {
                 revoked: &revoked,
                 posted: &posted,
                 waived: &mut waived,
+ books: &mut books,
                 hides_sign_out,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
@@ -181,6 +186,9 @@ impl Groups<'_> {
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
         revoked.check()?;
+        if books != books_before {
+ tx.set_setting(setting(other_books::BOOKS, &key), &books)?;
+}
         if waived != waived_before {
             tx.set_setting(setting(WAIVED, &key), &waived)?;
         }

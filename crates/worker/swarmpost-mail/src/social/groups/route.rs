@@ -98,7 +98,7 @@ impl Groups<'_> {
         let view = kept.tracker.view.as_ref().filter(|view| kept.tracker.is_in() && view.may_post());
         let admins = view.map_or(&[][..], |view| &view.state.admins);
         for admin in admins {
-            if !self.0.staff().has_revoked(&admin.address)? {
+            if !self.is_revoked(&admin.address)? {
                 return Ok(false);
             }
         }

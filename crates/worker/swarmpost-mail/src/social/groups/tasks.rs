@@ -30,6 +30,8 @@ pub enum TaskName {
     Lock(Address),
     /// The organisation's book.
     Book,
+    /// The open shelf of a book that is shut to this device.
+    OtherBook(MailboxId),
     /// Fetching what the worker's other devices have sent and read.
     ReadCopies,
     /// Telling them the same.
@@ -188,6 +190,7 @@ impl Groups<'_> {
         tasks.extend(self.0.devices().tend_links(list.is_none())?);
         tasks.extend(self.0.devices().last_read()?);
         tasks.extend(self.0.safety_calls().tasks()?);
+        tasks.extend(self.other_book_tasks()?);
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
@@ -209,8 +212,9 @@ impl Groups<'_> {
             kept.tracker.standing() == Standing::Left
                 || kept.tracker.can_get_keys() && kept.tracker.waits_for_admin()
         };
-        self.all()?
-            .into_iter()
+        let all = self.all()?;
+        all.iter().try_for_each(|kept| self.ask_other_books_again(kept))?;
+        all.into_iter()
             .filter(is_open)
             .try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
     }
@@ -227,6 +231,7 @@ impl Groups<'_> {
             TaskName::Notice(place) => self.notice_task(place),
             TaskName::Lock(person) => self.0.locks().task(person),
             TaskName::Book => self.0.staff().book_task(),
+            TaskName::OtherBook(book) => self.other_book_task(book),
             TaskName::ReadCopies => self.0.devices().read_task(),
             TaskName::WriteCopies => self.0.devices().write_task(),
             TaskName::SafetyReply(id) => self.0.safety_calls().task(id),
@@ -259,6 +264,9 @@ impl Groups<'_> {
                 return self.0.locks().take_record(person, Some(task.doubts), &pages);
             }
             (TaskName::Book, Some((known, pages))) => self.0.staff().take_book(task.doubts, known, pages)?,
+            (TaskName::OtherBook(book), Some((known, pages))) => {
+                self.take_other_book(book, task.doubts, known, pages)?
+            }
             _ => {}
         }
         Ok(Answered::Done)

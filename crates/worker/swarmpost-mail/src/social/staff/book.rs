@@ -2,10 +2,10 @@
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_staff::sheet::fold;
-use swarmpost_staff::{BookKey, Entry, Registry};
+use swarmpost_staff::{BookKey, Entry, Registry, hints};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
@@ -22,8 +22,8 @@ pub(super) const UNPUBLISHED: Table<String> = Table::new(Kind::Unpublished);
 const STATE: Setting<State> = Setting::new("state of the book");
 /// It may be megabytes, so it is loaded only when it has changed.
 const RECORD: Setting<Held> = Setting::new("record of the book");
-/// Present once the rows that 0.5.0 kept out of the book are bound for it.
-const HAS_INVITES: Setting<bool> = Setting::new("unused invites are published");
+/// Present once what 0.5.0 kept out of the book is bound for it.
+const HAS_OLD_ROWS: Setting<bool> = Setting::new("unused invites and hints are published");
 /// Present while a worker has read the book since the all-staff list last changed.
 const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
 /// More than fit one record.
@@ -95,6 +95,12 @@ impl Staff<'_> {
         let is_same = is_late && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some() && groups.is_sure_of(&list)?;
         // Whoever is out of the list cannot open the book.
         Ok(groups.is_member(&list)? && self.is_book_coming()? && !is_same)
+    }
+
+    /// Where it is, if this device can open it.
+    pub(in crate::social) fn open_book(self) -> Result<Option<MailboxId>> {
+        let Some(by) = self.organisation()? else { return Ok(None) };
+        Ok((self.is_registrar()? || self.0.groups().is_member(&all_staff(&by))?).then_some(by.book))
     }
 
     pub(in crate::social) fn is_book_in_doubt(self) -> Result<bool> {
@@ -221,14 +227,15 @@ impl Staff<'_> {
         UNPUBLISHED.put(self.0, fold(&entry.id).as_bytes(), &entry.id)
     }
 
-    /// The registrar's other devices can withdraw only the invites that the book has.
-    pub(super) fn publish_old_invites(self) -> Result<()> {
-        if self.0.setting(HAS_INVITES)?.is_some() {
+    /// The registrar's other devices can withdraw only the invites that the book has, and outsiders go by its hints.
+    pub(super) fn publish_old_rows(self) -> Result<()> {
+        if self.0.setting(HAS_OLD_ROWS)?.is_some() {
             return Ok(());
         }
-        let mut unused = PEOPLE.all(self.0)?.into_iter().filter(|person| person.entry.is_only_invited());
-        unused.try_for_each(|person| self.publish(&person.entry))?;
-        self.0.set_setting(HAS_INVITES, &true)
+        let (held, entries) = (self.book_record()?, PEOPLE.all(self.0)?.into_iter().map(|person| person.entry));
+        let mut lacking = entries.filter(|entry| entry.is_only_invited() || !hints::agree(&held, entry));
+        lacking.try_for_each(|entry| self.publish(&entry))?;
+        self.0.set_setting(HAS_OLD_ROWS, &true)
     }
 
     /// Stores a record, and takes in its new entries if the device has the key.
@@ -260,7 +267,7 @@ impl Staff<'_> {
                 Some(old) if self.is_in_book(&entry.id)? => old.entry.merged(entry),
                 Some(old) => self.uphold_order(&old.entry, old.entry.merged(entry))?,
             };
-            if is_registrar && merged == *entry {
+            if is_registrar && merged == *entry && hints::agree(held, entry) {
                 UNPUBLISHED.remove(tx, fold(&entry.id).as_bytes())?;
             } else if is_registrar {
                 self.publish(&merged)?;

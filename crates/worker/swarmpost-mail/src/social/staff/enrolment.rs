@@ -1,5 +1,6 @@
 //! A worker's side of enrolling: asking with a personal invite, until the book lists them or the registrar says no.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use crate::social::{Access, InputError};
 use crate::{Result, Tx};
 
 const REQUEST: Setting<Request> = Setting::new("request to enrol");
+/// Groups' admins who need not be told, or not again, that the worker is enrolled.
+const KNOWING_ADMINS: Setting<BTreeSet<Address>> = Setting::new("admins who know of the enrolment");
 /// A request expires as mail does, and the registrar may be away for longer.
 const REPEAT_AFTER: Duration = Duration::from_hours(3 * 24);
 
@@ -120,6 +123,22 @@ impl Staff<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Has admins from outside the organisation read the worker's lock, which names the book that their members must read.
+    pub(super) fn tell_outside_admins(self) -> Result<()> {
+        let tx = self.0;
+        if self.is_book_coming()? || !self.vouches_for(&tx.identity().address())? {
+            return Ok(());
+        }
+        let mut knowing = tx.setting(KNOWING_ADMINS)?.unwrap_or_default();
+        let before = knowing.len();
+        for (admin, group) in tx.groups().trusted_admins()? {
+            if knowing.insert(admin) && !self.vouches_for(&admin)? && !self.has_revoked(&admin)? {
+                tx.groups().tell(admin, Notice::Moved { group })?;
+            }
+        }
+        if knowing.len() == before { Ok(()) } else { tx.set_setting(KNOWING_ADMINS, &knowing) }
     }
 
     pub(super) fn hear_rebuff(self, from: Address, id: &str, generation: u32, why: Rebuff) -> Result<()> {

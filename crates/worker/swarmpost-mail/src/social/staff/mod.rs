@@ -73,7 +73,7 @@ pub(super) enum Notice {
     Enrol(Box<(Code, Lock)>),
     /// From the registrar, for the invite of that ID and generation.
     Rebuffed(String, u32, Rebuff),
-    /// The sender has signed devices out. A device that was signed out can say so too, so only the swarm's lock counts.
+    /// The sender has signed devices out, or enrolled. A device that was signed out can say so too, so only the swarm's lock counts.
     Moved {
         /// One of the sender's groups of which the recipient is an admin.
         group: Option<PublicKey>,
@@ -134,13 +134,13 @@ impl Staff<'_> {
     pub(super) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         match self.0.setting(ROLE)? {
             Some(Role::Registrar(_)) => {
-                self.publish_old_invites()?;
+                self.publish_old_rows()?;
                 self.settle_teams()?;
                 self.read_teams_back()?;
                 self.admit_applicants()?;
                 self.recall_strays()?
             }
-            Some(Role::Worker(_)) => self.ask_again_to_enrol()?,
+            Some(Role::Worker(_)) => self.ask_again_to_enrol().and_then(|()| self.tell_outside_admins())?,
             None => self.recognise_own_list()?,
         }
         let mut tasks = self.0.locks().tasks()?;
@@ -184,6 +184,7 @@ impl Staff<'_> {
     /// Hears which lock is in force on somebody's mailbox.
     pub(super) fn hear_lock(self, person: &Address, lock: Option<&Lock>) -> Result<()> {
         lock.map_or(Ok(()), |lock| self.take_ruling(person, lock))?;
+        lock.map_or(Ok(()), |lock| self.0.groups().hear_of_employer(*person, lock))?;
         if self.has_revoked(person)? && !self.is_settling(person)? {
             self.0.groups().put_out(&BTreeSet::from([*person]))?;
         }
