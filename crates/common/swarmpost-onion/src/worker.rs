@@ -6,7 +6,6 @@ use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{Extras, NodeId, SigningKey, codec};
 use swarmpost_map::{Map, OnionKey};
-use swarmpost_wire::dates::SAVED_AT;
 use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
 use zeroize::Zeroizing;
@@ -253,9 +252,7 @@ impl ReplyReader {
             let Some(encoded) = rest.get(..len) else { break };
             let (mut reply, extras) =
                 Extras::decode_after::<Reply>(encoded).map_err(|_| ReadError::Damaged)?;
-            if let Some(steps) = extras.get(SAVED_AT) {
-                reply.date(&steps);
-            }
+            reply.date(&extras);
             replies.push(reply);
             if !extras.is_empty() {
                 self.extras = extras;

@@ -11,14 +11,29 @@ use crate::record::SignedRecord;
 
 /// With a page: [`Page::saved_at`], as the steps back from the time in its tag, in milliseconds and last item first.
 pub const SAVED_AT: Extra<Vec<i64>> = Extra::new(18);
+/// With a page that has any: [`Page::handed_over`].
+pub const HANDED_OVER: Extra<Vec<u64>> = Extra::new(19);
 
 const TAG_RANDOM_BITS: u32 = 20;
+/// The others are zeros in a head that was handed over, and in no other.
+const HANDED_OVER_RANDOM_BITS: u32 = 14;
 const KEYS_MAX: usize = 16;
 
 impl Tag {
     /// That of a head which is saved `at` this time.
     pub fn dated(at: WallTime, random: u64) -> Self {
-        Self(((at.0 << TAG_RANDOM_BITS) | (random % (1 << TAG_RANDOM_BITS))).to_le_bytes())
+        let drawn = Self(((at.0 << TAG_RANDOM_BITS) | (random % (1 << TAG_RANDOM_BITS))).to_le_bytes());
+        if drawn.is_handed_over() { Self::dated(at, random | 1 << HANDED_OVER_RANDOM_BITS) } else { drawn }
+    }
+
+    /// That of a head which was saved `at` this time, was lost, and has come back from a member's old log.
+    pub fn handed_over(at: WallTime, random: u64) -> Self {
+        Self(((at.0 << TAG_RANDOM_BITS) | (random % (1 << HANDED_OVER_RANDOM_BITS))).to_le_bytes())
+    }
+
+    /// Whether it is one of those. So it seems of one in 64 that an earlier release drew.
+    pub fn is_handed_over(self) -> bool {
+        u64::from_le_bytes(self.0) % (1 << TAG_RANDOM_BITS) < 1 << HANDED_OVER_RANDOM_BITS
     }
 
     /// That time. It is noise if an earlier release drew the tag.

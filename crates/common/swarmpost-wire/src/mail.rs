@@ -364,7 +364,10 @@ impl Unmarked {
     pub fn of(page: &Page) -> Self {
         let start = |id: MessageId| *id.0.first_chunk().expect("an ID has 16 bytes");
         let items = page.items.iter().map(|item| (start(item.id), item.kind, item.body.clone())).collect();
-        Self { page: Page { items: Vec::new(), saved_at: Vec::new(), ..*page }, items }
+        Self {
+            page: Page { items: Vec::new(), saved_at: Vec::new(), handed_over: Vec::new(), ..*page },
+            items,
+        }
     }
 
     /// Puts them back, if `mark_of` knows each item's number.
@@ -427,13 +430,18 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// Gives a page the [`crate::dates::SAVED_AT`] that came with it.
-    pub fn date(&mut self, steps: &[i64]) {
-        match self {
-            Self::Page(page) if page.items.len() == steps.len() => page.set_steps(steps),
-            Self::Unmarked(Unmarked { page, items }) if items.len() == steps.len() => page.set_steps(steps),
-            _ => {}
+    /// Gives a page what the `extras` that came with it say of its items.
+    pub fn date(&mut self, extras: &swarmpost_base::Extras) {
+        let (count, page) = match self {
+            Self::Page(page) => (page.items.len(), page),
+            Self::Unmarked(Unmarked { page, items }) => (items.len(), page),
+            _ => return,
+        };
+        if let Some(steps) = extras.get(crate::dates::SAVED_AT).filter(|steps| steps.len() == count) {
+            page.set_steps(&steps);
         }
+        page.handed_over = extras.get(crate::dates::HANDED_OVER).unwrap_or_default();
+        page.handed_over.truncate(count);
     }
 
     /// If `encoded` is the start of a [`Reply::Part`] with a body: which part it is, and its body so far.
@@ -483,6 +491,9 @@ pub struct Page {
     /// When each item was saved, or nothing if the member does not say. It travels as [`crate::dates::SAVED_AT`].
     #[serde(skip)]
     pub saved_at: Vec<WallTime>,
+    /// The numbers of the items that a member has brought back after a loss. It travels as [`crate::dates::HANDED_OVER`].
+    #[serde(skip)]
+    pub handed_over: Vec<u64>,
 }
 
 impl Page {

@@ -74,7 +74,7 @@ impl<'a> Plan<'a> {
             nonce: None,
             known: Vec::new(),
             keys: &NONE,
- books: group.books(),
+            books: group.books(),
             overruled: None,
         }
     }

@@ -291,6 +291,21 @@ mod tests {
     }
 
     #[test]
+    fn a_leave_with_keys_leaves_room_for_a_sign_out() {
+        let (start, moved) = (team(4), person(2).moved_to(&[[9; 32]]));
+        let keys = [(moved.address(), (Default::default(), moved.latest().address().0))].into();
+        let mut exposures = std::collections::BTreeSet::new();
+        for taken in (48 * 1024 - 700..48 * 1024 - 400).step_by(10) {
+            let before = after(&start, start.with_note(vec![0; taken]).unwrap());
+            let left = leave(&before, 1).unwrap();
+            let member = Group::open(left.mailbox, left.held.clone(), &moved, 2).unwrap();
+            assert!(left.is_exposed() || member.with_sign_out(&moved, &keys).is_some(), "{taken}");
+            exposures.insert(left.is_exposed());
+        }
+        assert_eq!(exposures.len(), 2);
+    }
+
+    #[test]
     fn an_outsiders_leave_holds_up_no_large_group() {
         let group = team(201);
         let left = after(&group, group.with_leave(&person(250), Vec::new()).unwrap());

@@ -30,10 +30,16 @@ fn start_of(address: &Address) -> [u8; 12] {
 }
 
 impl Draft<'_> {
-    pub(crate) fn put_followed<'a>(&mut self, key: &Secret, holders: impl Iterator<Item = &'a Holder>, books: &Books) {
+    pub(crate) fn put_followed<'a>(
+        &mut self,
+        key: &Secret,
+        holders: impl Iterator<Item = &'a Holder>,
+        books: &Books,
+    ) {
         let moved = holders.filter_map(|holder| Some((start_of(&holder.address), holder.moved?.rank)));
         let (place, followed) = ((FOLLOWED, self.number), Followed::from_iter(moved));
-        let sealed = if books.is_empty() { key.seal(&place, &followed) } else { key.seal(&place, &(followed, books)) };
+        let sealed =
+            if books.is_empty() { key.seal(&place, &followed) } else { key.seal(&place, &(followed, books)) };
         self.put(SUMS, FOLLOWED_SLOT, sealed);
     }
 }

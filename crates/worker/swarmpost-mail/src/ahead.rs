@@ -131,6 +131,7 @@ impl Incoming<'_> {
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
         ahead.keep(name, next, &(page, Times { expires_at, saved_at: page.saved_at.clone() }))?;
         tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
+        tx.groups().note_handed_over(&tx.db.mailboxes().get(name)?, page)?;
         let known = ahead.reserve(name, cursor, next)?;
         let (passed_over, filled) =
             (page.after.saturating_sub(known), known.clamp(page.after, next) - page.after);

@@ -229,6 +229,7 @@ impl Incoming<'_> {
         if page.items.is_empty() {
             return Ok(Vec::new());
         }
+        self.0.groups().note_handed_over(mailbox, page)?;
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(self.0, page, self.1)?);
         let expires_at = self.0.wall() + Duration::from_secs(page.expires_in_seconds.into());
         let before_items = page.after.saturating_add(page.gone());

@@ -38,7 +38,11 @@ impl Changes {
         for address in entry.addresses().filter(|one| names(book, one) == (entry.active() == Some(*one))) {
             let (index, hint) = place(&address);
             let hints = self.0.entry(index).or_insert_with(|| slot(book, index));
-            if entry.active() == Some(address) { hints.remove(&hint) } else { hints.insert(hint) };
+            if entry.active() == Some(address) {
+                hints.remove(&hint)
+            } else {
+                hints.insert(hint)
+            };
             bytes += codec::encoded_len(hints) + SLOT_OVERHEAD_BYTES;
         }
         bytes

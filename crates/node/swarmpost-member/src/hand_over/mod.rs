@@ -44,6 +44,7 @@ pub struct OldMail {
     pub mailbox: MailboxId,
     /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
+    pub saved_at: swarmpost_base::WallTime,
     pub item: Item,
 }
 

@@ -211,7 +211,12 @@ impl OldLog {
             {
                 let record = (mail.record, self.records.get(&(mail.mailbox, mail.record)).copied());
                 self.posts.extend((mail.record > 0).then_some((index, (mailbox, Some(mail.item_id())))));
-                all.push(OldMail { mailbox: mail.mailbox, record, item: mail.item(&data) });
+                all.push(OldMail {
+                    mailbox: mail.mailbox,
+                    record,
+                    saved_at: mail.tag.date(),
+                    item: mail.item(&data),
+                });
             }
             bytes += data.len();
         }

@@ -184,7 +184,7 @@ impl Desk<'_> {
         if !self.has_quota_for(mailbox, item, &places) {
             return Err(Refusal::MailboxFull.into());
         }
-        self.append(mailbox, item, places)
+        self.append(mailbox, item, places, None)
     }
 
     /// Where an item's parts are, if the disks have room for it.
@@ -200,19 +200,23 @@ impl Desk<'_> {
         })
     }
 
+    /// Mail that is handed over keeps the time at which it was `first_saved`.
     pub(super) fn append(
         &mut self,
         mailbox: &MailboxId,
         item: &Item,
         places: Vec<Place>,
+        first_saved: Option<swarmpost_base::WallTime>,
     ) -> Result<Place, Stop> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
         self.log_served_time()?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
-        let tag = match item.kind.lane() {
-            Lane::Main => Tag::dated(self.now.wall, u64::from_le_bytes(self.leader.random.random())),
-            Lane::Bulk => Tag(self.leader.random.random()),
+        let random = self.leader.random.random();
+        let tag = match (item.kind.lane(), first_saved) {
+            (Lane::Main, Some(at)) => Tag::handed_over(at, u64::from_le_bytes(random)),
+            (Lane::Main, None) => Tag::dated(self.now.wall, u64::from_le_bytes(random)),
+            (Lane::Bulk, _) => Tag(random),
         };
         // Mail to a person is sealed for no record.
         let record =

@@ -44,7 +44,7 @@ impl Desk<'_> {
     /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(
         &mut self,
-        OldMail { mailbox, record: (number, tag), item }: &OldMail,
+        OldMail { mailbox, record: (number, tag), saved_at, item }: &OldMail,
     ) -> Result<(), Stop> {
         if self.network.map.shard_of(mailbox) != self.shard || self.holds(mailbox, item.item_id())? {
             return Ok(());
@@ -64,7 +64,7 @@ impl Desk<'_> {
         };
         if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
-            self.append(mailbox, item, parts)?;
+            self.append(mailbox, item, parts, Some(*saved_at))?;
         }
         Ok(())
     }

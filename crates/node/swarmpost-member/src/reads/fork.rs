@@ -3,7 +3,7 @@
 use swarmpost_base::Extras;
 use swarmpost_map::{EpochName, Epochs};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
-use swarmpost_wire::dates::SAVED_AT;
+use swarmpost_wire::dates::{HANDED_OVER, SAVED_AT};
 use swarmpost_wire::mail::{Lane, Page, Reply};
 
 use super::source::Source;
@@ -50,7 +50,12 @@ impl Fork {
         let is_news = std::mem::take(&mut self.is_news);
         match reply {
             Reply::Page(page) if self.latest.is_some() && !page.items.is_empty() => {
-                Some(self.told.clone().with(SAVED_AT, &page.steps()))
+                let extras = self.told.clone().with(SAVED_AT, &page.steps());
+                Some(if page.handed_over.is_empty() {
+                    extras
+                } else {
+                    extras.with(HANDED_OVER, &page.handed_over)
+                })
             }
             _ => is_news.then(|| self.told.clone()),
         }

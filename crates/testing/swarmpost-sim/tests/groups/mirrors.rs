@@ -207,6 +207,12 @@ fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_b
 
 /// The swarm's loss is accepted while one member is off, which then comes back.
 fn lose_and_return(world: &mut World) {
+    let away = lose_but_for_one(world);
+    world.start(away);
+    world.run(Duration::from_secs(60));
+}
+
+fn lose_but_for_one(world: &mut World) -> NodeId {
     let (members, shard) = (world.nodes(NodeRole::Storage), swarmpost_base::ShardId(0));
     world.kill(members[0]);
     members[1..].iter().for_each(|&node| world.destroy(node));
@@ -216,8 +222,7 @@ fn lose_and_return(world: &mut World) {
     world.give_up(&stranded, &[]);
     world.insist(swarmpost_directory::admin::Request::AcceptLoss(stranded));
     world.run(Duration::from_secs(30));
-    world.start(members[0]);
-    world.run(Duration::from_secs(60));
+    members[0]
 }
 
 #[test]
@@ -231,6 +236,24 @@ fn a_member_that_returns_before_a_groups_record_hands_its_posts_over_once_that_i
     lose_and_return(&mut world);
     super::losses::attend(&mut world, &[admin]);
     world.run(Duration::from_secs(30));
+    world.sync(&[admin]);
+    assert_eq!(texts(&world, admin, group), ["post"]);
+}
+
+#[test]
+fn a_post_that_is_handed_over_is_shown_though_its_author_has_since_been_removed() {
+    let mut world = super::losses::network(235);
+    let (group, [admin, author]) = team(&mut world, 0);
+    world.disconnect_workers();
+    post(&mut world, author, group, "post");
+    world.sync(&[author]);
+    world.disconnect_workers();
+    let away = lose_but_for_one(&mut world);
+    super::losses::attend(&mut world, &[admin]);
+    remove(&mut world, admin, group, author);
+    assert!(texts(&world, admin, group).is_empty());
+    world.start(away);
+    world.run(Duration::from_secs(60));
     world.sync(&[admin]);
     assert_eq!(texts(&world, admin, group), ["post"]);
 }

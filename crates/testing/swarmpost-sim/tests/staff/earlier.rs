@@ -261,6 +261,32 @@ fn a_thiefs_timer_erases_no_answer_though_no_word_of_the_sign_out_comes() {
 }
 
 #[test]
+fn lost_mail_that_is_handed_over_after_a_revocation_keeps_its_name() {
+    use swarmpost_directory::admin::Request::{AcceptLoss, DeclareLost};
+    let (mut org, [amina, zoe]) = Org::of(38, 2);
+    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker));
+    org.write(amina, to.0, "before");
+    org.order(|tx| tx.revoke_staff("0"));
+    org.write(amina, to.0, "after");
+    let world = &mut org.world;
+    let shard = world.network().map.shard_of(&to.mailbox());
+    let members = world.network().map.members(shard).to_vec();
+    world.kill(members[0]);
+    members[1..].iter().for_each(|&node| world.destroy(node));
+    members.iter().for_each(|_| _ = world.join(swarmpost_map::NodeRole::Storage));
+    world.insist(DeclareLost(members.clone()));
+    let stranded = world.await_stranded(shard);
+    world.give_up(&stranded, &[]);
+    world.insist(AcceptLoss(stranded));
+    world.run(Duration::from_secs(30));
+    world.start(members[0]);
+    world.run(Duration::from_secs(60));
+    org.try_sync(zoe);
+    let doubts = ["before", "after"].map(|text| org.line(zoe, from.0, text).unwrap().doubt);
+    assert_eq!(doubts, [None, Some(Doubt::Revoked)]);
+}
+
+#[test]
 #[should_panic(expected = "K51")]
 fn open_k51_lost_mail_that_is_stored_again_after_a_revocation_keeps_its_name() {
     let (mut org, [amina, zoe]) = Org::of(39, 2);

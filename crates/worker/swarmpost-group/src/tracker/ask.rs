@@ -220,7 +220,7 @@ impl Tracker {
             oldest: self.oldest,
             known: cx.archive.lost.ids().collect(),
             keys: cx.keys,
- books: cx.books.clone(),
+            books: cx.books.clone(),
             overruled: None,
         };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {

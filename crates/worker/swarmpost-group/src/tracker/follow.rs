@@ -11,7 +11,9 @@ use super::exposed::judge_exposure;
 use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
 use crate::bridge::may_follow;
 use crate::tree::open_leaf;
-use crate::{BOOKS_MAX, Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
+use crate::{
+    BOOKS_MAX, Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for,
+};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -161,7 +163,8 @@ impl Tracker {
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
             // Word of a leave may wait in the admin's mailbox.
             _ if group.is_admin() && !group.takes_notes() => Some(Chore::Rekey),
-            _ => (group.is_admin() && (group.needs_record() || !cx.books.is_subset(&named))).then_some(Chore::Renew),
+            _ => (group.is_admin() && (group.needs_record() || !cx.books.is_subset(&named)))
+                .then_some(Chore::Renew),
         };
         if group.is_admin() {
             let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);

@@ -7,7 +7,8 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::Tracker;
 use swarmpost_group::{Authors, EventKind};
-use swarmpost_store::Setting;
+use swarmpost_store::{Keys, Mailbox, Setting};
+use swarmpost_wire::mail::Page;
 use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
 use super::{GroupEventKind, Groups, setting};
@@ -21,7 +22,9 @@ const UNCHECKED: Setting<BTreeSet<Address>> = Setting::new("unchecked authors in
 const CANNOT_CHECK: &str = "this group's record is from release 0.2.0, and does not say who its members were. Later posts may be by somebody who is not one; you are told whose once an admin has connected";
 /// For each record, the first post that was stored under it.
 const TURNS: Setting<BTreeMap<u32, u64>> = Setting::new("turns in");
-/// Of those that the device has read past.
+/// The numbers of posts that a storage node has brought back after a loss, until the device has read past them.
+const HANDED_OVER: Setting<BTreeSet<u64>> = Setting::new("posts handed over in");
+/// Of the turns that the device has read past.
 const TURNS_KEPT: usize = 4 * TURNS_MAX;
 
 impl Groups<'_> {
@@ -39,11 +42,21 @@ impl Groups<'_> {
         self.0.set_setting(setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(count)))
     }
 
-    /// Whether post `number` was stored after its author was put out. A member can seal one with an earlier key.
+    /// Hears of a page, before its posts are opened.
+    pub(crate) fn note_handed_over(self, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        let (Keys::Group(key), [_, ..]) = (&mailbox.keys, &page.handed_over[..]) else { return Ok(()) };
+        let mut numbers = self.0.setting(setting(HANDED_OVER, key))?.unwrap_or_default();
+        numbers.retain(|number| *number > mailbox.cursor.number);
+        numbers.extend(&page.handed_over);
+        self.0.set_setting(setting(HANDED_OVER, key), &numbers)
+    }
+
+    /// Whether post `number` was first stored after its author was put out. A member can seal one with an earlier key.
     pub(crate) fn is_after_end(self, key: &PublicKey, author: &Address, number: u64) -> Result<bool> {
         let Some(record) = self.record_at(key, number)? else { return Ok(false) };
         let former = self.0.setting(setting(FORMER, key))?.flatten();
-        Ok(former.is_some_and(|former| former.has_ended(author, record)))
+        Ok(former.is_some_and(|former| former.has_ended(author, record))
+            && !self.0.setting(setting(HANDED_OVER, key))?.is_some_and(|all| all.contains(&number)))
     }
 
     /// The record under which post `number` was stored.

@@ -171,7 +171,7 @@ impl Groups<'_> {
                 revoked: &revoked,
                 posted: &posted,
                 waived: &mut waived,
- books: &mut books,
+                books: &mut books,
                 hides_sign_out,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
@@ -187,8 +187,8 @@ impl Groups<'_> {
         });
         revoked.check()?;
         if books != books_before {
- tx.set_setting(setting(other_books::BOOKS, &key), &books)?;
-}
+            tx.set_setting(setting(other_books::BOOKS, &key), &books)?;
+        }
         if waived != waived_before {
             tx.set_setting(setting(WAIVED, &key), &waived)?;
         }

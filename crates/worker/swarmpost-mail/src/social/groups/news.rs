@@ -12,7 +12,9 @@ const IS_LATE: Setting<bool> = Setting::new("news is late in");
 impl Groups<'_> {
     /// Whether anything must be read before a post to a group.
     pub fn needs_news(self, key: &PublicKey) -> Result<bool> {
-        Ok(self.depends_on_book(key)? || !self.other_books(key)?.is_empty() || self.mailbox_with_notes(key)?.is_some())
+        Ok(self.depends_on_book(key)?
+            || !self.other_books(key)?.is_empty()
+            || self.mailbox_with_notes(key)?.is_some())
     }
 
     /// Has fetched whatever shows who of its members has been revoked.
@@ -23,7 +25,8 @@ impl Groups<'_> {
 
     /// Whether that has yet to be answered. If the book `is_late`, the all-staff list may answer for it.
     pub fn are_revocations_coming(self, key: &PublicKey, is_late: bool) -> Result<bool> {
-        Ok(self.depends_on_book(key)? && self.0.staff().are_revocations_coming(is_late)? || self.are_other_books_coming(key)?)
+        Ok(self.depends_on_book(key)? && self.0.staff().are_revocations_coming(is_late)?
+            || self.are_other_books_coming(key)?)
     }
 
     /// Whether the news has kept a group's posts waiting, and not come since.

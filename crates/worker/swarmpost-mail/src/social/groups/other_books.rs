@@ -100,7 +100,8 @@ impl Groups<'_> {
     pub(super) fn other_book_task(self, book: MailboxId) -> Result<Option<Task>> {
         let known = Known { id: self.seen(&book)?.record.id(), shelves: Shelves::OWN.with(hints::SHELF) };
         let number = self.0.setting(ASKED)?.and_then(|mut asked| asked.remove(&book));
-        Ok(number.map(|number| Task::other(TaskName::OtherBook(book), book, Op::GetRecord(known), None, number)))
+        Ok(number
+            .map(|number| Task::other(TaskName::OtherBook(book), book, Op::GetRecord(known), None, number)))
     }
 
     pub(super) fn take_other_book(
@@ -112,7 +113,8 @@ impl Groups<'_> {
     ) -> Result<()> {
         let (tx, old) = (self.0, self.seen(&book)?.record);
         let record = pages.first().and_then(|page| page.record.clone());
-        let next = record.map(|record| old.followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
+        let next =
+            record.map(|record| old.followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
         let next = next.filter(|next| next.is_signed(&book) && !next.lacking().meets(known.shelves));
         tx.changes.borrow_mut().groups = true;
         if next.is_none() && known.id.number > 0 {
@@ -136,6 +138,10 @@ impl Groups<'_> {
         asked.retain(|one, wanted| (*one, *wanted) != (book, number));
         tx.set_setting(ASKED, &asked)?;
         tx.set_setting(setting(SEEN, &book.0), &seen)
+    }
+
+    fn seen(self, book: &MailboxId) -> Result<Seen> {
+        Ok(self.0.setting(setting(SEEN, &book.0))?.unwrap_or_default())
     }
 
     /// Hears which lock is in force on somebody's mailbox.

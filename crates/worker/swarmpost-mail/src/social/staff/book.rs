@@ -232,7 +232,8 @@ impl Staff<'_> {
         if self.0.setting(HAS_OLD_ROWS)?.is_some() {
             return Ok(());
         }
-        let (held, entries) = (self.book_record()?, PEOPLE.all(self.0)?.into_iter().map(|person| person.entry));
+        let (held, entries) =
+            (self.book_record()?, PEOPLE.all(self.0)?.into_iter().map(|person| person.entry));
         let mut lacking = entries.filter(|entry| entry.is_only_invited() || !hints::agree(&held, entry));
         lacking.try_for_each(|entry| self.publish(&entry))?;
         self.0.set_setting(HAS_OLD_ROWS, &true)
