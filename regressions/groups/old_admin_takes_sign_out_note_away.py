@@ -1,10 +1,12 @@
 """A member signs a device out. An admin on 0.5.0 then renames the group, which takes the note away and leaves the device in.
 Another member's post must not reach that device, and must go once the admin has synced (N2640).
 
+--admin: the post is by another admin.
 --control: the admin changes nothing.
 """
 
 import os
+import sys
 
 import local_network as kit
 from linked_kit import linked, settle
@@ -18,6 +20,8 @@ owner, poster = Worker(), Worker()
 kit.PROGRAM = old
 admin = Worker()
 change(admin, "create", "team", owner.address, poster.address)
+if "--admin" in sys.argv:
+    change(admin, "admin", "add", "team", poster.address)
 kit.PROGRAM = present
 for member in owner, poster:
     member("contact", "add", "admin", admin.address).must()

@@ -45,6 +45,7 @@ enum Reason {
     Left(Address),
     Revoked(Address),
     MovedTo(Address, PublicKey),
+    Unheeded(u32),
 }
 
 /// It is sealed with the key of posts. A signed-out device can sign one too, so an admin takes no key from it, and goes
@@ -86,6 +87,22 @@ impl Group {
         self.notes.iter().filter_map(|note| note.sign_out)
     }
 
+    /// The last note since the key changed that an admin on 0.5.0 has taken away unread. It leaves a step that is empty
+    /// and unsigned, and no longer says who has signed out.
+    pub(crate) fn unheeded_note(&self) -> Option<u32> {
+        if self.state.listed.is_empty() || self.state.announce || self.followed().is_some() {
+            return None;
+        }
+        let mut steps = self.steps();
+        steps.truncate(steps.len() - self.notes.len());
+        let under_key = steps.iter().rev().take_while(|step| step.old_key.is_none());
+        let mut empty = under_key.filter(|step| step.events.is_empty() && step.intents.is_empty()).peekable();
+        let signed = empty.peek().map(|_| self.signed_steps())?;
+        // Still earlier releases signed no step.
+        let between = *signed.first()?..*signed.last()?;
+        empty.map(|step| step.number).find(|number| between.contains(number) && !signed.contains(number))
+    }
+
     /// All that `me` can tell would get their posts to somebody who is out. An admin finds moves in the tree, and puts the
     /// revoked out.
     pub(crate) fn exposures(
@@ -100,6 +117,7 @@ impl Group {
         let is_signed_out =
             keys.get(&me.address()).is_some_and(|(_, key)| *key != me.latest().signing_key().public());
         if self.post_key().is_some() && !is_signed_out && !revoked.includes(&me.address()) {
+            reasons.extend(self.unheeded_note().map(Reason::Unheeded));
             let mut moves = Vec::from_iter(self.sign_outs());
             if !self.is_admin() {
                 moves.extend(self.unfollowed_moves(keys).chain(self.own_unfollowed_move(me, keys)));

@@ -67,7 +67,7 @@ impl Group {
 
     /// Whether an admin should make a record though nobody has asked for a change.
     pub(crate) fn needs_record(&self) -> bool {
-        let has_notes = self.has_leavers() || self.sign_outs().next().is_some();
+        let has_notes = self.has_leavers() || self.sign_outs().next().is_some() || self.unheeded_note().is_some();
         self.state.needs_renewal || self.lacks_roll() || has_notes || !self.takes_notes()
     }
 

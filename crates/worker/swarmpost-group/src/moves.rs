@@ -101,7 +101,7 @@ impl Group {
         self.followed().map(|(_, books)| books).unwrap_or_default()
     }
 
-    fn followed(&self) -> Option<(Followed, Books)> {
+    pub(crate) fn followed(&self) -> Option<(Followed, Books)> {
         let number = self.notes.first().map_or(self.held.id(), |note| note.parent).number;
         let (place, sealed) = ((FOLLOWED, number), self.held.slots().get(SUMS, FOLLOWED_SLOT)?);
         let key = &self.signed_key;

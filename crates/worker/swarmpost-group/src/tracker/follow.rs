@@ -176,6 +176,10 @@ impl Tracker {
                     .filter(is_news)
                     .map(|(member, _)| Effect::CheckSignOut(member)),
             );
+            if group.unheeded_note() > Some(cx.archive.held.id().number) {
+                let others = group.state.listed.iter().filter(|member| **member != cx.me.address());
+                cx.effects.extend(others.copied().map(Effect::CheckSignOut));
+            }
         }
         let effects_before = cx.effects.len();
 
