@@ -104,4 +104,5 @@ It took no new reply after all. A put asks for it by an extra, and the answer ha
 
 **Left, with no fix possible.** The answer itself may never come. After the loss, the nodes' disks are as they were before the upload. Ann's device holds a signed record and no word from any node.
 Every disk and device is in the same state if a thief makes that record on Ann's phone after Max has rightly removed her. No program can act differently in the two, and the thief must lose.
+A second reader (a model) checked this. It assumes that no other device fetched her record before the loss, as in the test.
 Ann was never told that her change was made. `losses::open_k35_…` hands her upload to the swarm and drops the answer, so it depends on no timing.

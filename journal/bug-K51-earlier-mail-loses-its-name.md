@@ -42,7 +42,7 @@ Coarser times would bring the wrong answer back for as long as their step.
 
 ## Left
 
-- Mail that a swarm loses, and that is stored again after the revocation, counts as later (`open_k51_…`). Its sender has only the stub to show, which says where a log stood and nothing of the message. A thief could put any stub of theirs on new words. A fix needs a receipt for each head's content that outlives its swarm, and that a reader can check. That was not built.
+- Mail that a storage node hands over keeps its date since [N2744](bug-N2744-handed-over-post-of-a-leaver.md): `lost_mail_that_is_handed_over_…` failed without that. Mail that its sender stores again after the revocation still counts as later (`open_k51_…`). Its sender has only the stub to show, which says where a log stood and nothing of the message. A thief could put any stub of theirs on new words. A fix needs a receipt for each head's content that outlives its swarm, and that a reader can check. That was not built.
 - A node's clock that jumps is believed until its next report is answered, which is 5 s while the directory runs.
 - A ruling that waits over 30 s for a link goes by the registrar's clock, though never later than its arrival.
 - Between reading the book and reading the lock, a device cannot know which side a message is on. It used to say `revoked`, or `signed_out`, and now says `unchecked`. Keeping the name meanwhile would lend it to a thief for as long as the lock's swarm is down.

@@ -15,4 +15,11 @@ Status: partly fixed
 - **Fix:** The sign-out waits for the heads that are on their way, until they are answered or late. New mail waits for the sign-out, until that is taken, is refused or keeps failing. Neither wait is stored.
 - **Test:** `mail_that_leaves_around_its_own_devices_sign_out_is_at_no_moment_called_a_thiefs`.
 - **Cost:** Each may wait a round trip for the other. If the worker's own swarm is down, mail waits for the sign-out's quick retries.
-- **What is left:** A head that is late, and then saved after all, is in doubt until its claim comes. So is mail that left while the sign-out kept failing, until that is saved (`open_n1832_…`). Waiting longer would let one swarm's outage keep a thief signed in, or stop all mail.
+
+## Mail that leaves while the sign-out keeps failing
+
+- **Cause:** It bore only the new key, which no reader could find in the lock.
+- **Fix:** Until the swarm has the move, the key before signs the letter too, and either counts. The old key alone would be wrong once the move is in force.
+- **Test:** `mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs`, which had been expected to fail.
+- **Cost:** 98 bytes in those letters.
+- **What is left:** A head that was sealed before the sign-out, is late, and is then saved after all, is in doubt until its claim comes. The thief can make the same bytes, and waiting longer for it would let one swarm's outage keep the thief signed in. Answers to a roll call do not get the second signature. No test shows either.

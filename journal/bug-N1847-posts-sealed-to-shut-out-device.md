@@ -27,7 +27,32 @@ A member of a large group tests each revoked address against the roll.
 
 **Test.** `shut_out::a_member_who_has_not_heard_…`, whose first case had been expected to fail.
 
+## A silent book
+A post went regardless after 10 s, or 2 s if the book had been late before. A registrar's devices read no book at all, and a follower trusted a subscription that might have hung.
+
+| option | verdict |
+|---|---|
+| The revocation closes the group's key at its swarm, as a sign-out does | The registrar knows no private group, and no swarm may know a group's members. Not built |
+| Read every member's lock when the book is late | A node would see all members but the author asked for, just before a post. Not built |
+| Wait for the book alone | One swarm's outage would stop every private group |
+| **Wait for the book, or for a record of `all-staff` that has not changed** | The registrar renews that record after each write, before it says "in force" |
+
+That renewal was skipped if the answer to the book's last write was lost. It now follows from reading the write back. No test isolates that.
+A read covers only the posts that were written before it began. Followers and registrars make it too.
+
+**Cost.** While both of those records are out of reach, plain posts to private groups wait, unless their author runs `group join`. They share a swarm in one organisation of as many as there are swarms. A follower's post takes one more round trip.
+
+**Tests.** The module `silence`. All but one of its seven failed without the fix. `shut_out::an_admin_whose_own_swarm_is_down_still_posts` demanded the leak on one of its seeds, and now demands the wait there.
+
+## Authors from outside
+They cannot open the book. Reading each member's lock before a post has the fault above. So the book has a shelf of hashes of revoked addresses, and a group's record names its members' books.
+Any registrar could list any address there, and have an admin remove them. So a hash only says whose lock to read.
+
+**Cost.** An outsider's post waits for a round trip, and for the book's swarm if that is down. Such a group's record has 33 more bytes, and its admin writes one more record to name a book. Anybody who knows an enrolled address can count the revoked.
+
+**Tests.** The module `outsiders`. All four failed without the fix.
+
 ## Left
-A post still reaches somebody who is revoked in two cases. Each has a test in `shut_out` that is expected to fail.
-- The book is silent for 10 s, or for 2 s if it was already late or the post is urgent: `open_n1847_no_post_reaches_the_revoked_while_the_book_is_silent`.
-- Its author is outside the organisation, and so cannot read the book: `open_n1847_no_post_of_an_outsider_reaches_the_revoked`.
+- **An urgent post goes when the book is late,** with the posts before it. A device cannot tell a silent book that has a revocation from one that has none, so it must either hold a call for help or risk that reader. `silence::open_n1847_…` shows the choice.
+- **In a group of over 200, an outsider who is no admin** has no addresses to test. The hashes in its roll depend on the group, so the book would have to give out the addresses themselves. `outsiders::open_n1847_…` shows it.
+- Outsiders are covered only once the registrar and one of the group's admins have connected with this release.

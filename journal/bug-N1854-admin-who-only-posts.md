@@ -24,7 +24,7 @@ A thief can sign a note too, so the admin takes no key from it. If the lock cann
 - A colleague's post to a private group takes a read link and a round trip first, unless the device follows its mail.
 - The note comes 0.3 to 2.5 s after the lock, as a leave's notices do. A node that holds both mailboxes can guess that this person is in that group. It learns nothing of who posts. That was not measured.
 
-**Left.** If the book does not answer in 10 s, or 2 s for an urgent post, the post goes. A device that is cut off between its lock and its notes tells the groups when it next connects.
+**Left.** [N1847](bug-N1847-posts-sealed-to-shut-out-device.md#a-silent-book) has what happens if the book does not answer. A device that is cut off between its lock and its notes tells the groups when it next connects.
 If an admin changes the group while the member's swarm is down, the note goes, and other members can post until that admin has read the lock or the owner has synced.
 
 **Tests.** In the simulator's `staff` tests: `shut_out::an_admin_who_only_posts_…`, which had been expected to fail, `a_registrar_who_only_announces_…` and `an_admin_who_cannot_read_the_lock_…`. On real processes: `groups/admin_who_only_posts_keeps_thief_in`.

@@ -1,6 +1,6 @@
 # N2310: a post's wait for the book runs out while its program is frozen
 
-Status: partly fixed
+Status: fixed
 
 **Found by** `groups/retried_post_skips_the_book`, on a busy machine.
 
@@ -8,12 +8,13 @@ Status: partly fixed
 
 **Cause.** The post was [waiting for the book](bug-N1854-admin-who-only-posts.md) when the program froze. The freeze counted as the book's silence, so the post went on waking.
 
-**Fix.** A wait that is overrun by more than 1 s begins again, and the book is asked for again. That happens once per try, so that a machine which always lags still posts. The script then passed 6 runs of 6 at the same load.
+**What failed.** The first fix began a wait again, once, if it was overrun by more than 1 s. A freeze that ended near the limit still counted as silence, and so did a second one.
 
-**Cost.** After a sleep or a jump of the clock, a post can wait 10 s more, or 2 s if it is urgent.
+**Fix.** Silence [no longer frees a plain post](bug-N1847-posts-sealed-to-shut-out-device.md#a-silent-book). A wait looks at both clocks twice a second, and after a gap of 1.5 s it asks again, since an answer from before the gap is old. That also restarts an urgent post's wait.
+The gap that is allowed doubles each time, so that a machine which always lags still posts. A try after a probe, and an onion's spare route, used to skip the wait, and no longer do.
 
-**Left.** These follow from the code, and were not seen in a run.
-- A freeze that ends just before the wait does, or up to 1 s after, still counts as silence. So does a second freeze. The fix to try is a tick during the wait, with a renewal after any gap between ticks.
-- If the book was late before the freeze, a wait that begins after it lasts only 2 s.
+**Cost.** Two wake-ups a second while a post waits, and one more read after a sleep.
 
-**Test.** The same script, unchanged. It can meet what is left, so it is expected to fail sometimes. No other test covers the fix.
+**Limit.** A post that was written before a revocation can still arrive just after it, if it is frozen between its last check and the socket. A slow link does the same. One that is written afterwards always has a later read.
+
+**Tests.** The same script, unchanged, and no longer expected to fail. `silence::a_sleep_is_no_silence_…` failed without the fix. `silence::an_answer_from_before_a_sleep_…` passed before it too, for a reason that was not traced.

@@ -9,9 +9,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 ## Read in the code
 
-- An admin on 0.5.0 who changes a group may take a sign-out note away, and leave the device in until its owner or that admin syncs.
-- A member from outside the organisation, or a registrar's second device, reads no book before posting.
-- A sign-out note is 31 bytes larger than the bare note for which leavers keep room.
 - A device's proof of a restore may miss a backup that was taken just after a recovery.
 - A repeat's stub may revive expired mail.
 - After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.

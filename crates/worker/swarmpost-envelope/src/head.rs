@@ -52,6 +52,8 @@ pub struct Opened {
     pub message: Option<MessageId>,
     /// The key that its sender has moved to, if that has signed it too. Devices that were signed out lack it.
     pub endorser: Option<PublicKey>,
+    /// The key before that, which signs too while the move may not be in force.
+    pub former_endorser: Option<PublicKey>,
     /// Its conversation's timer, as its sender knew it, if one has ever been set.
     pub timer: Option<Timer>,
     /// What it says.
@@ -76,6 +78,8 @@ pub struct Postscript {
     pub lag_seconds: u32,
     /// See [`Opened::message`]. The two IDs must share their first [`MessageId::CONTENT_BYTES`].
     pub message: Option<MessageId>,
+    /// See [`Opened::former_endorser`].
+    pub is_moving: bool,
     /// See [`Opened::timer`].
     pub timer: Option<Timer>,
 }
@@ -125,10 +129,12 @@ pub fn seal_letter(
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
     let context = context(&clear, &to.mailbox(), id);
-    let endorsement = sender.moved().map(DeviceKeys::signing_key).map(|key| {
-        (key.public(), key.sign(ENDORSEMENT_PURPOSE, &endorsed(&context, &sender.address(), content)))
+    let former = postscript.is_moving.then(|| sender.before_last_move()).flatten();
+    let endorsements = [Some(sender), former.as_ref()].map(|keys| {
+        let key = keys?.moved()?.signing_key();
+        Some((key.public(), key.sign(ENDORSEMENT_PURPOSE, &endorsed(&context, &sender.address(), content))))
     });
-    let mut letter = letter::encode(&sender.address(), stamp, postscript, endorsement, content, overhead);
+    let mut letter = letter::encode(&sender.address(), stamp, postscript, endorsements, content, overhead);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));
     plaintext.append(&mut letter);
@@ -174,12 +180,13 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
         // The signature comes first and covers the padding, so it is checked whatever kind the letter is of.
         let (signature, letter) = decode_prefix(&plaintext)?;
         verify(&letter::sender(letter)?, letter, &signature)?;
-        let (opened, endorsement) = letter::decode(letter, head.id)?;
+        let (opened, endorsements) = letter::decode(letter, head.id)?;
         let is_sound = |(key, signature): &(PublicKey, Signature)| {
             key.verify(ENDORSEMENT_PURPOSE, &endorsed(&context, &opened.from, &opened.content), signature)
                 .is_ok()
         };
-        Opened { endorser: endorsement.filter(is_sound).map(|(key, _)| key), ..opened }
+        let [endorser, former_endorser] = endorsements.map(|one| one.filter(is_sound).map(|(key, _)| key));
+        Opened { endorser, former_endorser, ..opened }
     } else {
         let (opened, rest) = letter::decode_first_version(&plaintext, key_epoch)?;
         verify(&opened.from.0, &plaintext[..plaintext.len() - rest.len()], &decode_prefix(rest)?.0)?;

@@ -32,8 +32,8 @@ const IS_URGENT: u8 = 0x40;
 
 /// The end of the message's ID, where the item's differs. Every new field of a letter is such an extra.
 const MESSAGE: Extra<[u8; 16 - MessageId::CONTENT_BYTES]> = Extra::new(0);
-/// See [`Opened::endorser`].
-const ENDORSEMENT: Extra<Endorsement> = Extra::new(1);
+/// See [`Opened::endorser`] and [`Opened::former_endorser`].
+const ENDORSEMENTS: [Extra<Endorsement>; 2] = [Extra::new(1), Extra::new(3)];
 /// See [`Opened::timer`].
 const TIMER: Extra<Timer> = Extra::new(2);
 
@@ -97,8 +97,8 @@ struct FirstVersion {
 pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
-    Postscript { record, lag_seconds, message, timer }: Postscript,
-    endorsement: Option<Endorsement>,
+    Postscript { record, lag_seconds, message, timer, .. }: Postscript,
+    endorsements: [Option<Endorsement>; 2],
     content: &Content,
     overhead: usize,
 ) -> Vec<u8> {
@@ -136,8 +136,9 @@ pub(crate) fn encode(
     // The fullest text, beside a long label and a long file name, leaves no room for these.
     let fits = |extras: &Extras| around + codec::encoded_len(&(record, 0, extras)) <= HEAD_BYTES_MAX;
     let extras = timer.map(|timer| extras.clone().with(TIMER, &timer)).filter(fits).unwrap_or(extras);
-    let endorsed = endorsement.map(|endorsement| extras.clone().with(ENDORSEMENT, &endorsement));
-    let extras = endorsed.filter(fits).unwrap_or(extras);
+    let extras = ENDORSEMENTS.into_iter().zip(endorsements).fold(extras, |extras, (tag, one)| {
+        one.map(|one| extras.clone().with(tag, &one)).filter(fits).unwrap_or(extras)
+    });
     // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
     let end = |lag_seconds: u32| match (record, lag_seconds) {
         _ if !extras.is_empty() => codec::encode(&(record, lag_seconds, &extras)),
@@ -162,7 +163,10 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
 }
 
 /// Reads the letter of an `item`. It ignores extras that it does not know, and what follows them.
-pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<(Opened, Option<Endorsement>), OpenError> {
+pub(crate) fn decode(
+    bytes: &[u8],
+    mut item: MessageId,
+) -> Result<(Opened, [Option<Endorsement>; 2]), OpenError> {
     let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
     let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
     let bytes = [&[kind], fields].concat();
@@ -178,7 +182,10 @@ pub(crate) fn decode(bytes: &[u8], mut item: MessageId) -> Result<(Opened, Optio
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
     let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
-    Ok((Opened { record, lag_seconds, message, timer: extras.get(TIMER), ..opened }, extras.get(ENDORSEMENT)))
+    Ok((
+        Opened { record, lag_seconds, message, timer: extras.get(TIMER), ..opened },
+        ENDORSEMENTS.map(|tag| extras.get(tag)),
+    ))
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -286,6 +293,7 @@ impl Heading {
             lag_seconds: 0,
             message: None,
             endorser: None,
+            former_endorser: None,
             timer: None,
             content,
         }

@@ -40,6 +40,7 @@ fn the_published_vectors_hold() {
                 lag_seconds: 0,
                 message: None,
                 endorser: None,
+                former_endorser: None,
                 timer: None,
                 content: content.clone()
             }),

@@ -67,7 +67,8 @@ impl Group {
 
     /// Whether an admin should make a record though nobody has asked for a change.
     pub(crate) fn needs_record(&self) -> bool {
-        let has_notes = self.has_leavers() || self.sign_outs().next().is_some() || self.unheeded_note().is_some();
+        let has_notes =
+            self.has_leavers() || self.sign_outs().next().is_some() || self.unheeded_note().is_some();
         self.state.needs_renewal || self.lacks_roll() || has_notes || !self.takes_notes()
     }
 
@@ -303,6 +304,16 @@ mod tests {
             exposures.insert(left.is_exposed());
         }
         assert_eq!(exposures.len(), 2);
+    }
+
+    #[test]
+    #[should_panic(expected = "the leaver knows the key")]
+    fn open_k40_a_leaver_who_remembers_their_randomness_lacks_the_key() {
+        let start = team(4);
+        let note = seen_by(&start, 1).unwrap().left_by(&person(1), &mut Random::seed_from_u64(7)).unwrap();
+        let member = seen_by(&after(&start, note), 2).unwrap();
+        let remembered = Secret::generate(&mut Random::seed_from_u64(7));
+        assert!(member.is_exposed() || member.key.1 != remembered, "the leaver knows the key");
     }
 
     #[test]

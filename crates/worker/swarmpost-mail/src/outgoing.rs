@@ -221,7 +221,13 @@ impl Outgoing<'_> {
         self.unless_damaged(row, |record, id| {
             let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
             let timer = self.0.timers().to_send(row, record)?;
-            let item = Self::seal(&keys, record, id, group, has_checked_address, lag_seconds, timer)
+            let postscript = Postscript {
+                lag_seconds,
+                timer,
+                is_moving: self.0.is_signing_out()?,
+                ..Postscript::default()
+            };
+            let item = Self::seal(&keys, record, id, group, has_checked_address, postscript)
                 .filter(|_| record.mailbox == *mailbox);
             Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled, is_question: false }))
         })
@@ -257,8 +263,7 @@ impl Outgoing<'_> {
         id: MessageId,
         group: Option<(Destination, u32)>,
         has_checked_address: bool,
-        lag_seconds: u32,
-        timer: Option<swarmpost_envelope::Timer>,
+        postscript: Postscript,
     ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
@@ -266,7 +271,7 @@ impl Outgoing<'_> {
         let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
         let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
         let message = (id != record.id).then_some(record.id);
-        let postscript = Postscript { record: group_record, lag_seconds, message, timer };
+        let postscript = Postscript { record: group_record, message, ..postscript };
         seal_letter(keys, &to, postscript, id, stamp, &content).ok()
     }
 

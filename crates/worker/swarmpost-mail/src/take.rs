@@ -61,7 +61,7 @@ impl Tx<'_> {
                 self.devices().meets_carried(&mailbox.0, id)? && self.db.seen().has_sender(&opened.from.0)?;
             return if counts { self.count_passed(arrival, &opened) } else { Ok(()) };
         }
-        let (endorser, timer) = (opened.endorser, opened.timer);
+        let (endorser, former, timer) = (opened.endorser, opened.former_endorser, opened.timer);
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
         if let Some(conversation) = &conversation {
@@ -75,6 +75,7 @@ impl Tx<'_> {
         };
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.staff().note_endorser(row, &record, former)?;
         self.staff().note_letter(&record, endorser)?;
         self.timers().note_received(row, &conversation, &record, timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;
@@ -97,11 +98,13 @@ impl Tx<'_> {
             return Ok(());
         }
         let (digest, follows, endorser) = (opened.content.digest(), Follows::of(&opened), opened.endorser);
+        let former = opened.former_endorser;
         let timer = opened.timer;
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         self.add_received(arrival, row, &conversation, &record, follows, true)?;
         self.staff().note_endorser(row, &record, endorser)?;
+        self.staff().note_endorser(row, &record, former)?;
         self.staff().note_letter(&record, endorser)?;
         self.timers().note_received(row, &conversation, &record, timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;

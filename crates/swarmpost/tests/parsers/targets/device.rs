@@ -139,6 +139,7 @@ impl Target for GroupNotices {
                 let opened = Opened {
                     message: None,
                     endorser: None,
+                    former_endorser: None,
                     timer: None,
                     from: SENDER.address(),
                     stamp: Stamp::default(),

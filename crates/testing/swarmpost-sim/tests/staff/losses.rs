@@ -120,8 +120,7 @@ fn mail_that_leaves_around_its_own_devices_sign_out_is_at_no_moment_called_a_thi
 }
 
 #[test]
-#[should_panic(expected = "N1832")]
-fn open_n1832_mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
+fn mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
     let (mut org, [amina, zoe]) = pair_in_two_swarms();
     let [from, to] = [amina, zoe].map(|worker| org.world.address(worker).0);
     let home = swarm_of(&org, amina);
@@ -137,6 +136,8 @@ fn open_n1832_mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a
     org.world.settle();
     org.try_sync(zoe);
     assert_eq!(org.line(zoe, from, "help").unwrap().doubt, None, "N1832");
+    [amina, zoe].into_iter().for_each(|worker| org.try_sync(worker));
+    assert_eq!(org.line(zoe, from, "help").unwrap().doubt, None);
 }
 
 #[test]

@@ -69,3 +69,16 @@ fn so_it_is_for_a_member_who_enrols_after_joining() {
     org.post(outsider, key, "secret");
     assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
 }
+
+#[test]
+#[should_panic(expected = "the revoked member reads")]
+fn open_n1847_no_post_of_an_outsider_reaches_the_revoked_in_a_large_group() {
+    let (mut org, [amina, zoe]) = Org::of(353, 1);
+    let (outsider, key) = mixed(&mut org, zoe, amina);
+    let crowd = Vec::from_iter((0..200).map(|seed| Identity::from_seed([seed; 32]).address()));
+    org.world.command(zoe, |tx| tx.add_members(&key, &crowd)).unwrap();
+    [zoe, amina, outsider].into_iter().for_each(|one| org.try_sync(one));
+    let revoked = org.shut_out(amina, true);
+    org.post(outsider, key, "secret");
+    assert!(!org.reads(revoked, key, "secret"), "the revoked member reads");
+}

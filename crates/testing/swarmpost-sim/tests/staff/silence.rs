@@ -94,6 +94,18 @@ fn a_call_for_help_goes_in_that_silence_and_takes_no_later_post_with_it() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked member reads")]
+fn open_n1847_no_urgent_post_reaches_the_revoked_while_the_book_is_silent() {
+    let mut case = Case::new(328);
+    let revoked = case.org.shut_out(case.amina, true);
+    case.silence();
+    case.queue("help", true);
+    case.org.world.run(Duration::from_secs(60));
+    case.mend();
+    assert!(!case.org.reads(revoked, case.key, "help"), "the revoked member reads");
+}
+
+#[test]
 fn going_on_frees_only_the_posts_that_wait_then() {
     let mut case @ Case { zoe, key, .. } = Case::new(331);
     case.silence();
