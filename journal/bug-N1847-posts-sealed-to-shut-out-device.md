@@ -48,7 +48,7 @@ A read covers only the posts that were written before it began. Followers and re
 They cannot open the book. Reading each member's lock before a post has the fault above. So the book has a shelf of hashes of revoked addresses, and a group's record names its members' books.
 Any registrar could list any address there, and have an admin remove them. So a hash only says whose lock to read.
 
-**Cost.** An outsider's post waits for a round trip, and for the book's swarm if that is down. Such a group's record has 33 more bytes, and its admin writes one more record to name a book. Anybody who knows an enrolled address can count the revoked.
+**Cost.** An outsider's post waits for a round trip, and for the book's swarm if that is down. Such a group's record has 33 more bytes, and its admin writes one more record to name a book. That has a new key: without one, a member who only posts never fetched it. Anybody who knows an enrolled address can count the revoked.
 
 **Tests.** The module `outsiders`. All four failed without the fix.
 

@@ -488,6 +488,8 @@ impl Work {
         draft.carry(plan)?;
         // A lost record may have given the key to somebody whom no admin remembers.
         self.new_key |= plan.mark != group.mark();
+        // A swarm takes posts for an earlier record under the same key, and their authors would not read the new book.
+        self.new_key |= !self.state.announce && !plan.books.is_subset(&group.books());
         let mut admin_secret = group.admin_secret.clone()?;
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;

@@ -48,9 +48,10 @@ impl Group {
         }
         let keys = staying.iter().map(|one| self.seal_key(parent, &key, one)).collect::<Option<_>>()?;
         let (_, bare_note) = bare.leave_notes().pop()?;
-        // The next leaver must still be able to say so.
+        // The next leaver must still be able to say so, as must whoever signs out. Their note names a key too.
+        let room = vec![0; bare_note.len() + size_of::<PublicKey>()];
         let leaves_room = |next: &Held| {
-            next.record().and_then(|record| record.with_leave_note(bare_note.clone())).is_some()
+            next.record().and_then(|record| record.with_leave_note(room.clone().into())).is_some()
         };
         Some(self.with_leave(me, keys).filter(leaves_room).unwrap_or(bare))
     }
