@@ -7,7 +7,8 @@ Status: partly fixed
 **Cause.** That release takes the note for junk. Its next record has no notes, so nothing held the posts.
 
 **Fix.** The note leaves a step that is empty and unsigned. Members' posts wait while such a step is later than the key. An upgraded admin reads every member's lock, and changes the key.
-Having the swarm refuse that record was weighed, but it would also refuse that admin's removals.
+That alone left the script wrong: the key was the same, so the swarm took a post whose author had seen neither record. It now refuses one from before any note.
+Having the swarm refuse the admin's record was weighed, but it would also refuse that admin's removals.
 
 **Cost.** With an altered program, a junk note now holds posts too, once such an admin has changed the group.
 

@@ -4,7 +4,7 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 ## Seen once
 
-- `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of about 60, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
+- `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
 
 ## Read in the code

@@ -403,7 +403,14 @@ impl Held {
     pub fn check_post_since(&self, record: RecordId, signer: Option<PublicKey>) -> Result<(), RecordError> {
         let unnoted = self.record.as_ref().filter(|one| !one.has_leave_notes());
         let is_same_key = signer.is_some() && signer == unnoted.and_then(|one| one.record.poster);
-        if is_same_key && self.descends_from(record) { Ok(()) } else { self.check_post(Some(record), signer) }
+        // An admin on 0.5.0 takes a sign-out note away, and keeps the key. No record of its own has listed a note's parent.
+        let mut since = self.slots.on(HISTORY).rev().take_while(|slot| slot.index >= record.number);
+        let had_note = since.any(|slot| slot.written > slot.index.saturating_add(1));
+        if is_same_key && !had_note && self.descends_from(record) {
+            Ok(())
+        } else {
+            self.check_post(Some(record), signer)
+        }
     }
 
     /// What a valid `put` would make of it, or why the leader must refuse.
