@@ -38,6 +38,8 @@ pub struct Links {
     crowds: BTreeSet<(usize, LinkId)>,
     /// The send links, by their last onion.
     by_last_use: BTreeSet<(Moment, LinkId)>,
+    /// The read links, by when they were admitted.
+    by_age: BTreeSet<(Moment, LinkId)>,
     /// Updates to the current map, by the version that they start from.
     updates: BTreeMap<u64, Bytes>,
     /// Links whose update waits for their first reply, by when it goes anyway.
@@ -62,6 +64,7 @@ pub struct Links {
 
 struct Link {
     pass: Pass,
+    admitted_at: Moment,
     /// `None` if it is to be sent no more updates.
     map_version: Option<u64>,
     is_held: bool,
@@ -126,10 +129,13 @@ impl Links {
         None
     }
 
-    /// The newest link of the source that has the most, unless the newcomer's would then have more.
+    /// The newest link of the source that has the most, unless the newcomer's would then have more. If each has one and
+    /// the newcomer's none, readers take turns, so that nobody keeps a place for good.
     fn crowding_out(&self, newcomer: LinkId) -> Option<LinkId> {
         let own = self.counts.get(&newcomer.source()).copied().unwrap_or(0);
-        let &(_, source) = self.crowds.last().filter(|(most, _)| *most > own + 1)?;
+        let Some(&(_, source)) = self.crowds.last().filter(|(most, _)| *most > own + 1) else {
+            return self.by_age.first().filter(|_| own == 0).map(|&(_, link)| link);
+        };
         self.open.range(source..=source.source_end()).next_back().map(|(&link, _)| link)
     }
 
@@ -150,8 +156,10 @@ impl Links {
         self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, id)));
         let used_at = (duty == Duty::Send).then_some(cx.now.moment);
         self.by_last_use.extend(used_at.map(|at| (at, id)));
+        self.by_age.extend((duty == Duty::Read).then_some((cx.now.moment, id)));
         let mut link = Link {
             pass,
+            admitted_at: cx.now.moment,
             map_version,
             is_held,
             used_at,
@@ -220,6 +228,7 @@ impl Links {
     pub fn forget(&mut self, id: LinkId) {
         let Some(link) = self.open.remove(&id) else { return };
         self.count(id, -1);
+        self.by_age.remove(&(link.admitted_at, id));
         if let Some(at) = link.used_at {
             self.by_last_use.remove(&(at, id));
         }

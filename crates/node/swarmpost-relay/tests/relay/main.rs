@@ -672,8 +672,7 @@ fn one_address_cannot_take_all_of_a_guards_links() {
 }
 
 #[test]
-#[should_panic(expected = "idle links keep a worker out")]
-fn open_k32_a_read_guard_that_is_full_of_idle_links_from_as_many_addresses_takes_a_newcomer() {
+fn a_read_guard_that_is_full_of_idle_links_from_as_many_addresses_takes_a_newcomer() {
     let mut bench = Bench::new();
     let pass = bench.network.invite.pass;
     let greet =
@@ -682,6 +681,17 @@ fn open_k32_a_read_guard_that_is_full_of_idle_links_from_as_many_addresses_takes
     bench.now = bench.now + Duration::from_secs(600);
     let greeted = greet(&mut bench, 50_001);
     assert!(matches!(greeted.notices[..], [.., Notice::Welcome { .. }]), "idle links keep a worker out");
+    // Each that is sent away dials again. The newcomer keeps its place until all have had their turn.
+    let newcomer = LinkId::from_source(50_001, 50_001);
+    for source in 1..50_000 {
+        bench.now = bench.now + Duration::from_micros(1);
+        assert!(bench.greet(LinkId::from_source(source, 60_000 + source).0, pass, Duty::Read, None).closed);
+    }
+    bench.event(Event::PeerUp(NodeId(7)));
+    let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
+    let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: Bytes::new() };
+    let asked = bench.event(Event::Link(newcomer, LinkEvent::Onion(StreamId(0), onion)));
+    assert_eq!((asked.opened().len(), bench.metric("worker_links")), (1, 50_000));
 }
 
 #[test]
