@@ -15,7 +15,7 @@ use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Obstacle, Target};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::client::TlsStream;
 
 use crate::hopping::Hopping;
@@ -38,6 +38,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(12);
 const DIAL_WAIT: Duration = Duration::from_secs(40);
 /// On a link so slow that these are longer, the first two waits are so many round trips, and the last twice as many.
 const ROUND_TRIPS: u32 = 4;
+/// SOCKS with a password takes four round trips to reach a relay.
+const PROXY_WAIT: Duration = Duration::from_secs(120);
 
 /// A finished handshake.
 pub struct Connected {
@@ -94,7 +96,9 @@ impl Dial {
                     if began.elapsed() >= if readings.received > 0 { dial_wait } else { silence_max } {
                         return Err(Obstacle::Silence);
                     }
-                    wait.max(heard + TCP_AFTER - started)
+                    // An idle link is heard only at its pulses, and a sender has time to sit out lost packets.
+                    let is_patient = self.duty == Duty::Send && began < heard + SILENCE_MAX;
+                    if is_patient { stalled_after } else { wait }.max(heard + TCP_AFTER - started)
                 }
                 _ => wait,
             };
@@ -154,23 +158,32 @@ impl Dial {
         mut has_given_up: watch::Receiver<bool>,
         connect: impl Fn(&dyn Sockets) -> Connecting + Send + 'static,
     ) -> Result<Connected, Obstacle> {
-        let dialled_at = Instant::now();
-        let stream = connect(&*self.sockets).await.map_err(obstacle)?;
-        lock(&self.udp).has_host_answered = true;
-        lock(&self.meter.device).patience.note_answer(dialled_at.elapsed());
-        let (start, dial) = (Instant::now(), self.clone());
+        let (dialled_at, dial, is_proxied) = (Instant::now(), self.clone(), self.sockets.uses_proxy());
+        let mut connecting = connect(&*self.sockets);
+        if !is_proxied {
+            // Knocks time this. A proxy's own handshake can outlast them all.
+            connecting = Box::pin(std::future::ready(Ok(connecting.await.map_err(obstacle)?)));
+        }
+        let handshake = async move {
+            let stream = timeout(PROXY_WAIT, connecting).await??;
+            lock(&dial.udp).has_host_answered = true;
+            lock(&dial.meter.device).patience.note_answer(dialled_at.elapsed());
+            let start = Instant::now();
+            let stream = timeout(DIAL_WAIT, dial.secure(stream, key)).await??;
+            let since = if is_proxied { dialled_at } else { start };
+            lock(&dial.meter.device).patience.handshake_time = since.elapsed();
+            Ok((stream, start.elapsed()))
+        };
         // It outlives only a dial that meets silence, where a late answer can show that the next must wait longer.
         let handshake = tokio::spawn(async move {
-            let stream = tokio::select! {
+            tokio::select! {
                 biased;
-                true = async { has_given_up.wait_for(|&it| it).await.is_err() } => return Err(std::io::ErrorKind::Interrupted.into()),
-                stream = tokio::time::timeout(DIAL_WAIT, dial.secure(stream, key)) => stream??,
-            };
-            lock(&dial.meter.device).patience.handshake_time = start.elapsed();
-            Ok(stream)
+                true = async { has_given_up.wait_for(|&it| it).await.is_err() } => Err(std::io::ErrorKind::Interrupted.into()),
+                outcome = handshake => outcome,
+            }
         });
-        let stream = handshake.await.map_err(|_| Obstacle::HungUp)?.map_err(obstacle)?;
-        let (key, rtt) = (tls::proven_key(stream.get_ref().1).map_err(obstacle)?, start.elapsed());
+        let (stream, rtt) = handshake.await.map_err(|_| Obstacle::HungUp)?.map_err(obstacle)?;
+        let key = tls::proven_key(stream.get_ref().1).map_err(obstacle)?;
         let is_all_clear = tls::is_all_clear(stream.get_ref().1.alpn_protocol());
         let (token, duty, device) = (lock(&self.random).random(), self.duty, self.meter.device.clone());
         let redial = move || -> Pin<Box<dyn Future<Output = _> + Send>> {

@@ -22,6 +22,9 @@ const JITTER: Duration = Duration::from_millis(50);
 const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
 /// A link that has carried only its hello may be silent for this long. A worker can hold four, through a whole outage.
 const UNUSED_PING_AFTER: Duration = Duration::from_secs(80);
+/// A worker whose data has gone unanswered for this long adds no more. A packet is missing, and on a short queue new ones
+/// can push each of its repeats out, so that the guard reads nothing though the link is full.
+const STANDSTILL: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 enum Slice {
@@ -48,6 +51,8 @@ pub struct Slices {
     /// The worker's `Data` slices, as written or as read.
     slices_up: u64,
     slices_acknowledged: u64,
+    /// When the worker last had nothing unacknowledged.
+    settled_at: Moment,
     /// Slices that go before any data.
     signals: Vec<u8>,
     pong_owed: bool,
@@ -70,6 +75,7 @@ impl Slices {
             open: BTreeMap::new(),
             slices_up: 0,
             slices_acknowledged: 0,
+            settled_at: now,
             signals: Vec::new(),
             pong_owed: false,
             count_owed: false,
@@ -169,6 +175,11 @@ impl Slices {
         if std::mem::take(&mut self.count_owed) {
             frame::append(&Slice::Read(self.slices_up), &mut batch);
         }
+        if self.slices_acknowledged >= self.slices_up {
+            self.settled_at = now;
+        } else if self.end == End::Worker && now > self.settled_at.max(self.heard) + STANDSTILL {
+            return batch;
+        }
         for Turn { stream, .. } in outbox.turns() {
             let room = TCP_BATCH_BYTES.saturating_sub(batch.len());
             if room == 0 {
@@ -216,5 +227,29 @@ impl Slices {
     /// The round trip.
     pub fn rtt(&self) -> Duration {
         self.rtt
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Class;
+
+    #[test]
+    fn an_upload_that_stands_still_adds_nothing_until_its_guard_is_heard() {
+        let at = |seconds| Moment::default() + Duration::from_secs(seconds);
+        let [mut worker, mut guard] = [End::Worker, End::Guard].map(|end| Slices::new(at(0), end, JITTER));
+        let (mut outbox, events) = (Outbox::default(), &mut Vec::new());
+        outbox.push(1, Class::Text, &vec![0u8; 10 * TCP_BATCH_BYTES], 0);
+        let first = worker.next_batch(at(60), &mut outbox, events);
+        assert!(first.len() >= TCP_BATCH_BYTES, "an idle link is no standstill");
+        assert!(worker.next_batch(at(64), &mut outbox, events).len() >= TCP_BATCH_BYTES);
+        assert_eq!(worker.next_batch(at(66), &mut outbox, events).len(), 0);
+        worker.probe();
+        assert!((1..10).contains(&worker.next_batch(at(67), &mut outbox, events).len()));
+
+        guard.read(at(68), &first, events).unwrap();
+        worker.read(at(69), &guard.next_batch(at(68), &mut Outbox::default(), events), events).unwrap();
+        assert!(worker.next_batch(at(69), &mut outbox, events).len() >= TCP_BATCH_BYTES);
     }
 }

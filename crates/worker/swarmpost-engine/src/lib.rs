@@ -31,6 +31,7 @@ mod retry;
 mod sender;
 mod slot;
 mod slots;
+mod steps;
 mod timing;
 mod watch;
 
@@ -190,8 +191,7 @@ pub struct LinkReport {
     pub tcp: bool,
     /// The version of the worker's map.
     pub map_version: u64,
-    /// Rises when a slow link first lets each duty in, and while a send guard is acknowledging a large request. That may be
-    /// long before anything is saved.
+    /// See [`Engine::steps`].
     pub upload_steps: u64,
 }
 
@@ -402,6 +402,12 @@ impl Engine {
     /// One of the two links.
     pub fn link_for(&self, duty: Duty) -> Option<LinkReport> {
         self.work.network.report(duty)
+    }
+
+    /// Rises as a slow dial gets on, and while a send guard is acknowledging a large request. That may be long before
+    /// there is a link to report, or anything is saved.
+    pub fn steps(&self) -> u64 {
+        self.work.network.steps.count
     }
 
     /// Why dials have failed since a guard last let this worker in.

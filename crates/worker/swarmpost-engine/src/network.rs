@@ -21,7 +21,7 @@ use crate::paths::Paths;
 use crate::requests::Requests;
 use crate::retry::{Means, Obstacles, Retry};
 use crate::slots::{GuardSlots, place};
-use crate::timing::REST;
+use crate::steps::Steps;
 use crate::watch::Watch;
 use crate::{LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
@@ -62,9 +62,7 @@ pub(crate) struct Network {
     /// The one estimate of what the link carries, which sizes batches and downloads.
     rates: Rates,
     revision: u64,
-    upload_steps: u64,
-    /// Whether each duty has been let in since the worker went online.
-    was_welcome: [bool; 2],
+    pub steps: Steps,
     /// Whether a link has ended under an upload, and none has lasted since.
     is_upload_cut: bool,
     /// That of the last tick, which comes before any work.
@@ -100,8 +98,7 @@ impl Network {
             out: Vec::new(),
             rates: Rates::default(),
             revision: 0,
-            upload_steps: 0,
-            was_welcome: [false; 2],
+            steps: Steps::default(),
             is_upload_cut: false,
             now: Moment::default(),
         })
@@ -115,12 +112,6 @@ impl Network {
         act(slots, &mut Context { now, map_cache, memory, budget, random, out });
         self.revision += u64::from(slots.is_cut_off != was_cut_off);
         for duty in Duty::GUARDS {
-            // Only the first counts, or links that keep being cut would pass for progress.
-            if let Some(link) = self.slots.link(duty).filter(|link| link.is_welcome)
-                && !std::mem::replace(&mut self.was_welcome[place(duty)], true)
-            {
-                self.upload_steps += u64::from(now > link.dialled_at + REST);
-            }
             let (link, requests) =
                 (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
@@ -144,7 +135,9 @@ impl Network {
         self.with_slots(now, |slots, cx| slots.set_online(cx, online));
         self.slots.hurry();
         self.has_outbox = None;
-        self.was_welcome = self.was_welcome.map(|was| was && online);
+        if !online {
+            self.steps.start_afresh();
+        }
     }
 
     /// Says whether the worker reads by itself for as long as it is online.
@@ -371,7 +364,7 @@ impl Network {
             guards: self.guards().to_vec(),
             rtt: link.rtt,
             tcp: link.tcp,
-            upload_steps: self.upload_steps,
+            upload_steps: self.steps.count,
             map_version: self.map_cache.verified.version(),
         })
     }

@@ -63,6 +63,11 @@ controls!(
         Ok(core.engine.obstacle().cloned())
     }
 
+    /// A count that rises with progress on a slow link.
+    fn GetSteps((core, _): (&mut Core, Now)) -> Result<u64> {
+        Ok(core.engine.steps())
+    }
+
     /// Fails while something that waiting for a link will not mend keeps mail from moving, such as a full disk.
     fn CheckHealth((core, _): (&mut Core, Now)) -> Result<()> {
         core.engine.check_health()

@@ -16,6 +16,11 @@ use swarmpost_mail::Event;
 impl Network {
     pub(crate) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
         let duty = Duty::GUARDS.into_iter().find(|&duty| self.carriers[place(duty)] == Some(id));
+        if matches!(input, Input::Up { .. } | Input::Notice(Notice::Welcome { .. }))
+            && let Some(link) = self.slots.find(id)
+        {
+            self.steps.note_dial(now, link);
+        }
         match (input, duty) {
             (Input::Up { rtt, is_all_clear }, _) => {
                 self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt, is_all_clear))
@@ -54,7 +59,9 @@ impl Network {
                 // A guard sends a send link nothing unasked, so what is heard of it now is acknowledgments.
                 let is_uploading = duty == Some(Duty::Send)
                     && self.requests[place(Duty::Send)].unsent_requests().any(|it| it.bytes > SMALL_BYTES);
-                self.upload_steps += u64::from(is_uploading && link.heard_at > heard_at + SLACK);
+                if is_uploading && link.heard_at > heard_at + SLACK {
+                    self.steps.note_upload();
+                }
                 if let Some(duty) = duty {
                     self.requests[place(duty)].note_traffic(link);
                 }

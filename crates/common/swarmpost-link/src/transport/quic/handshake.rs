@@ -3,6 +3,8 @@
 //! QUIC alone waits a second or more, and acknowledges in packets that it pads to full size. Here the worker sends no such
 //! acknowledgment. If it is still waiting after a moment it repeats its packets, and the guard then repeats its own. On a
 //! quick link that happens only after a loss. On a long one it always does, but in time that would otherwise be idle.
+//!
+//! A modem that queues less than a packet drops the second of every pair. So after a loss the two take turns to go first.
 
 use std::future::poll_fn;
 use std::io;
@@ -26,6 +28,8 @@ use crate::lock;
 const REPEAT_AFTER: Duration = Duration::from_millis(250);
 /// The two packets of one repeat come within this long, even on the slowest link.
 const REPEAT_SPAN: Duration = Duration::from_millis(800);
+/// A repeat that comes sooner after the guard's answer may be a copy, and no sign of a loss.
+const COPY_SPAN: Duration = Duration::from_millis(1600);
 const REPEATS_MAX: u32 = 5;
 /// How many times what it has received QUIC lets a guard send to an unproven address.
 const AMPLIFICATION_MAX: u64 = 3;
@@ -90,6 +94,11 @@ impl Handshake<'_> {
             if !packets.is_empty() {
                 asked.1 = now();
             } else if due.is_some_and(|at| at <= now()) {
+                // The guard has one of the two.
+                let heard = connection.stats().frame_rx;
+                if heard.acks > 0 && heard.crypto == 0 {
+                    flight.reverse();
+                }
                 (packets, asked) = (flight.clone(), (asked.0 + 1, now()));
             }
             let repeat_at = if packets.is_empty() { due } else { Some(now()) };
@@ -106,7 +115,7 @@ impl Handshake<'_> {
     pub async fn run_as_guard(self) -> io::Result<()> {
         let Self { connection, socket, source, timer } = self;
         let (mut flight, mut sent, mut received, mut repeated_at) = (Vec::new(), 0, 0, None::<Instant>);
-        let mut has_greeted = false;
+        let (mut has_greeted, mut answered_at, mut second_leads) = (false, now(), false);
         poll_fn(|cx| {
             source.feed(cx, socket, connection)?;
             has_greeted = has_greeted || is_browser(connection) && web_transport::greet(connection);
@@ -121,7 +130,11 @@ impl Handshake<'_> {
             let mut packets = take_packets(connection);
             if flight.is_empty() && packets.iter().any(|packet| packet.len() as u64 >= FULL_BYTES) {
                 flight.clone_from(&packets);
+                answered_at = now();
             } else if is_asked_again {
+                // It comes last too, since only a worker who has the first can read it.
+                second_leads = !second_leads && now() >= answered_at + COPY_SPAN;
+                packets.extend(flight.get(1).filter(|_| second_leads).cloned());
                 packets.extend_from_slice(&flight);
                 repeated_at = Some(now());
             }

@@ -257,6 +257,37 @@ fn an_upload_shows_steady_progress_though_the_modem_queues_less_than_a_packet() 
 }
 
 #[test]
+fn a_handshake_finishes_though_the_modem_drops_the_second_of_every_two_packets() {
+    for seed in 862..868 {
+        let mut world = world(seed, 9, 5);
+        let alice = world.add_worker();
+        world.set_receive(alice, Receive::Manual);
+        world.set_profile(alice, Profile { rtt: 3 * SECOND / 2, up_kbit: 10, down_kbit: 18, loss: 0.0 });
+        world.link_of(alice).shorten_queues(SECOND / 2);
+        world.link_of(alice).lose_full_segments();
+        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+        wait(&mut world, "a handshake", 30 * SECOND, |world| world.engine(alice).steps() > 0);
+        wait(&mut world, "a link", 30 * SECOND, |world| world.engine(alice).link().is_some());
+    }
+}
+
+#[test]
+fn a_sender_keeps_to_quic_through_a_burst_of_loss_if_udp_has_just_worked() {
+    let mut world = world(869, 9, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile { loss: 0.0, ..Profile::AWFUL }), writer(&mut world));
+    world.set_online(alice, false);
+    world.set_receive(alice, Receive::Manual);
+    world.run(SECOND);
+    world.link_of(alice).block_udp(Direction::Up, true);
+    let id = text(&mut world, alice, bob);
+    world.set_online(alice, true);
+    world.run(4 * SECOND);
+    world.link_of(alice).block_udp(Direction::Up, false);
+    wait(&mut world, "the text", MINUTE, |world| is_saved(world, alice, id));
+    assert!(!world.engine(alice).link_for(Duty::Send).unwrap().tcp);
+}
+
+#[test]
 fn an_idle_follower_spends_under_40_kb_an_hour_however_long_its_round_trip() {
     for millis in [600, 1000, 1500, 2500] {
         let mut world = world(868, 9, 5);
