@@ -24,6 +24,16 @@ It must then open that onion again, or reject every onion that is sealed to its 
 | A new onion key after each unclean stop, with the old one erased | After a power cut no mail would flow until the directory had published it, and no worker's stored map would work |
 | A challenge, which the worker answers with a fresh onion | Every worker of 0.5.0 or earlier. It fits only a new version of the onion format |
 
+**Tried again, and not kept.** The first way was built into the agent: every circuit's frame waited, in order, for an fsync of the tags before it.
+
+| Variant | Result in the simulator |
+|---|---|
+| No limit on the wait | A middle whose disk hung answered nothing, so `a_middle_whose_disk_hangs_…` failed |
+| At most 250 ms | That test passed. But a slower fsync lets the replay in again, and every request waits for two more |
+
+Both also failed 5 of the 119 schedules, which all pass without them. In four, the checker could not trace a reply that had been held. In `mail_of_the_last_second_…` the shard was stranded, and the cause was not traced.
+So closing the gap costs service on a hung disk, which is promised, to prevent a repeat that does what a retry would.
+
 **Second fix.** A full or failing disk dropped the onion's tag, and the member refused all the same. After one failed fsync, the next refusal also took the record for synced.
 A refusal now writes its own onion's tag again, and is given only if that write and its fsync succeed. So that a full disk can still say so, 128 KiB are kept in reserve and spent a page at a time.
 The test is `a_replay_is_rejected_after_a_power_cut_once_…`, in `swarmpost-onion`.

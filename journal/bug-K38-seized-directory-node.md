@@ -34,11 +34,18 @@ The operator's signature goes with each admission, retirement and accepted loss,
 | Judging only the last entry | A killed node's stored map may be 2 s behind its log, and it would undo versions that were signed. So testimonies are kept for a while, and a leader hears the fleet before it undoes anything |
 
 **Its cost.** A signature on each report, up to 1 MB of testimonies in the directory's snapshot, and one more download of the map in `admit`, `retire` and `accept-loss`.
-From feature level 6, 0.5.0's program can run none of those three, and a node of 0.5.0 cannot publish a new onion key. If 0.5.0 retired a lost node that has not yet left by then, the command must be repeated.
+From feature level 6, 0.5.0's program can run none of those three, and a node of 0.5.0 cannot publish a new onion key.
 
-**Left.** Nobody can sign that a node is silent, and the time, the epochs and the sites are not checked. So a seized leader can call nodes lost, hide relays and members from workers, crowd a shard into one site, and invent or hide a loss.
+**Fourth fix.** A seized leader could call running nodes lost, and elections count those as bad disks. It had been thought that nobody can sign a silence. But each signer can sign that it has itself asked a node in vain.
+The leader now [collects those words](../docs/protocol/facts.md#what-signers-check) from most signers first, and quotes them in its entry. So a node that returns meanwhile leaves no version unsigned. It asks 3 s early, so nobody is replaced later than before.
+
+**Its cost.** It needs feature level 7. `declare-lost` takes up to 2 s longer. A node that only the leader cannot hear must be stopped before it can be declared lost. A signer on 0.5.0 gives no such word.
+A seized leader can still keep the words from a node's reboot, and use them within the next five versions.
+
+**Left.** The time, the epochs, the sites and what the workers' map leaves out are not checked, and no check of those has been tried. So a seized leader can hide relays and members from workers, crowd a shard into one site, and invent or hide a loss.
 That stops mail, or leaves it less safe from real faults. The operator's command also cannot check the status that advises `accept-loss`.
 By reasoning, it can also stop the directory through Raft or with an unreadable entry, or have two maps signed under one number.
 
 **Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix. In the simulator, `seized::a_directory_leader_that_is_shunned_…`, and `seized::a_seized_directory_leader_that_names_another_operator_…`, which was the open test.
-`seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `tests::warrants` there has twelve more, and `seized::a_seized_directory_leader_admits_…` was the open test. `open_k38_…` in `tests::warrants` is expected to fail.
+`seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `tests::warrants` there has twelve more, and `seized::a_seized_directory_leader_admits_…` was the open test.
+`nobody_signs_that_a_running_node_is_lost`, `a_node_is_called_lost_only_on_…` and `seized::a_node_that_only_the_leader_cannot_hear_…` failed without the fourth fix. `open_k38_…` in `tests::warrants` hides members, and is expected to fail.

@@ -16,6 +16,8 @@ A node with no map now trusts the network file's operator's key for that, as an 
 | Moving a seat as soon as a signer is silent | It does nothing for two that fail together, and each reboot would add handovers to every worker's map for good |
 
 **Left.** It takes a command. No rule can go on by itself after both the loss of the three-node site and the loss of the other two nodes: the two sets of survivors share no node, so a cut between them would fork the map.
+That proves it for the two lone nodes, whatever the rule. With equal votes it holds for any two signers: the lone two must be a majority to outlive the fire, so at most three can vote.
+Weighted votes would save the two other pairs, and have not been tried.
 The manual now counts signers for what recovers by itself.
 
 **Cost.** It needs feature level 6, and the network's first operator's key, as does every later `new-history`. Workers see a new history, and download the map whole.
