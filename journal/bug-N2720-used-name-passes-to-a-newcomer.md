@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Somebody who has enrolled stays in the index under each name that they had. Such a name is refused as a namesake's. That alone would miss a device that never saw the old name, so the registrar also marks the newcomer's row in the book. 0.5.0 obeys that mark.
 
-**Cost.** Once enrolled, somebody who has had a namesake needs their ID until their own name changes. Names that changed before 0.6.0, or before a registrar's device was restored, are not known to it.
+**Cost.** Once enrolled, somebody who has had a namesake needs their ID until their own name changes. Names that changed before 0.6.0 are not known. [N2785](bug-N2785-former-name-passes-on.md) has what this missed.
 
 **Test.** `regressions/groups/used_name_passes_to_a_new_colleague`.

@@ -25,6 +25,18 @@ const PADDING_BYTES: usize = 64;
 /// With the record's own slots, so much fits one piece of an upload.
 const WRITTEN_BYTES_MAX: usize = PUT_BYTES_MAX - 12 * 1024;
 
+/// In each slot. The oldest go first.
+const FORMER_NAMES_BYTES_MAX: usize = 1024;
+
+/// What some slots hold.
+#[derive(Default)]
+pub struct Rows {
+    /// One for each person.
+    pub entries: Vec<Entry>,
+    /// An ID, and a name that it had while somebody held it.
+    pub former_names: Vec<(String, String)>,
+}
+
 /// The key of one epoch.
 #[derive(Clone)]
 pub struct BookKey {
@@ -40,13 +52,18 @@ impl BookKey {
         Some(Self { epoch, key: list_key.open(&("book", epoch), &sealed)? })
     }
 
-    /// The entries in the slots that were written after record `number`.
-    pub fn entries(&self, held: &Held, number: u32) -> Vec<Entry> {
+    /// What is in the slots that were written after record `number`.
+    pub fn rows(&self, held: &Held, number: u32) -> Rows {
         let slots = held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.with(hints::SHELF).0));
-        self.open(slots).into_iter().flat_map(|(_, entries)| entries).collect()
+        let mut all = Rows::default();
+        for (_, rows) in self.open(slots) {
+            all.entries.extend(rows.entries);
+            all.former_names.extend(rows.former_names);
+        }
+        all
     }
 
-    fn open(&self, slots: impl Iterator<Item = Slot>) -> Vec<((u8, u32), Vec<Entry>)> {
+    fn open(&self, slots: impl Iterator<Item = Slot>) -> Vec<((u8, u32), Rows)> {
         let split = |slot: Slot| {
             let (epoch, sealed) = codec::decode_prefix::<u32>(&slot.data).ok()?;
             Some((epoch, (slot.shelf, slot.index), sealed.to_vec()))
@@ -56,8 +73,9 @@ impl BookKey {
         let mut key = self.clone();
         let open = |(epoch, place, sealed): (u32, (u8, u32), Vec<u8>)| {
             key = key.back_to(epoch);
-            let (entries, _padding): (Vec<Entry>, Vec<u8>) = key.key.open(&place, &sealed)?;
-            Some((place, entries))
+            let (entries, rest): (Vec<Entry>, Vec<u8>) = key.key.open(&place, &sealed)?;
+            let (former_names, _padding) = codec::decode_prefix(&rest).unwrap_or_default();
+            Some((place, Rows { entries, former_names }))
         };
         slots.into_iter().filter_map(open).collect()
     }
@@ -116,11 +134,19 @@ impl Registry {
         let stored = slots.keys().filter_map(|&(shelf, index)| {
             Some(Slot { shelf, index, written: 0, data: held.slots().get(shelf, index)?.clone() })
         });
-        for (place, old) in key.open(stored) {
-            for old in old {
-                let slot = slots.entry(place).or_default();
-                slot.entry(old.id.clone()).and_modify(|new| *new = new.merged(&old)).or_insert(old);
+        let mut former = BTreeMap::new();
+        for (place, Rows { entries, former_names: mut names }) in key.open(stored) {
+            for old in entries {
+                let slot = slots.entry(place).or_default().entry(old.id.clone());
+                let new = slot.and_modify(|new| *new = new.merged(&old)).or_insert_with(|| old.clone());
+                if new.details.name != old.details.name && old.addresses().next().is_some() {
+                    names.push((old.id, old.details.name));
+                }
             }
+            while codec::encoded_len(&names) > FORMER_NAMES_BYTES_MAX {
+                names.remove(0);
+            }
+            former.extend((!names.is_empty()).then(|| (place, codec::encode(&names))));
         }
         let (mut draft, mut hinted, mut bytes) = (Draft::after(held), hints::Changes::default(), 0);
         for (place, entries) in slots {
@@ -129,8 +155,13 @@ impl Registry {
             }
             let entries = Vec::from_iter(entries.into_values());
             let hint_bytes: usize = entries.iter().map(|entry| hinted.follow(held, entry)).sum();
-            let padding = vec![0_u8; PADDING_BYTES - 1 - codec::encoded_len(&entries) % PADDING_BYTES];
-            let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, padding))].concat();
+            // They stand where 0.5.0 has only padding, so that it can still read the slot.
+            let mut rest = former.remove(&place).unwrap_or_default();
+            let entry_bytes = codec::encoded_len(&entries);
+            while !(entry_bytes + codec::encoded_len(&rest)).is_multiple_of(PADDING_BYTES) {
+                rest.push(0);
+            }
+            let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, rest))].concat();
             bytes += data.len() + SLOT_OVERHEAD_BYTES + hint_bytes;
             draft.put(place.0, place.1, data);
         }

@@ -11,7 +11,7 @@ pub mod hints;
 mod moves;
 pub mod sheet;
 
-pub use book::{BookKey, Registry};
+pub use book::{BookKey, Registry, Rows};
 pub use code::Code;
 pub use entry::{Details, Entry, Holder};
 pub use moves::Moves;

@@ -39,7 +39,7 @@ fn write(held: &Held, list_key: u8, used: u32, entries: &[Entry]) -> Held {
 }
 
 fn names(key: &BookKey, held: &Held) -> Vec<String> {
-    let mut names = Vec::from_iter(key.entries(held, 0).into_iter().map(|entry| entry.details.name));
+    let mut names = Vec::from_iter(key.rows(held, 0).entries.into_iter().map(|entry| entry.details.name));
     names.sort();
     names
 }
@@ -66,7 +66,7 @@ fn a_swarm_sees_no_name_and_a_reader_fetches_little_for_one_change() {
     while !waiting.is_empty() {
         let before = held.id().number;
         held = write(&held, 1, 0, &waiting[..waiting.len().min(256)]);
-        let written = BookKey::of(&held, &Secret([1; 32])).unwrap().entries(&held, before);
+        let written = BookKey::of(&held, &Secret([1; 32])).unwrap().rows(&held, before).entries;
         waiting.retain(|entry| !written.contains(entry));
     }
     let bytes = codec::encode(&held);

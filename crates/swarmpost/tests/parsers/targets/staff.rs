@@ -127,12 +127,14 @@ impl Target for Books {
         let ((entries, is_whole), key) = (steps::<Entry>(input), BookKey::of(&FIRST, &LIST_KEY).unwrap());
         let slot = Slot { shelf: 3, index: 0, written: 1, data: input.to_vec().into() };
         assert!(
-            key.entries(&FIRST.clone().followed_by(FIRST.record().unwrap().clone(), [slot]), 0).is_empty()
+            key.rows(&FIRST.clone().followed_by(FIRST.record().unwrap().clone(), [slot]), 0)
+                .entries
+                .is_empty()
         );
         let mut held = FIRST.clone();
         for entry in entries.iter().take(8) {
             held = REGISTRY.with(&held, &LIST_KEY, 1, std::slice::from_ref(entry));
-            let read = key.entries(&held, 0).into_iter().find(|read| read.id == entry.id).unwrap();
+            let read = key.rows(&held, 0).entries.into_iter().find(|read| read.id == entry.id).unwrap();
             assert!(
                 read.ruling >= entry.ruling
                     && entry.addresses().all(|one| read.addresses().any(|kept| kept == one))

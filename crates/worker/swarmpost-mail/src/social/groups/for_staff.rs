@@ -181,7 +181,7 @@ impl Groups<'_> {
         let (tx, me) = (self.0, self.0.identity().address());
         let key = GroupId::new(&me, &nonce).conversation();
         if self.get(&key)?.is_none() {
-            let own = if tx.rivals_for(name, &key).is_ok() {
+            let own = if tx.rivals_for(name, &key).is_ok() && !tx.staff().uses_name(name)? {
                 name.to_owned()
             } else {
                 tx.name_like(name, &key, &me)?

@@ -77,7 +77,7 @@ impl Verdict {
         let (shown, mut others) = (need_shown.or(sound.in_force().cloned()), Vec::new());
         let first = given(listed).filter(|given| given.needs_help && given.has_details()).take(OTHERS_MAX);
         for given in first.cloned().chain(need(&[Weight::Unchecked]).filter(Given::has_details)) {
-            if shown.as_ref() != Some(&given) && !others.contains(&given) {
+            if !shown.iter().chain(&others).any(|it| (it.at, it.answer()) == (given.at, given.answer())) {
                 others.push(given);
             }
         }

@@ -243,6 +243,7 @@ impl SafetyCalls<'_> {
     }
 
     fn forget(self, call: Call) -> Result<()> {
+        self.pass_on_end_of_need(&call)?;
         if call.caller == self.0.identity().address() {
             self.forget_replies(call.id)?;
         }

@@ -34,6 +34,13 @@ pub(super) struct Unsent {
     pub refusal: Option<Refusal>,
 }
 
+/// An answer has one name in all the calls that it goes to.
+#[derive(Clone, Copy)]
+struct Stamp {
+    name: u32,
+    at: WallTime,
+}
+
 impl Unsent {
     /// When it leaves, unless it is due. A clock that is set back cannot make it wait longer.
     pub fn waits_until(&self, now: WallTime) -> Option<WallTime> {
@@ -74,21 +81,21 @@ impl SafetyCalls<'_> {
         let meant =
             self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)?;
         for call in self.all()?.into_iter().filter(|call| ends_every_need && call.answers.needs_help()) {
-            self.give_unasked(&Answer::default(), self.new_name(), call)?;
+            self.give_unasked(&Answer::default(), self.stamp(), call)?;
         }
         Ok(meant)
     }
 
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {
-        let name = self.new_name();
-        numbers.iter().try_for_each(|number| self.spread(*number, answer, name))?;
+        let stamp = self.stamp();
+        numbers.iter().try_for_each(|number| self.spread(*number, answer, stamp))?;
         self.0.set_setting(LAST_ANSWERED, &numbers)?;
         Ok(numbers)
     }
 
     /// No board may call them safe while they need help. So that goes to every open or recent call, and is taken back
     /// from those together. A note or position goes only to the caller whom it was meant for.
-    fn spread(self, number: u32, answer: &Answer, name: u32) -> Result<()> {
+    fn spread(self, number: u32, answer: &Answer, stamp: Stamp) -> Result<()> {
         let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
@@ -109,22 +116,23 @@ impl SafetyCalls<'_> {
                 }
                 None => self.describe(&other)?.open,
             };
+            let told =
+                other.answers.in_force().filter(|given| given.needs_help && answer.needs_help).cloned();
             if is_meant && other.caller == call.caller {
-                self.give(answer, name, other)?;
+                self.give(answer, stamp, other)?;
+            } else if let Some(told) = told.filter(|told| told.has_details() || !is_meant) {
+                // It stays under its own time, but is said again, to outrank a "safe" from a device that is behind.
+                self.give_unasked(&told.answer(), Stamp { at: told.at, ..stamp }, other)?;
             } else if is_meant {
-                // What that caller has been told of the same need stays on their board, under its own time.
-                let told = other.answers.in_force().filter(|given| given.needs_help && answer.needs_help);
-                if !told.is_some_and(Given::has_details) {
-                    self.give_unasked(&bare, name, other)?;
-                }
+                self.give_unasked(&bare, stamp, other)?;
             }
         }
         Ok(())
     }
 
     /// Whoever has a revoked caller's device is not told. But if that was a mistake, their board must be right.
-    fn give_unasked(self, answer: &Answer, name: u32, call: Call) -> Result<()> {
-        self.give(answer, name, call.clone())?;
+    fn give_unasked(self, answer: &Answer, stamp: Stamp, call: Call) -> Result<()> {
+        self.give(answer, stamp, call.clone())?;
         let staff = self.0.staff();
         let is_revoked = staff.has_revoked(&call.caller)? || staff.is_revoked_unlisted(&call.caller)?;
         if is_revoked { self.withhold(&call) } else { Ok(()) }
@@ -161,15 +169,26 @@ impl SafetyCalls<'_> {
             let is_held = self.unsent(&call)?.is_some_and(|unsent| unsent.awaits_reinstatement());
             let staff = self.0.staff();
             if staff.vouches_for(&call.caller)? || !is_held && !staff.has_revoked(&call.caller)? {
-                self.give(&Answer::default(), self.new_name(), call)?;
+                self.give(&Answer::default(), self.stamp(), call)?;
             }
         }
         Ok(())
     }
 
-    /// An answer has one name in all the calls that it goes to.
-    fn new_name(self) -> u32 {
-        self.0.random(|random| random.random())
+    fn stamp(self) -> Stamp {
+        Stamp { name: self.0.random(|random| random.random()), at: self.0.wall() }
+    }
+
+    /// Hears that a call is about to be deleted. Its "safe" may be all that shows that a withheld need has ended.
+    pub(super) fn pass_on_end_of_need(self, deleted: &Call) -> Result<()> {
+        let Some(safe) = deleted.answers.in_force() else { return Ok(()) };
+        if self.is_in_need()? || safe.needs_help {
+            return Ok(());
+        }
+        let is_ended =
+            |call: &Call| call.answers.in_force().is_some_and(|it| it.needs_help && safe.knows_of(it));
+        let mut ended = CALLS.all(self.0)?.into_iter().filter(is_ended);
+        ended.try_for_each(|call| self.give_unasked(&Answer::default(), self.stamp(), call))
     }
 
     fn on_their_way(self) -> Result<Vec<Unsent>> {
@@ -182,9 +201,9 @@ impl SafetyCalls<'_> {
         Ok(all)
     }
 
-    fn give(self, answer: &Answer, name: u32, mut call: Call) -> Result<()> {
+    fn give(self, answer: &Answer, stamp: Stamp, mut call: Call) -> Result<()> {
         let tx = self.0;
-        let given = call.answers.next(answer, name, tx.wall())?;
+        let given = call.answers.next(answer, stamp.name, stamp.at)?;
         call.answers.add(given.clone());
         self.put(&call)?;
         self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;

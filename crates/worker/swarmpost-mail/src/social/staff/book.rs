@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_staff::sheet::fold;
-use swarmpost_staff::{BookKey, Entry, Registry, hints};
+use swarmpost_staff::{BookKey, Entry, Registry, Rows, hints};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
@@ -260,7 +260,7 @@ impl Staff<'_> {
                 (held.id().number, state.epoch.max(key.epoch), is_outdated)
         })?;
         let was_writing = !UNPUBLISHED.is_empty(tx)?;
-        let (entries, mut changed) = (key.entries(held, state.opened), Vec::new());
+        let (Rows { entries, former_names }, mut changed) = (key.rows(held, state.opened), Vec::new());
         for entry in &entries {
             let old = self.person(&entry.id)?;
             let merged = match &old {
@@ -282,6 +282,7 @@ impl Staff<'_> {
                 changed.push((old.map(|old| old.entry), merged));
             }
         }
+        former_names.iter().try_for_each(|(id, name)| self.index(id, name, true))?;
         if is_registrar && !changed.is_empty() {
             // Another of its devices wrote them, or this one before its backup was restored.
             self.doubt_teams(true)?;

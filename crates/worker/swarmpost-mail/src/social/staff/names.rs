@@ -142,7 +142,11 @@ impl Staff<'_> {
         }
         let found = self.bearers(text)?;
         let Some(entry) = found.first() else { return Ok(None) };
-        if found.len() > 1 || self.has_namesake(entry)? && fold(text) == fold(&entry.details.name) {
+        let was_anothers = self.ids_ever_called(text)?.iter().any(|id| *id != entry.id);
+        if found.len() > 1
+            || was_anothers
+            || entry.details.has_namesake && fold(text) == fold(&entry.details.name)
+        {
             return Err(InputError::from(StaffError::Namesakes {
                 name: text.to_owned(),
                 example: in_full(entry),
@@ -184,22 +188,22 @@ impl Staff<'_> {
 
     /// Whoever could be written to under a name keeps it after a change, so that their mail never goes to a newcomer.
     pub(super) fn index_name(self, old: Option<&Entry>, new: &Entry) -> Result<()> {
-        let change = |entry: &Entry, is_in| {
-            let (name, mut ids) = (fold(&entry.details.name), self.ids_ever_called(&entry.details.name)?);
-            ids.remove(&entry.id);
-            ids.extend(Some(entry.id.clone()).filter(|_| is_in));
-            if ids.is_empty() {
-                IDS_OF_NAME.remove(self.0, name.as_bytes())
-            } else {
-                IDS_OF_NAME.put(self.0, name.as_bytes(), &ids)
-            }
-        };
         match old {
-            Some(old) if old.details.name == new.details.name => Ok(()),
-            Some(old) if old.addresses().next().is_none() => {
-                change(old, false).and_then(|()| change(new, true))
-            }
-            _ => change(new, true),
+            Some(old) if old.details.name == new.details.name => return Ok(()),
+            Some(old) if old.addresses().next().is_none() => self.index(&old.id, &old.details.name, false)?,
+            _ => {}
+        }
+        self.index(&new.id, &new.details.name, true)
+    }
+
+    pub(super) fn index(self, id: &str, name: &str, is_in: bool) -> Result<()> {
+        let (mut ids, name) = (self.ids_ever_called(name)?, fold(name));
+        ids.remove(id);
+        ids.extend(is_in.then(|| id.to_owned()));
+        if ids.is_empty() {
+            IDS_OF_NAME.remove(self.0, name.as_bytes())
+        } else {
+            IDS_OF_NAME.put(self.0, name.as_bytes(), &ids)
         }
     }
 
