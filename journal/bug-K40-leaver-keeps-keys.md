@@ -83,5 +83,10 @@ A sign-out goes the same way. An admin's device replaced such a record without r
 **An altered program.** A leave is only its author's word. A program that wants to keep the key, or an admin's powers, need not say it: it shows "left", sends nothing, and stays a member.
 No node or member can tell that from a member who is quiet. So no design takes anything from an altered leaver, and only an admin's removal does.
 
+That proof leaves one case out: a program that does leave, so that members are told, and keeps the key which it drew. `leave_note::tests::open_k40_…` shows it.
+Holding posts after every leave was tried, as one changed call in `exposures`. Of 19 tests of leaves in the simulator, `a_copy_of_a_leavers_home_…` then failed, since no post was stored.
+Each honest leave would stop a small group, and its calls for help, until an admin connects. The altered program would simply stay in. So it was undone.
+A second key, drawn by the next member to post, would need no wait. But 0.5.0 passes over such a note and loses the later posts, and nothing shows which release a member runs. It was not built.
+
 **The wait in a large group** stays on purpose. Any key that members derive without an admin comes from what each was given earlier, so in each design above a leaver and one former member have it together.
 Members on 0.5.0 would also lose the posts under that key. That would trade a delay for a leak and a loss, so the threshold design is still not built.

@@ -141,6 +141,38 @@ fn mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
 }
 
 #[test]
+#[should_panic(expected = "N1832")]
+fn open_n1832_a_head_that_a_relay_delivers_after_the_sign_out_is_not_called_a_thiefs() {
+    let (mut org, [amina, zoe]) = pair_in_two_swarms();
+    let [from, to] = [amina, zoe].map(|worker| org.world.address(worker));
+    let seal = |tx: &Tx| {
+        tx.post(&to.0, Message::text("help"), None)?;
+        let (outgoing, mailbox) = (tx.outgoing(), to.mailbox());
+        let parcel = outgoing.head_parcel(&mailbox, outgoing.ready_heads(&mailbox, 1)?[0])?;
+        outgoing.open_attempt(parcel.as_slice())?;
+        outgoing.request(&mailbox, parcel.as_slice(), false)
+    };
+    let (late, _) = org.world.command(amina, seal).unwrap();
+    let slow = swarm_of(&org, zoe);
+    slow.iter().for_each(|node| org.world.kill(*node));
+    org.world.command(amina, |tx| tx.sign_out_others(tx.identity().account())).unwrap();
+    org.world.set_online(amina, true);
+    org.world.run(Duration::from_secs(20));
+    org.world.set_online(amina, false);
+    slow.iter().for_each(|node| org.world.start(*node));
+    org.world.run(Duration::from_secs(30));
+    let leader = org.world.leader(org.shard_of(zoe)).unwrap();
+    let exchange = org.world.ask(leader, late, None);
+    org.world.finish(exchange);
+    // Word of the move overtakes the claim.
+    org.world
+        .command(zoe, |tx| swarmpost_client::social::testing::hear_notice(tx, from, &[2, 6, 2, 0]))
+        .unwrap();
+    org.settle(&[zoe]);
+    assert_eq!(org.line(zoe, from.0, "help").unwrap().doubt, None, "N1832");
+}
+
+#[test]
 fn the_loss_of_every_swarm_undoes_no_sign_out_or_revocation_however_often() {
     for swarms in [1, 2] {
         let (mut org, [leaver, owner]) = Org::of(70, swarms);
