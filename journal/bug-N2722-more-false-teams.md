@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A row that has anything in or after its teams must have every heading's cell. A quote after a space is refused. So is any zero, anything that is wholly in brackets, and more words.
 
-**Cost.** A hand-typed row needs its last empty cells. The words for "false" are those of six languages: no list can tell every such mark from a team's name.
+**Cost.** A hand-typed row needs its last empty cells. The words for "false" are those of a few languages: no list can tell every such mark from a team's name.
 
-**Tests.** `no_shifted_cell_becomes_a_team` and `a_programs_mark_for_no_value_makes_no_team_in_any_language`.
+**Tests.** `no_shifted_cell_becomes_a_team` and `a_programs_mark_for_no_value_makes_no_team`.

@@ -21,23 +21,8 @@ const NAME_CHARACTERS_MAX: usize = 100;
 /// That of any group's name.
 const TEAM_CHARACTERS_MAX: usize = 48;
 /// What programs write for an empty cell, folded. Some could be a team's name, so none is guessed at.
-const MISSING_VALUES: [&str; 15] = [
-    "na",
-    "nan",
-    "nat",
-    "nil",
-    "\\n",
-    "undefined",
-    "blank",
-    "empty",
-    "missing",
-    "false",
-    "faux",
-    "falso",
-    "falsch",
-    "ложь",
-    "خطأ",
-];
+const MISSING_VALUES: &str =
+    "na n.a. nan nat nil \\n undefined blank empty missing false faux falso falsch onwaar ложь خطأ";
 const PROBLEMS_SHOWN: usize = 20;
 /// Read after the file. If it does not come back as a row, a quote was left open and has swallowed the rest.
 const END: &str = "\0";
@@ -322,11 +307,12 @@ fn may_be_nothing(team: &str) -> bool {
             .is_some_and(|it| !it.contains(close))
     });
     is_enclosed
-        || MISSING_VALUES.contains(&folded.as_str())
+        || MISSING_VALUES.split(' ').any(|word| word == folded)
         || folded.replace(',', ".").parse::<f64>() == Ok(0.0)
         || folded.starts_with("err:")
-        || folded == "#nv"
-        || folded.starts_with("##")
+        || folded.starts_with('=')
+        || ["[]", "(0)"].iter().any(|end| folded.ends_with(end))
+        || team.starts_with('#') && !team.contains(|c: char| c.is_lowercase() || c.is_numeric())
 }
 
 fn is_blank(record: &StringRecord) -> bool {

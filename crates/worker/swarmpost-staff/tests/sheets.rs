@@ -129,10 +129,25 @@ fn no_shifted_cell_becomes_a_team() {
 }
 
 #[test]
-fn a_programs_mark_for_no_value_makes_no_team_in_any_language() {
-    for mark in
-        ["FALSE", "FAUX", "(blank)", "(vide)", "[]", "{}", "''", "undefined", "Err:502", "0.00", "###"]
-    {
+fn a_programs_mark_for_no_value_makes_no_team() {
+    for mark in [
+        "FALSE",
+        "FAUX",
+        "(blank)",
+        "(vide)",
+        "[]",
+        "{}",
+        "''",
+        "undefined",
+        "Err:502",
+        "0.00",
+        "###",
+        "#YOK",
+        "#HIÁNYZIK",
+        "character(0)",
+        "System.Object[]",
+        "N.A.",
+    ] {
         let refusal = parse(&format!("id,name,office,teams\n1,Bob,Goma,{mark}\n")).unwrap_err().to_string();
         assert!(refusal.contains("line 2") && refusal.contains("may mean none"), "{refusal}");
     }

@@ -53,6 +53,9 @@ impl Tx<'_> {
         if names.is_empty() || !self.has_other_devices()? || self.has_left_before(subject)? {
             return Ok(());
         }
+        for (name, _) in &mut names {
+            *name = self.name_in(name)?;
+        }
         let (key, number) = (codec::encode(&subject), self.last_name_check()? + 1);
         let earlier = CHECKS.get(self, &key)?.map(|check| check.names).unwrap_or_default();
         CHECKS.put(

@@ -59,13 +59,8 @@ impl Tx<'_> {
 
     /// [`Tx::resolve`], for showing, joining, leaving or deleting a conversation, which may be a stranger's group.
     pub fn look_up(&self, text: &str) -> Result<PublicKey> {
-        match (text.parse::<WrittenAddress>(), self.named(text)?) {
+        match (text.parse::<WrittenAddress>(), self.named(&self.name_in(text)?)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
-            _ if let Some(name) = fold(text).strip_suffix("(group)")
-                && let Some((group, _)) = self.contested_group(name)? =>
-            {
-                Ok(group)
-            }
             (_, Some(key)) if self.group(&key)?.is_none() || !super::is_request(self, &key)? => Ok(key),
             _ if let Some(colleague) = self.staff().look_up(text)? => Ok(colleague),
             (_, Some(key)) => Ok(key),
@@ -90,10 +85,19 @@ impl Tx<'_> {
         if let Some((_, refusal)) = self.contested_group(text)? {
             return Err(refusal.into());
         }
-        if self.unchecked_names()?.is_some_and(|names| names.contains(&self.name_hash(text))) {
+        let hash = self.name_hash(&self.name_in(text)?);
+        if self.unchecked_names()?.is_some_and(|names| names.contains(&hash)) {
             return Err(InputError::NameUnchecked(tidy(text)).into());
         }
         Ok(key)
+    }
+
+    /// What was typed, less the mark that picks a contested group.
+    pub(super) fn name_in(&self, text: &str) -> Result<String> {
+        Ok(match fold(text).strip_suffix("(group)") {
+            Some(name) if self.contested_group(name)?.is_some() => tidy(name),
+            _ => text.to_owned(),
+        })
     }
 
     /// The group that has a name which the worker did not choose, if they may mean a colleague or another group by it.
