@@ -16,4 +16,8 @@ Status: partly fixed
 
 **The count cannot be fixed for mail that expires unread.** Take two histories, in which a sender who never returns has written a notice, or a message of that size. The swarm must not be able to tell them apart, and once the item has expired the reader has only the swarm's word.
 
-**For mail that another device has read or dropped,** it could be, and that was not built (`open_k47_…`). That device would have to put its count of notices on the worker's list after each fetch. The write would follow a notice's arrival, and so let anybody who sends one find that list.
+**For mail that another device has dropped,** a fix was built and not kept (`open_k47_…`). At a `drop`, the device put the numbers of its last 256 notices on the worker's list, and other devices left those out of the count. The open test then passed.
+But answers to a roll call are notices too, and that count is how the caller's other devices know that some are missing. With it gone, a board called itself complete, and showed as silent somebody whose answer had been dropped. The simulator caught that.
+What is left to try is a second count, for warnings only. It would also make more drops wait for the list's swarm.
+
+**For mail that another device has read,** that device would have to write to the list after each fetch. The write would follow a notice's arrival, and so let anybody who sends one find that list.

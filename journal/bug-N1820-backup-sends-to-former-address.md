@@ -17,6 +17,8 @@ Status: partly fixed
 - **Cost:** One read, and its round trip, before such mail. It waits while the list's swarm is down, urgent or not, and its line says so; mail to an address does not. If that swarm is also the recipient's, the send is put off by 0.3 to 2.5 s, as it is after a read of the worker's own mailbox, and a member can make the same guess by timing. Workers with one device pay nothing. That guess proved good, so most mail now [reads a flag instead](bug-N2661-check-of-names-shows-the-sender.md).
 - **Tests:** `a_device_that_has_fallen_behind_sends_nothing_…` and `…_gives_no_groups_key_…`. The page's unprepared files and roll calls have none of their own.
 - **Still open:** a device that has never heard of a second one, because that was restored from the phrase since its last sync (`open_n1820_…`). It cannot be told from the only device of any other worker, so every worker would have to read the list before every send, and show a storage node when they write.
+- **Tried for that:** every worker read the name's flag first, which names nobody. The open test then passed. But on two swarms, 12 workers' sends took 14.3 kB at the median instead of 7.5, and 0.77 s on average instead of 0.22. With the other swarm down, 5 of their 12 urgent messages to a sound mailbox did not leave, where all had before.
+  A swarm could also tell which messages to a mailbox share a sender, now for everybody. It was not kept. No check is free of that wait: a device that does not wait for the answer cannot act on it.
 
 ## `timer`, `contact block` and `group leave`
 

@@ -22,7 +22,7 @@ A follower's routine read of the list also has a timer now. It used to wait unti
 **Not built.** Reading at another member would beat this trial and not a node, since every member sees the send committed. Skipping the check for the list's own swarm brings N1820 back, on a small network for all mail. A mirror may lag, and a network with one swarm has none elsewhere.
 
 **Cost.** One record in the network for each name that a worker with several devices removes or changes, and one fact on the list for each device. Mail by a name waits for that flag's swarm, and no longer for the list's.
-A swarm that holds both a flag and its person's mailbox can guess that two messages have one sender. A flag that is not yet raised, because its device hung up or its swarm was down, stops nothing.
+A swarm that holds both a flag and its person's mailbox can guess that two messages have one sender. The first version caused N2780 to N2782.
 
 **What is left.** The list is still read first in the cases that the protocol lists. The lasting ones are a name that was taken from somebody and given back (`open_n2661_…`), and a worker who had several devices before 0.5.0.
 

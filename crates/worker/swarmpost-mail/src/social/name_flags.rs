@@ -42,29 +42,35 @@ impl Tx<'_> {
         Ok(if can_stand_in { Some(self.setting(RAISED)?.unwrap_or_default()) } else { None })
     }
 
-    /// Hears that these facts are about to go on the list.
-    pub(super) fn owe_flags(&self, written: &AccountState) -> Result<()> {
+    /// Hears that these facts are about to go on the list, or that a device which raises no flags may have put them there.
+    pub(super) fn owe_flags(&self, facts: &AccountState) -> Result<()> {
+        let (owed, more) = (self.setting(OWED)?.unwrap_or_default(), self.unraised_flags(facts)?);
+        if more.is_subset(&owed) { Ok(()) } else { self.set_setting(OWED, &(&owed | &more)) }
+    }
+
+    /// The flags that these facts call for, and that this device has not seen raised.
+    pub(super) fn unraised_flags(&self, facts: &AccountState) -> Result<BTreeSet<Flag>> {
+        let mut flags = BTreeSet::new();
         if !self.has_other_devices()? {
-            return Ok(());
+            return Ok(flags);
         }
-        let mut owed = self.setting(OWED)?.unwrap_or_default();
-        let before = owed.len();
-        for decided in written.claims().filter(|claim| claim.version > 0) {
+        for decided in facts.claims().filter(|claim| claim.version > 0) {
             let claims = self.claims_by_hash(&decided.name)?;
-            let colleagues = decided.text().map_or(Ok(Vec::new()), |name| self.staff().bearers(name))?;
-            let colleagues = colleagues.into_iter().filter_map(|entry| Some(entry.holder?.address.0));
+            let colleagues = decided.text().map_or(Ok(Vec::new()), |name| self.staff().keys_called(name))?;
             let owners = claims.0.iter().map(|claim| claim.owner).chain(colleagues);
-            owed.extend(
+            flags.extend(
                 owners.filter(|it| Some(*it) != claims.holder()).map(|it| self.flag(decided.name, it)),
             );
         }
-        if owed.len() > before { self.set_setting(OWED, &owed) } else { Ok(()) }
+        Ok(&flags - &self.setting(RAISED)?.unwrap_or_default())
     }
 
-    pub(super) fn flag_tasks(&self) -> Result<Vec<(TaskName, Urgency)>> {
+    /// A sync fails without the flags only if the list waits for them.
+    pub(super) fn flag_tasks(&self, list_waits: bool) -> Result<Vec<(TaskName, Urgency)>> {
         let (awaited, owed) = (self.awaited_flags()?, self.setting(OWED)?);
+        let urgency = if list_waits { Urgency::Plain } else { Urgency::Optional };
         let reads = awaited.into_iter().flatten().map(|flag| (TaskName::ReadFlag(flag), Urgency::Plain));
-        let writes = owed.into_iter().flatten().map(|flag| (TaskName::RaiseFlag(flag), Urgency::Optional));
+        let writes = owed.into_iter().flatten().map(|flag| (TaskName::RaiseFlag(flag), urgency));
         Ok(reads.chain(writes).collect())
     }
 

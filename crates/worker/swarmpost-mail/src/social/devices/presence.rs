@@ -94,10 +94,15 @@ impl Devices<'_> {
 
     /// Whether this device, and each other that is in use, has said that it raises names' flags. Up to 0.5.0 none did.
     pub(in crate::social) fn all_raise_flags(self) -> Result<bool> {
-        let (facts, Some(own)) = (self.0.device_facts()?, self.own_id()?) else { return Ok(false) };
-        let others = self.presences()?.1.into_iter().filter(|it| self.is_in_use(it)).map(|it| it.id);
+        let Some(own) = self.own_id()? else { return Ok(false) };
+        Ok(self.0.device_facts()?.contains(&Fact::Device(mark_of_flags(own))) && self.others_raise_flags()?)
+    }
+
+    pub(in crate::social) fn others_raise_flags(self) -> Result<bool> {
+        let facts = self.0.device_facts()?;
+        let mut others = self.presences()?.1.into_iter().filter(|it| self.is_in_use(it));
         Ok(!facts.contains(&Fact::RELEASED_DEVICES)
-            && others.chain([own]).all(|id| facts.contains(&Fact::Device(mark_of_flags(id)))))
+            && others.all(|it| facts.contains(&Fact::Device(mark_of_flags(it.id)))))
     }
 
     /// From when every other device may be told what this one has sent. Only linking hands over what is older.

@@ -219,6 +219,12 @@ impl Groups<'_> {
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
     }
 
+    /// Whether this would move a name on the list before its flag is raised. A list that is gone is put back regardless.
+    pub(super) fn awaits_flags(self, task: &Task) -> Result<bool> {
+        let Op::PutRecord(put) = &task.request.op else { return Ok(false) };
+        Ok(!self.0.unraised_flags(&self.facts_in(put)?)?.is_empty() && self.list_record()?.record().is_some())
+    }
+
     fn facts_in(self, put: &Put) -> Result<AccountState> {
         Ok(self.list()?.state(&Held::default().followed_by(put.record.clone(), put.slots.clone())))
     }
@@ -300,6 +306,9 @@ impl Groups<'_> {
         news.entries().try_for_each(|entry| self.take_entry(entry))?;
         self.follow_account(news)?;
         self.0.stop_misaddressed(news)?;
+        if !self.0.devices().others_raise_flags()? {
+            self.0.owe_flags(news)?;
+        }
         if self.is_list_unread()? {
             self.note_nameless(news.entries().map(|entry| entry.charter.conversation()))?;
         }

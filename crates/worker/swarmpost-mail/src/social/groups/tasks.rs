@@ -191,11 +191,12 @@ impl Groups<'_> {
         tasks.extend(self.0.devices().last_read()?);
         tasks.extend(self.0.safety_calls().tasks()?);
         tasks.extend(self.other_book_tasks()?);
-        if let Some(task) = list {
+        let awaits_flags = list.as_ref().map_or(Ok(false), |task| self.awaits_flags(task))?;
+        if let Some(task) = list.filter(|_| !awaits_flags) {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
         tasks.extend(self.names_task()?.map(|task| (task.name, Urgency::Plain)));
-        tasks.extend(self.0.flag_tasks()?);
+        tasks.extend(self.0.flag_tasks(awaits_flags)?);
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),

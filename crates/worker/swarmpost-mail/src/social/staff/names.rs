@@ -215,8 +215,15 @@ impl Staff<'_> {
         Ok(entry.details.has_namesake || self.ids_ever_called(&entry.details.name)?.len() > 1)
     }
 
+    /// Whom `text` could lead to on a device where the worker has not given it to somebody else.
+    pub(in crate::social) fn keys_called(self, text: &str) -> Result<Vec<PublicKey>> {
+        let registrar = self.organisation()?.filter(|_| fold(text) == REGISTRAR).map(|by| by.registrar);
+        let bearers = self.bearers(text)?.into_iter().filter_map(|entry| Some(entry.holder?.address.0));
+        Ok(bearers.chain(registrar).collect())
+    }
+
     /// Two of those whom `text` could mean, or all if there are fewer. The revoked count, or their mail would go to a namesake.
-    pub(in crate::social) fn bearers(self, text: &str) -> Result<Vec<Entry>> {
+    fn bearers(self, text: &str) -> Result<Vec<Entry>> {
         let mut ids = Vec::from_iter(self.ids_ever_called(text)?);
         let in_brackets =
             text.match_indices('(').filter_map(|(at, _)| text[at + 1..].trim_end().strip_suffix(')'));
