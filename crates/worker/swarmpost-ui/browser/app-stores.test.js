@@ -100,3 +100,16 @@ test("files wait, and texts move, when the disk has less room than the quota", a
   await write("On my way");
   await message("On my way").getByText("Saved").waitFor();
 });
+
+test("a browser that a full disk keeps from its files is not called unfit", async (context) => {
+  for (const [name, words] of [
+    ["InvalidStateError", "This device may be full"],
+    ["SecurityError", "not in a private window"],
+  ]) {
+    const phone = await Phone.of(context, world);
+    const refusal = `navigator.storage.getDirectory = () => Promise.reject(new DOMException("no", "${name}"));`;
+    phone.host.publish("app/damage.js", (text) => refusal + text);
+    const { page } = await phone.open();
+    await page.getByText(words).waitFor();
+  }
+});

@@ -20,7 +20,7 @@ use crate::wall;
 const FILES_IN_USE: usize = 4;
 /// A rollback journal leaves no commit in a log, where damage could undo it unnoticed, and nothing deleted in a file.
 const PRAGMAS: &str =
-    "PRAGMA locking_mode = EXCLUSIVE; PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = TRUNCATE;
+    "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE;
     PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -8192";
 
 thread_local! {
@@ -214,6 +214,10 @@ fn store_name(identity: &Identity) -> String {
 fn connect(name: &str) -> Result<Connection, Error> {
     let connection = Connection::open(name)?;
     connection.execute_batch(PRAGMAS)?;
+    // Setting it is a write, and a full disk must not keep the mail from being read.
+    if connection.pragma_query_value(None, "page_count", |found| found.get(0)) == Ok(0) {
+        connection.execute_batch("PRAGMA auto_vacuum = FULL")?;
+    }
     Ok(connection)
 }
 

@@ -4,6 +4,8 @@ import { find } from "../dom.js";
 
 export const DAMAGED =
   "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired.";
+export const MAY_BE_FULL =
+  "This device may be full. Free some room, but do not clear the browser’s data: your key and mail are there.";
 
 /**
  * Gives the words to show for the core's, and offers a restore if they tell of damage.

@@ -1,7 +1,7 @@
 // What comes before the mail: joining, restoring, being linked and unlocking.
 
 import { attempt, find, submitsOnce } from "../dom.js";
-import { DAMAGED } from "./damage.js";
+import { DAMAGED, MAY_BE_FULL } from "./damage.js";
 import { askToKeep, keepApp } from "./keeping.js";
 import { awaitGrant } from "./linking.js";
 import * as owner from "./owner.js";
@@ -16,6 +16,8 @@ const WIPE_GAP_MILLISECONDS = 100;
 const FOLLOWS = "follows";
 const UNFIT =
   "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.";
+/** How Firefox and Safari refuse a private window its files. */
+const REFUSALS = ["SecurityError", "UnknownError"];
 
 const invites = [find("textarea", "join-invite"), find("textarea", "restore-invite")];
 const tabs = new BroadcastChannel("account");
@@ -85,7 +87,9 @@ async function found(founding, passphrase) {
 
 async function begin() {
   if (!navigator.locks || !navigator.storage?.getDirectory) throw new Error(UNFIT);
-  await navigator.storage.getDirectory().catch(() => Promise.reject(new Error(UNFIT)));
+  await navigator.storage.getDirectory().catch(({ name }) => {
+    throw new Error(REFUSALS.includes(name) ? UNFIT : `This browser cannot open its files now. ${MAY_BE_FULL}`);
+  });
   // A tab that nobody has asked for must not take the mail from the one that is in use.
   const isUnasked = document.hidden || sessionStorage.getItem(FOLLOWS);
   sessionStorage.removeItem(FOLLOWS);
@@ -137,7 +141,7 @@ async function leave() {
 /** @param {unknown} error */
 function showFailure(error) {
   const text = error instanceof Error ? error.message : String(error);
-  find("p", "opening-text").textContent = text;
+  find("p", "opening-text").textContent = /disk I\/O|disk is full/.test(text) ? `${text}. ${MAY_BE_FULL}` : text;
   find("progress", "opening-progress").hidden = true;
   find("button", "opening-retry").hidden = false;
   find("button", "opening-restore").hidden = text !== DAMAGED;
