@@ -310,7 +310,7 @@ impl Engine {
         if is_due(self.next_expiry) {
             self.next_expiry = self.store.read(wall, |tx| tx.next_expiry())?;
         }
-        if is_due(self.next_expiry) {
+        while is_due(self.next_expiry) {
             self.next_expiry = self.write(wall, |tx| tx.erase_expired())?;
         }
         Ok(())

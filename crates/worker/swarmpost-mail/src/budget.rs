@@ -147,7 +147,7 @@ impl Tx<'_> {
     /// Fails unless the disk can take `bytes` of a file.
     pub(crate) fn check_room(&self, bytes: u64) -> Result<()> {
         let needed = bytes + FREE_BYTES_MIN;
-        match self.disk().map_or(0, |disk| needed.saturating_sub(disk.proven_free_bytes(needed))) {
+        match needed.saturating_sub(self.proven_free_bytes(needed)) {
             0 => Ok(()),
             short_bytes => Err(Error::NoRoom { short_bytes }),
         }

@@ -36,16 +36,11 @@ impl Tx<'_> {
             Err(Error::Damaged(_) | Error::NoMessage) => {}
             Err(error) => return Err(error),
         }
-        self.erase_with(row, Self::drop_parts_after_commit)
-    }
-
-    /// Removes a message, and remembers nothing of it.
-    pub(crate) fn erase(&self, row: Row) -> Result<()> {
-        self.erase_with(row, Self::drop_parts)
+        self.erase(row)
     }
 
     /// The one way in which a message leaves the store.
-    fn erase_with(&self, row: Row, drop_parts: fn(&Self, Row) -> Result<()>) -> Result<()> {
+    pub(crate) fn erase(&self, row: Row) -> Result<()> {
         self.keep_outcome(row)?;
         self.devices().forget_long_text(row)?;
         self.devices().forget_number(row)?;
@@ -53,7 +48,7 @@ impl Tx<'_> {
         self.changes.borrow_mut().deleted = true;
         self.timers().forget(row)?;
         self.leave_outbox(row)?;
-        drop_parts(self, row)?;
+        self.drop_parts(row)?;
         Ok(self.db.messages().remove(row)?)
     }
 
@@ -137,7 +132,7 @@ impl Tx<'_> {
         let body = Body::FileDeleted { bytes, label, text, file_name, packed };
         self.changes.borrow_mut().deleted = true;
         self.devices().forget_long_text(row)?;
-        self.drop_parts_after_commit(row)?;
+        self.drop_parts(row)?;
         if !entry.outgoing {
             self.deliver_text_alone(row)?;
         }

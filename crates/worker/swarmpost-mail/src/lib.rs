@@ -32,7 +32,6 @@ mod sketches;
 pub mod social;
 mod store;
 mod stored;
-mod sweeping;
 mod take;
 #[cfg(test)]
 mod tests;

@@ -8,6 +8,8 @@ use crate::{Error, Result, Tx};
 
 /// How much of a text the list holds.
 const START_BYTES_MAX: usize = 4096;
+/// Up to this size, an original is zeroed at once however full the disk is.
+const ZEROED_BYTES: u64 = 64 << 10;
 
 impl Tx<'_> {
     /// In the order written.
@@ -59,14 +61,17 @@ impl Tx<'_> {
 
     /// Removes and overwrites one, since an original may hold a location. Returns whether it was there.
     pub fn remove_unqueued(&self, id: u64) -> Result<bool> {
+        self.timers().end_unqueued(id, None).and_then(|()| self.erase_original(id))
+    }
+
+    fn erase_original(&self, id: u64) -> Result<bool> {
         self.db.erase_after_commit()?;
-        self.timers().end_unqueued(id, None)?;
-        Ok(self.db.packing().remove(id)?)
+        Ok(self.db.packing().remove(id, |bytes| bytes < ZEROED_BYTES || self.check_room(bytes).is_ok())?)
     }
 
     /// Moves one to the outbox, under the timer that it was written under.
     pub fn queue_prepared(&self, one: &Unqueued, packed: Packed) -> Result<()> {
-        self.db.erase_after_commit().and_then(|()| self.db.packing().remove(one.id))?;
+        self.erase_original(one.id)?;
         let row = self.post_packed(&one.conversation, packed, None)?;
         self.pass_name_check_on(one.id, row)?;
         self.timers().end_unqueued(one.id, Some(row))

@@ -1,6 +1,6 @@
 //! A worker's database with the identity that it belongs to, and one transaction on it.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,8 +16,6 @@ use crate::{Error, Event, Result, Trials};
 
 /// Set unless [`Tx::derive`] has yet to run.
 const DERIVED: Setting<()> = Setting::new("derived");
-/// More than the log grows to before SQLite starts it anew by itself.
-const LOG_ROOM_BYTES: u64 = 16 << 20;
 
 /// Where a store lies. It is kept for as long as the store is open.
 pub trait Disk: Send {
@@ -83,8 +81,6 @@ pub struct Store {
     authors: RefCell<KeptAuthors>,
     /// The large files that its host is to unpack.
     pub trials: Trials,
-    /// Whether the store is known to have no part of a deleted file.
-    is_swept: Cell<bool>,
     /// Dropped after the connection has closed.
     pub(crate) disk: Option<Box<dyn Disk>>,
 }
@@ -150,7 +146,6 @@ impl Store {
             pieces: RefCell::default(),
             authors: RefCell::default(),
             trials: Trials::default(),
-            is_swept: Cell::new(false),
             disk: None,
         })
     }
@@ -197,34 +192,6 @@ impl Store {
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<(T, Changes), E> {
-        let (value, changes) = self.commit(wall, work)?;
-        if changes.attempts {
-            self.move_log();
-        }
-        if changes.deleted || !self.is_swept.get() {
-            // Whatever stops this, the next write tries again.
-            self.is_swept.set(self.sweep(wall).is_ok());
-        }
-        self.finish_erasing();
-        Ok((value, changes))
-    }
-
-    fn sweep(&self, wall: WallTime) -> Result<()> {
-        while !self.lend(wall, self.database.read()?).is_swept()? {
-            if self.disk.as_ref().is_some_and(|disk| disk.free_bytes() < LOG_ROOM_BYTES) {
-                self.move_log();
-            }
-            // As after any deletion, the log is then emptied, which gives the room back.
-            self.commit(wall, |tx| tx.sweep_some().map(|()| tx.changes.borrow_mut().deleted = true))?;
-        }
-        Ok(())
-    }
-
-    fn commit<T, E: From<Error>>(
-        &self,
-        wall: WallTime,
-        work: impl FnOnce(&Tx) -> Result<T, E>,
-    ) -> Result<(T, Changes), E> {
         let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
         if let Some(Err(deposed)) = self.disk.as_ref().map(|disk| disk.check_owner()) {
             return Err(self.check_in_place().err().unwrap_or(deposed).into());
@@ -237,10 +204,22 @@ impl Store {
         if tx.changes.borrow().deleted {
             tx.db.erase_after_commit().map_err(Error::from)?;
         }
+        let has_gaps = self.own_version() != before && tx.db.leave_large_gaps().map_err(Error::from)?;
         self.check_in_place()?;
         tx.db.commit().map_err(Error::from)?;
         self.check_in_place()?;
-        Ok((value, tx.changes.into_inner()))
+        let changes = tx.changes.into_inner();
+        if has_gaps
+            && let Err(error) =
+                self.database.shrink(|bytes| self.proven_free_bytes(bytes), || self.has_spent_log())
+        {
+            tracing::debug!(%error, "the store keeps some unused room until a later commit");
+        }
+        if changes.attempts {
+            self.move_log();
+        }
+        self.finish_erasing();
+        Ok((value, changes))
     }
 
     /// Checks every row, and that the file's header still allows writing.
@@ -275,6 +254,10 @@ impl Store {
         {
             tracing::debug!(%error, "the latest commits stay in the store's log for now");
         }
+    }
+
+    fn proven_free_bytes(&self, bytes: u64) -> u64 {
+        self.disk.as_ref().map_or(u64::MAX, |disk| disk.proven_free_bytes(bytes))
     }
 
     fn has_spent_log(&self) -> bool {
@@ -402,6 +385,11 @@ impl Tx<'_> {
 
     pub(crate) fn free_bytes(&self) -> u64 {
         self.disk().map_or(u64::MAX, Disk::free_bytes)
+    }
+
+    /// See [`Disk::proven_free_bytes`].
+    pub(crate) fn proven_free_bytes(&self, bytes: u64) -> u64 {
+        self.store.proven_free_bytes(bytes)
     }
 
     pub(crate) fn emit(&self, event: Event) {

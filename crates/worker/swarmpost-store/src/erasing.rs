@@ -46,7 +46,7 @@ impl Database {
     }
 
     /// Only a writer can know that its commit will be the first in the log.
-    fn write_counted(
+    pub(crate) fn write_counted(
         &self,
         has_spent_log: impl Fn() -> bool,
         work: impl FnOnce(&Transaction) -> Result<()>,
@@ -58,7 +58,7 @@ impl Database {
         work(&tx).and_then(|()| tx.commit())
     }
 
-    fn with_patience(&self, wait_ms: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub(crate) fn with_patience(&self, wait_ms: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let usual: u32 = self.connection.pragma_query_value(None, "busy_timeout", |found| found.get(0))?;
         self.connection.pragma_update(None, "busy_timeout", wait_ms)?;
         let result = work();

@@ -62,26 +62,12 @@ impl Files<'_> {
         let sql = "UPDATE downloads SET bytes_left = bytes_left + (SELECT total(length(body)) FROM parts WHERE row = ?1)
                    WHERE row = ?1";
         self.0.run(sql, [row])?;
-        self.remove_last_parts(row, u16::MAX).and_then(|_| self.disown_parts(row))
-    }
-
-    /// Removes at most `limit` of a message's parts, and returns how many.
-    pub fn remove_last_parts(&self, row: Row, limit: u16) -> Result<u16> {
-        let count = self.parts_held(row)?.min(limit);
-        if count > 0 {
-            let sql = "DELETE FROM parts WHERE rowid IN (SELECT rowid FROM parts WHERE row = ? ORDER BY part DESC LIMIT ?)";
-            // Zeroing them would take as much room in the log as they free, on a disk that may be full. They are
-            // ciphertext, whose key is in the message's record.
-            self.0.sql().pragma_update(None, "secure_delete", "FAST")?;
-            let deleted = self.0.run(sql, (row, count));
-            self.0.sql().pragma_update(None, "secure_delete", true)?;
-            deleted?;
+        if self.parts_held(row)? > 0 {
+            // The first takes the file's words out of the search index, which must be zeroed.
+            self.0.run("DELETE FROM parts WHERE rowid = (SELECT rowid FROM parts WHERE row = ?)", [row])?;
+            // They are ciphertext, whose key is in the message's record.
+            self.0.without_zeroing(|| self.0.run("DELETE FROM parts WHERE row = ?", [row]))?;
         }
-        Ok(count)
-    }
-
-    /// Removes what goes with a message's parts, and leaves those for [`Files::remove_last_parts`].
-    pub fn disown_parts(&self, row: Row) -> Result<()> {
         ["scraps", "budget"]
             .iter()
             .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))

@@ -31,6 +31,7 @@ mod search;
 mod seen;
 mod sent;
 mod settings;
+mod shrinking;
 mod stubs;
 mod vault;
 

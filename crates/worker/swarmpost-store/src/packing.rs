@@ -89,9 +89,16 @@ impl Packing<'_> {
         self.0.run("INSERT OR REPLACE INTO packing VALUES (?, ?)", (listed.id as i64, self.0.seal(listed)))
     }
 
-    /// Removes one. Returns whether it was there.
-    pub fn remove(&self, id: u64) -> Result<bool> {
-        self.0.run("DELETE FROM originals WHERE place = ?", [id as i64])?;
+    /// Removes one, and returns whether it was there. Unless the disk `has_room` for its bytes, shrinking overwrites it.
+    pub fn remove(&self, id: u64, has_room: impl FnOnce(u64) -> bool) -> Result<bool> {
+        let bytes: f64 =
+            self.0.value("SELECT total(length(sealed)) FROM originals WHERE place = ?", [id as i64])?;
+        let delete = || self.0.run("DELETE FROM originals WHERE place = ?", [id as i64]);
+        if has_room(bytes as u64) || !self.0.can_shrink()? {
+            delete()
+        } else {
+            self.0.without_zeroing(delete)
+        }?;
         Ok(self.0.execute("DELETE FROM packing WHERE place = ?", [id as i64])? > 0)
     }
 

@@ -19,8 +19,7 @@ use crate::wall;
 /// The key, the store, and their journals.
 const FILES_IN_USE: usize = 4;
 /// A rollback journal leaves no commit in a log, where damage could undo it unnoticed, and nothing deleted in a file.
-const PRAGMAS: &str =
-    "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE;
+const PRAGMAS: &str = "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE;
     PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -8192";
 
 thread_local! {

@@ -8,6 +8,7 @@ mod keeping;
 mod labels;
 mod lost;
 mod packing;
+mod room;
 mod search;
 mod sent;
 mod sketches;

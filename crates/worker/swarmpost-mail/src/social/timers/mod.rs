@@ -29,6 +29,9 @@ const NEXT: Setting<Option<WallTime>> = Setting::new("next expiry");
 const OVERDUE: Setting<bool> = Setting::new("has overdue mail");
 /// How long a message waits for word of who set its timer. A device that has no network must still erase it.
 const WORD_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+/// What deleting a message takes of the store's log, and what each part of its file adds.
+const DELETING_BYTES: u64 = 64 << 10;
+const DELETING_PART_BYTES: u64 = 1 << 10;
 /// A conversation's timer, and when its mailbox first had a letter with that, by the swarm's clock.
 const ANNOUNCED: Table<(Timer, WallTime)> = Table::new(Kind::TimerAnnounced);
 /// The "off" under which a message was written, since a timer may be on again by the time that it leaves.
@@ -76,7 +79,7 @@ impl Tx<'_> {
         Ok(self.setting(NEXT)?.flatten())
     }
 
-    /// Deletes the messages whose time is up, and returns [`Tx::next_expiry`].
+    /// Deletes the messages whose time is up, or as many as a nearly full disk allows at once. Returns [`Tx::next_expiry`].
     pub fn erase_expired(&self) -> Result<Option<WallTime>> {
         match self.next_expiry()? {
             Some(at) if at <= self.wall() => {}
@@ -88,6 +91,10 @@ impl Tx<'_> {
         let (mut ends, mut is_overdue) = (Vec::from_iter(all.iter().filter_map(|it| it.ends_at)), false);
         let untaken = timers.untaken(due.iter().map(|it| it.row).min().unwrap_or(Row(i64::MAX)))?;
         let failures = self.unreported_failures()?;
+        let cost =
+            |row| Ok(DELETING_BYTES + DELETING_PART_BYTES * u64::from(self.db.files().parts_held(row)?));
+        let wanted = due.iter().map(|it| cost(it.row)).sum::<Result<u64>>()?;
+        let (room, mut taken) = (if due.len() > 1 { self.proven_free_bytes(wanted) } else { wanted }, 0);
         for timed @ Timed { row, id, ends_at, .. } in due {
             if self.db.messages().id(row)? != Some(id) {
                 timers.forget(row)?;
@@ -100,7 +107,10 @@ impl Tx<'_> {
                 is_overdue = true;
             } else if self.db.outbox().get(row)?.is_some() || failures.contains(&row) {
                 timers.add(Timed { ends_at: None, ..timed })?;
+            } else if taken > 0 && taken + cost(row)? > room {
+                ends.extend(ends_at);
             } else {
+                taken += cost(row)?;
                 timers.note_erasing(&untaken, row).and_then(|()| self.delete(row))?;
             }
         }
