@@ -81,4 +81,7 @@ pub enum StaffError {
         "the registrar and all who are enrolled stay in all-staff, since that is how their devices hear who has been revoked"
     )]
     StaysInList,
+    /// A registrar cannot be one of its own staff.
+    #[error("this home is the registrar, and that invite is a worker's. Use the shared invite")]
+    OwnInvite,
 }

@@ -247,6 +247,7 @@ impl Staff<'_> {
     fn objection(self, entry: &Entry, address: &Address, code: &Code) -> Result<Option<Rebuff>> {
         let is_current = code.generation == entry.generation;
         Ok(match &entry.holder {
+            _ if *address == self.0.identity().address() => Some(Rebuff::Address),
             _ if code.generation < entry.generation || is_current && entry.ruling.is_revoked => {
                 Some(Rebuff::Withdrawn)
             }
