@@ -15,7 +15,7 @@ use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Obstacle, Target};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::client::TlsStream;
 
 use crate::hopping::Hopping;
@@ -55,6 +55,13 @@ enum Way {
     Quic(Contact),
     Tcp(Contact),
     Name(String),
+}
+
+/// What a way by TCP is told of its dial.
+struct Terms {
+    /// Whether it stands back if QUIC is answered after all.
+    yields: bool,
+    has_given_up: watch::Receiver<bool>,
 }
 
 #[derive(Clone)]
@@ -107,7 +114,11 @@ impl Dial {
                     has_given_up.send_replace(true);
                     return Err(Obstacle::Silence);
                 };
-                running.spawn(self.clone().connect(way, has_given_up.subscribe()));
+                let is_for_silence = tcp == Tcp::Last && readings.received == 0 && !running.is_empty();
+                let yields = is_for_silence && self.duty == Duty::Send;
+                running.spawn(
+                    self.clone().connect(way, Terms { yields, has_given_up: has_given_up.subscribe() }),
+                );
                 started = Instant::now();
                 continue;
             }
@@ -129,7 +140,7 @@ impl Dial {
         Self { meter: Arc::new(Meter::new(self.meter.device.clone())), ..self.clone() }
     }
 
-    async fn connect(self, way: Way, has_given_up: watch::Receiver<bool>) -> Result<Connected, Obstacle> {
+    async fn connect(self, way: Way, terms: Terms) -> Result<Connected, Obstacle> {
         match way {
             Way::Quic(guard) => {
                 let socket = Hopping::new(self.sockets.clone(), guard.address, self.meter.clone());
@@ -144,18 +155,16 @@ impl Dial {
                 Ok(Connected { wire, key: guard.key, by_quic: Some(guard), is_all_clear })
             }
             Way::Tcp(guard) => {
-                self.chain(Some(guard.key), has_given_up, move |sockets| sockets.connect(guard.address)).await
+                self.chain(Some(guard.key), terms, move |sockets| sockets.connect(guard.address)).await
             }
-            Way::Name(name) => {
-                self.chain(None, has_given_up, move |sockets| sockets.connect_by_name(&name)).await
-            }
+            Way::Name(name) => self.chain(None, terms, move |sockets| sockets.connect_by_name(&name)).await,
         }
     }
 
     async fn chain(
         self,
         key: Option<PublicKey>,
-        mut has_given_up: watch::Receiver<bool>,
+        Terms { yields, mut has_given_up }: Terms,
         connect: impl Fn(&dyn Sockets) -> Connecting + Send + 'static,
     ) -> Result<Connected, Obstacle> {
         let (dialled_at, dial, is_proxied) = (Instant::now(), self.clone(), self.sockets.uses_proxy());
@@ -168,6 +177,10 @@ impl Dial {
             let stream = timeout(PROXY_WAIT, connecting).await??;
             lock(&dial.udp).has_host_answered = true;
             lock(&dial.meter.device).patience.note_answer(dialled_at.elapsed());
+            if yields && lock(&dial.meter.link).received > 0 {
+                // UDP was only late, so the link is thin or lossy, and there an upload by TCP stands still for long.
+                sleep(2 * STALLED_AFTER).await;
+            }
             let start = Instant::now();
             let stream = timeout(DIAL_WAIT, dial.secure(stream, key)).await??;
             let since = if is_proxied { dialled_at } else { start };
