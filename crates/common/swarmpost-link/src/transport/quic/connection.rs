@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use self::probes::Probes;
 use super::copier::Copier;
-use super::handshake::Handshake;
+use super::handshake::{Handshake, LastPacket};
 use super::parity::{self, Parity};
 use super::port::{self, Source};
 use super::round_trip::DOUBTFUL;
@@ -64,6 +64,7 @@ pub struct QuicMux {
     blocked: Option<Blocked>,
     timer: Timer,
     probes: Probes,
+    last_of_handshake: Option<LastPacket>,
     data_sent_at: Option<Instant>,
     /// Until a new address has answered, each acknowledgment is a full packet and draws another. So they are gathered.
     gathers_until: Option<Instant>,
@@ -101,6 +102,7 @@ impl QuicMux {
             gauge: None,
             strains: None,
             probes: Probes::default(),
+            last_of_handshake: None,
             data_sent_at: None,
             gathers_until: None,
             blocked: None,
@@ -222,6 +224,9 @@ impl QuicMux {
             flight.controller.has_more |= written.is_full;
             flight.note_sent(now, transmit.size, has_data);
             let packet_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            if self.end == End::Worker && after.crypto > before.crypto {
+                self.last_of_handshake = Some(LastPacket::new(now, &bytes[..packet_bytes]));
+            }
             if has_data && !flight.stall.note_sent(now, packet_bytes, transmit.size.div_ceil(packet_bytes)) {
                 continue;
             }
@@ -428,6 +433,9 @@ impl Mux for QuicMux {
     }
 
     fn probe(&mut self) {
+        if let Some(packet) = self.last_of_handshake.as_mut().and_then(|it| it.take_due(&self.connection)) {
+            port::send_beside(&*self.socket, &self.connection, packet);
+        }
         let probe = self.probes.next(now(), self.end, self.streams.is_browser());
         self.flight.state().make_way_for_probe(now());
         self.connection.datagrams().send(probe, true).ok();

@@ -151,6 +151,30 @@ impl Handshake<'_> {
     }
 }
 
+/// The worker's last, without which its guard reads nothing. A handshake that needed repeats makes QUIC take the round
+/// trip for far longer than it is, and wait three times that to send this again. So it goes with probes too.
+pub struct LastPacket {
+    bytes: Vec<u8>,
+    sent_at: Instant,
+    repeats: u32,
+}
+
+impl LastPacket {
+    const GAP: Duration = Duration::from_secs(3);
+
+    pub fn new(sent_at: Instant, bytes: &[u8]) -> Self {
+        Self { bytes: bytes.to_vec(), sent_at, repeats: 0 }
+    }
+
+    pub fn take_due(&mut self, connection: &Connection) -> Option<&[u8]> {
+        let is_lacked = connection.stats().frame_rx.handshake_done == 0 && connection.rtt() > Self::GAP;
+        (is_lacked && self.repeats < REPEATS_MAX && now() >= self.sent_at + Self::GAP).then(|| {
+            (self.sent_at, self.repeats) = (now(), self.repeats + 1);
+            &self.bytes[..]
+        })
+    }
+}
+
 /// Runs the timers. What a finished handshake has brought with it is left for the link.
 fn is_done(connection: &mut Connection) -> io::Result<bool> {
     connection.handle_timeout(now());
