@@ -5,6 +5,7 @@ mod bad_link;
 mod controller;
 mod copies;
 mod guard;
+mod handshakes;
 mod hostile;
 mod lanes;
 mod peers;

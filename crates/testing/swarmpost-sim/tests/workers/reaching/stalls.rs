@@ -223,13 +223,13 @@ fn new_mail_does_not_wait_for_a_backlog_that_a_proxy_holds_and_the_link_stays_fu
 }
 
 /// `sync` gives up after 30 s without progress. The uplink carries a packet a second, and holds back at most `queue`.
-fn assert_steady_progress_on_a_very_thin_link(queue: Duration) {
+fn assert_steady_progress_on_a_very_thin_link(rtt: Duration, queue: Duration) {
     for seed in 862..868 {
         let mut world = world(seed, 9, 5);
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         world.set_online(alice, false);
         world.set_receive(alice, Receive::Manual);
-        world.set_profile(alice, Profile { rtt: 3 * SECOND / 2, up_kbit: 10, down_kbit: 20, loss: 0.0 });
+        world.set_profile(alice, Profile { rtt, up_kbit: 10, down_kbit: 20, loss: 0.0 });
         world.link_of(alice).shorten_queues(queue);
         world.crash_worker(alice);
         let (id, _) = file(&mut world, alice, bob, 65_000);
@@ -248,27 +248,30 @@ fn assert_steady_progress_on_a_very_thin_link(queue: Duration) {
 
 #[test]
 fn an_upload_over_a_very_thin_link_shows_steady_progress() {
-    assert_steady_progress_on_a_very_thin_link(4 * SECOND);
+    assert_steady_progress_on_a_very_thin_link(3 * SECOND / 2, 4 * SECOND);
 }
 
 #[test]
 fn an_upload_shows_steady_progress_though_the_modem_queues_less_than_a_packet() {
-    assert_steady_progress_on_a_very_thin_link(SECOND / 2);
+    assert_steady_progress_on_a_very_thin_link(3 * SECOND / 2, SECOND / 2);
+}
+
+/// On this round trip TCP wins the dial, and its own timeouts leave the gaps.
+#[test]
+#[should_panic(expected = "waited 30s for progress")]
+fn open_n167_an_upload_over_tcp_shows_steady_progress_behind_such_a_modem() {
+    for millis in [600, 500, 700, 800, 1300] {
+        assert_steady_progress_on_a_very_thin_link(Duration::from_millis(millis), SECOND / 2);
+    }
 }
 
 #[test]
-fn a_handshake_finishes_though_the_modem_drops_the_second_of_every_two_packets() {
-    for seed in 862..868 {
-        let mut world = world(seed, 9, 5);
-        let alice = world.add_worker();
-        world.set_receive(alice, Receive::Manual);
-        world.set_profile(alice, Profile { rtt: 3 * SECOND / 2, up_kbit: 10, down_kbit: 18, loss: 0.0 });
-        world.link_of(alice).shorten_queues(SECOND / 2);
-        world.link_of(alice).lose_full_segments();
-        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
-        wait(&mut world, "a handshake", 30 * SECOND, |world| world.engine(alice).steps() > 0);
-        wait(&mut world, "a link", 30 * SECOND, |world| world.engine(alice).link().is_some());
-    }
+fn a_slow_handshake_is_progress_before_there_is_a_link_to_report() {
+    let mut world = world(870, 9, 5);
+    let alice = world.add_worker();
+    world.set_profile(alice, Profile { rtt: 4 * SECOND, loss: 0.0, ..Profile::AWFUL });
+    wait(&mut world, "a step", MINUTE, |world| world.engine(alice).steps() > 0);
+    assert_eq!(world.engine(alice).link(), None);
 }
 
 #[test]
