@@ -18,4 +18,8 @@ with 512 slow requests each had every other worker pushed back. A lower limit on
 A third try counted links, and said `Busy` only once 1,024 of them had waited a second and nothing had been answered promptly in that time. It passed the test below. But one invited device with 1,028 links,
 and a silent request on each, then had another worker refused 20 s later: once all are refused, no prompt answer can end it. It was undone.
 
-**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator. `open_k31_…` in the relay is expected to fail.
+Guards [now do push back](overload.md). What is left is that a starved one does so late, and that a swamped member saves less and recovers slowly.
+
+**Promises.** These are missed targets for speed, and break none. The reads that wait for over five seconds are [K30](bug-K30-hot-group-posts-late.md). No new attempt was made in 0.6.0.
+
+**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator. `open_k31_…` in the member is expected to fail, and shows the slow recovery. The lost rate needs real CPU, and only `swarmpost-lab surge` shows it.

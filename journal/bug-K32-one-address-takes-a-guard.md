@@ -14,6 +14,9 @@ Status: fixed
 A full guard closes the newest link of the address that has the most, unless the newcomer's would then have more. Dialling again wins nothing back. Unread replies cost the address that has the most.
 When unfinished onions have used their room, 256 addresses may each still have one upload under way.
 
+With one link from each of 50,000 addresses, a read guard still kept every newcomer out for good. Now a newcomer whose address has none takes the place of the oldest read link. It keeps that until 50,000 others have been let in.
+At a guard that is honestly full, it is then the oldest follower who moves, and not the newcomer. `a_read_guard_that_is_full_…` was expected to fail, and now passes.
+
 A fixed most for each address was rejected: a carrier's NAT or a proxy can have thousands of honest workers behind it.
 
 **Cost.** None until a guard is full, and then up to 64 MiB more. Workers behind the busiest address give way first. Speed was not measured.

@@ -3,7 +3,7 @@
 Status: partly fixed
 
 **Known** from a trial at 0.1.0 and the documents' caveats. In the member's test model, 20,000 made-up mailboxes keep a new worker's first mail out of a shard while the flood lasts, and each cost about 400 bytes of memory after its mail has expired.
-They also make every mailbox's [share of a filling disk](bug-K32-flood-fills-the-disks.md) smaller. A guard's links are now [shared by address](bug-K32-one-address-takes-a-guard.md), so taking them all needs 50,000 addresses.
+They also make every mailbox's [share of a filling disk](bug-K32-flood-fills-the-disks.md) smaller. A guard's links are now [shared by address](bug-K32-one-address-takes-a-guard.md), and a flood from 50,000 addresses only makes readers take turns.
 
 **Cause.** All workers share one pass, keys cost nothing, and no node may learn who a worker is. A member sees the same from one device with 20,000 keys as from 20,000 new workers, so no rule can serve those and refuse this.
 A guard knows the address, but not which sends are to new mailboxes. That takes personal invites or tokens.
@@ -19,6 +19,9 @@ The sizes are worked out from the types. That makes about 2 MB for a shard at on
 
 **Left.** Those 90 bytes, and new workers' first mail. Making new mailboxes 16 times cheaper was tried. It let the newcomer past the test's flood, but only by taking all of that flood, so a longer one would keep them out as before.
 
+**A second reading** (by a model) agrees that something must be kept for good: a returning owner is owed an exact count (W13), and no table of fixed size holds one for every key. That proves nothing of *memory*, and the move to disk is still untried.
+It needs more than a table. `Ledger::mailbox` cannot fail today, and a row that cannot be read must never pass for a new mailbox. The replica also holds each snapshot whole in memory.
+
 **Meanwhile** the status [names the nodes](bug-K32-status-healthy-in-a-flood.md), and revoking the pass ends it.
 
-**Tests.** `empty_mailboxes_rest_…` in the ledger. Expected to fail: `floods::open_k32_a_new_worker_gets_mail_…` and `open_k32_a_made_up_mailbox_…` in the member, and `open_k32_a_read_guard_…` in the relay.
+**Tests.** `empty_mailboxes_rest_…` in the ledger. Expected to fail: `floods::open_k32_a_new_worker_gets_mail_…` and `open_k32_a_made_up_mailbox_…` in the member.

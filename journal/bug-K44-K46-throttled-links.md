@@ -17,3 +17,5 @@ Status: partly fixed
 **Tests.** `reaching::hostile` in the simulator, `hostile` in `swarmpost-net`, and in `regressions/links`: `tcp_on_2g_never_connects`, `throttled_udp_never_tries_tcp`, `capped_flow_stops_upload`, `every_flow_is_cut`, `policer_multiplies_bytes` and `reordering_slows_catch_up`.
 
 **Left.** On a busy machine, `links/reordering_slows_catch_up` failed 2 runs of 16: QUIC took 15 to 17 s in three runs, and 8 to 12 in the rest. [The figures](hostile-links.md) suggest that the sender holds back. [It did](live-mail-and-tails.md#reordering-k46), having never learned of the reordering.
+
+**Promises.** What is left of K46 breaks none. L14 promises that mail moves on a link that reorders, and names no time. No new attempt was made in 0.6.0.

@@ -13,7 +13,7 @@ Only a large transfer had any grace, and that was 2 s whatever the round trip.
 
 **Cost.** A sender on TCP leaves a dead guard up to that much later.
 
-**Left.** The test is no steadier on other seeds. Over 12 shifts, which are 768 uploads:
+**That was not enough.** The test was no steadier on other seeds. Over 12 shifts, which are 768 uploads:
 
 | | shifts that fail | needless dials | sound guards given up |
 |---|---|---|---|
@@ -21,7 +21,11 @@ Only a large transfer had any grace, and that was 2 s whatever the round trip.
 | after | 3, one of them by its bytes | 2 | 0 |
 
 All four dials were on TCP. The two that are left came after standstills of about 14 s, which outlast the grace.
-In at least three of the four, the same worker's read link was on QUIC. So the next thing to try is to keep a send link from turning to TCP while UDP is known to work:
-a dial does that after 2.5 s without UDP, and an idle read link is heard only every 4 s.
+In at least three of the four, the same worker's read link was on QUIC. A dial turned to TCP after 2.5 s without UDP, and an idle read link is heard only every 4 s.
 
-**Test.** That one, unchanged. It fails on its own seeds with the fix switched off.
+**Second fix.** A dial for sends waits 8 s for QUIC if UDP has been heard in the last 12. So where UDP has only just been blocked, a sender reaches TCP up to 5.5 s later.
+XSWEEP
+
+**Left.** Where UDP is blocked, a standstill that outlasts the grace still costs a dial. That breaks no promise: the dial is within the budget (L2), and only what was in flight is repeated (L6).
+
+**Tests.** That one, unchanged. `a_sender_keeps_to_quic_…` failed without the second fix. `open_n1921_…` is expected to fail.

@@ -21,3 +21,5 @@ Resuming a session would not help against a guard that restarts, and would let a
 
 **Tests.** `reaching::floods` in the simulator. `open_n520_…` there is expected to fail, and beside it `…_cost_no_more_than_they_did` holds a bound.
 Tests that time a follower after minutes of cuts raise the bound of the check on spending, to a dial every 3.9 s.
+
+**Promises.** It passes L2's megabyte, and is that promise's exception. The brief's five seconds (B2) come first, and the sum above shows that both cannot hold. Nothing is stored twice (B9). No new attempt was made in 0.6.0.

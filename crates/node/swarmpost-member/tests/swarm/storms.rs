@@ -109,6 +109,21 @@ fn a_surge_over_many_mailboxes_is_peeled_only_as_it_is_served_and_leaves_a_short
 }
 
 #[test]
+#[should_panic(expected = "a surge outlasts its end")]
+fn open_k31_a_member_is_prompt_again_five_seconds_after_a_surge_at_one_mailbox() {
+    let (mut fleet, group) = starved();
+    // Three times what the member can serve, for ten seconds.
+    for _ in 0..200 {
+        crowd(&mut fleet, &group, 48);
+        fleet.run_for(TURN);
+    }
+    fleet.run_for(5 * SECOND);
+    let reader = crowd(&mut fleet, &group, 1)[0];
+    fleet.run_for(SECOND);
+    assert!(is_served(&fleet, reader), "a surge outlasts its end");
+}
+
+#[test]
 fn readers_who_have_left_cost_no_peeling() {
     let (mut fleet, group) = starved();
     let peeled = fleet.metric(LEADER, "member_onions_total");

@@ -129,6 +129,24 @@ fn open_n521_a_slow_upload_always_takes_under_390_kb() {
     assert_always_within((21..101).map(|seed| slow_upload(seed).0), 390_000);
 }
 
+#[test]
+#[should_panic(expected = "a sound guard is doubted")]
+fn open_n1921_a_slow_upload_over_tcp_costs_no_dial() {
+    for seed in 21..85 {
+        let mut world = world(seed, 6, 5);
+        let (alice, bob) = (writer(&mut world), writer(&mut world));
+        world.set_profile(alice, Profile::AWFUL);
+        world.link_of(alice).block_udp(swarmpost_sim::Direction::Up, true);
+        let first = text(&mut world, alice, bob);
+        wait(&mut world, "a text", 3 * MINUTE, |world| is_saved(world, alice, first));
+        let guard = |world: &World| world.engine(alice).link_for(Duty::Send).map(|link| link.guard);
+        let before = (world.traffic(alice).attempts, guard(&world));
+        let (photo, _) = file(&mut world, alice, bob, 300_000);
+        wait(&mut world, "the photo", 20 * MINUTE, |world| is_saved(world, alice, photo));
+        assert_eq!((world.traffic(alice).attempts, guard(&world)), before, "a sound guard is doubted");
+    }
+}
+
 /// The bytes sent, how long a text took to overtake the photo, and the dials meanwhile.
 fn slow_upload(seed: u64) -> (u64, Duration, u32) {
     let mut world = world(seed, 6, 5);
