@@ -24,7 +24,7 @@ All four dials were on TCP. The two that are left came after standstills of abou
 In at least three of the four, the same worker's read link was on QUIC. A dial turned to TCP after 2.5 s without UDP, and an idle read link is heard only every 4 s.
 
 **Second fix.** A dial for sends waits 8 s for QUIC if UDP has been heard in the last 12. So where UDP has only just been blocked, a sender reaches TCP up to 5.5 s later.
-XSWEEP
+Before it, 3 of 24 shifts failed: one by a dial, one by a late text on TCP, and one by its bytes on QUIC. With it, shifts 0 to 11 all passed. The bytes are not helped, so about one shift in 24 may still fail by those.
 
 **Left.** Where UDP is blocked, a standstill that outlasts the grace still costs a dial. That breaks no promise: the dial is within the budget (L2), and only what was in flight is repeated (L6).
 
