@@ -19,12 +19,15 @@ const CLAIMED: Column<()> = Column::new(17);
 const LIFE: Column<u32> = Column::new(18);
 /// In the map.
 const LIVES: Column<Lives> = Column::new(17);
+/// In the map: the versions before and after each run that an accepted loss has skipped.
+const SKIPPED: Column<Vec<(u64, u64)>> = Column::new(18);
 
 /// The most epochs that a shard lists. They fit one reply.
 const EPOCHS_MAX: usize = 768;
 /// So many of the latest are in the map, and at most as many earlier losses.
 const PUBLISHED_MAX: usize = 32;
 const LIVES_MAX: usize = 32;
+const SKIPS_MAX: usize = 16;
 /// How long an epoch is listed after the next has begun.
 const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
 /// Shards that start within this time of each other have been restored together.
@@ -129,6 +132,13 @@ pub struct SavedAt {
 /// How long mail lived under each earlier retention, oldest first: until when, and for how many seconds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lives(Vec<(ServedTime, u32)>);
+
+impl Lives {
+    /// When the retention last changed.
+    pub fn changed_at(&self) -> ServedTime {
+        self.0.last().map(|(until, _)| *until).unwrap_or_default()
+    }
+}
 
 /// One shard's epochs. That of its founding is never listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -320,6 +330,23 @@ impl Map {
         self.annex.set(EPOCHS, shard.0.into(), epochs);
     }
 
+    /// Notes that no map has a version between these.
+    pub fn note_skip(&mut self, after: u64, to: u64) {
+        let mut all = self.annex.get(SKIPPED, 0).unwrap_or_default();
+        all.push((after, to));
+        all.drain(..all.len().saturating_sub(SKIPS_MAX));
+        self.annex.set(SKIPPED, 0, &all);
+    }
+
+    /// Whether a map with this version must be one that a restore has lost.
+    pub fn has_skipped(&self, version: u64) -> bool {
+        self.annex
+            .get(SKIPPED, 0)
+            .unwrap_or_default()
+            .iter()
+            .any(|&(after, to)| after < version && version < to)
+    }
+
     /// The earlier retentions.
     pub fn lives(&self) -> Lives {
         self.annex.get(LIVES, 0).unwrap_or_default()
@@ -346,9 +373,15 @@ impl Map {
             Vec::from_iter((0..self.shards.len() as u32).map(|shard| self.epochs(ShardId(shard))));
         let losses = published.iter().filter_map(Epochs::last_loss);
         losses.filter(|loss| loss.loss == Some(LossKind::Proven)).any(|proven| {
-            epochs.last_loss().is_none_or(|told| told.began < proven.began && !told.is_near(proven))
-                && epochs.listed.iter().any(|own| own.is_near(proven))
-                && proven.is_of_every_swarm(&published)
+            let untold = match epochs.last_loss() {
+                None => &epochs.listed[..],
+                // That may be its word on this very restore, which a reboot must not repeat.
+                Some(told) if told.loss == Some(LossKind::Proven) && told.is_near(proven) => &[],
+                Some(told) => {
+                    epochs.after(told.name).filter(|_| told.began <= proven.began).unwrap_or_default()
+                }
+            };
+            untold.iter().any(|own| own.is_near(proven)) && proven.is_of_every_swarm(&published)
         })
     }
 
@@ -509,6 +542,28 @@ mod tests {
         );
         keyless.note_proof();
         assert!(!keyless.may_hide_a_loss(ServedTime(DAY)));
+    }
+
+    #[test]
+    fn a_restore_that_another_shard_proves_is_told_once_though_its_backup_followed_a_recovery() {
+        for recovery in [LossKind::Declared, LossKind::Restored] {
+            let mut own = epochs(&[(1, 50, 3)]);
+            own.listed[0].loss = Some(recovery);
+            let (recovered, mut map) = (own.clone(), Map::default());
+            begin(&mut own, (2, 50, 3));
+            let mut told = own.clone();
+            told.note_proof();
+            map.shards =
+                vec![
+                    crate::Placement { swarm: swarmpost_base::SwarmId(1), leader: swarmpost_base::NodeId(1) };
+                    2
+                ];
+            map.set_epochs(ShardId(0), &own);
+            map.set_epochs(ShardId(1), &told);
+            assert!(map.proves_restore_of(&own) && !map.proves_restore_of(&recovered));
+            begin(&mut told, (3, 50, 3));
+            assert!(!map.proves_restore_of(&told));
+        }
     }
 
     #[test]

@@ -2,12 +2,30 @@
 
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Founder, History, NodeRole, NodeState, Roster, ShardPlan};
+use swarmpost_map::{Founder, History, Network, NodeRole, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, Order, ShardReport};
 
 use crate::{fleet::Fleet, reach, requests::ANNEX_LEVEL, state::Draft};
 
+/// From here on, every node runs 0.6.0.
+const SKIP_LEVEL: u32 = 5;
+/// A tenth of what the signers allow.
+const VERSIONS_SKIPPED: u64 = 100_000;
+
 impl Draft {
+    /// A device ignores versions below its own, which a restore may have lost. It must still hear of an accepted loss.
+    pub(crate) fn outrun_lost_maps(&mut self, last: &Network) {
+        let is_loss =
+            self.roster.shards.iter().zip(&last.roster.shards).any(|(new, old)| new.history > old.history);
+        if is_loss
+            && self.map.about.history == last.map.about.history
+            && last.roster.policy.feature_level >= SKIP_LEVEL
+        {
+            self.version += VERSIONS_SKIPPED;
+            self.map.note_skip(last.version, self.version);
+        }
+    }
+
     /// It changes nothing while the last founder can still do its work, since a later history would supersede that one.
     ///
     /// A shard that damage has blocked is only stopped. It may still be saving mail, so its best log is not known until then.

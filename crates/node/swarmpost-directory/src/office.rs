@@ -473,6 +473,7 @@ impl Office {
         });
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
+        draft.outrun_lost_maps(&state.network);
         self.epochs.publish(cx.now, &mut draft, &self.fleet);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;

@@ -45,6 +45,9 @@ const AFTER_STALL_MS: u32 = 1000;
 /// A member that has stood still for this long may take its peers for dead.
 const MISSED_HEARTBEATS: Duration = Duration::from_secs(1);
 
+/// The directory notices a longer stall by itself.
+const UNNOTICED_STALL_MAX: Duration = Duration::from_secs(30);
+
 const BALLAST_BYTES_MAX: u64 = 16 << 20;
 
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
@@ -76,6 +79,8 @@ pub struct Member {
     life: Life,
     next_turn: Moment,
     writes_from: Moment,
+    /// Its shards' clocks lose the time of a stall, so the directory's is held for a while afterwards.
+    owes_time_until: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,6 +143,7 @@ impl Member {
             life: Life::Serving,
             next_turn: now.moment,
             writes_from: now.moment,
+            owes_time_until: now.moment,
         })
     }
 
@@ -239,6 +245,8 @@ impl Member {
         let now = cx.now.moment;
         if now - self.next_turn >= MISSED_HEARTBEATS {
             self.errands.note_stall(now);
+            self.owes_time_until =
+                self.owes_time_until.max(now + 2 * (now - self.next_turn).min(UNNOTICED_STALL_MAX));
         }
         if now - self.next_turn >= stall_limit(cx.network.roster.policy.retention) {
             self.writes_from = now + Duration::from_millis(AFTER_STALL_MS.into());
@@ -492,7 +500,7 @@ impl Role for Member {
         for (&id, shard) in led.filter_map(|copy| held.get_key_value(&copy.shard)) {
             all.awaiting_locks
                 .extend((shard.leader.is_some() && shard.awaits_locks(id, network, replicas)).then_some(id));
-            all.is_stalled |= shard.clock.is_stopped();
+            all.is_stalled |= shard.clock.is_stopped() || now.moment < self.owes_time_until;
         }
         // A leader that has just started knows of no damage yet. A new history that lacks its members reports it itself.
         let is_at_work = |copy: &&ShardReport| {

@@ -128,6 +128,18 @@ impl Desk<'_> {
             .fold(self.network.roster.time(), Ord::max)
     }
 
+    /// When the mail at `index` was saved, since a repeat gives it no new life.
+    ///
+    /// The shard's clock may have run ahead of the directory's, so this is never before the epoch or the retention began.
+    fn time_of(&self, index: u64, custody: &Custody) -> ServedTime {
+        let now = self.served_time(custody);
+        let Some(stored) = self.ledger.calendar().stored_by(index) else { return now };
+        let age = (self.ledger.calendar().time() - stored).as_secs().try_into().unwrap_or(u32::MAX);
+        let began = custody.epochs.listed().last().map(|epoch| epoch.began).unwrap_or_default();
+        let earliest = began.max(self.network.map.lives().changed_at()).0.saturating_add(1);
+        ServedTime(now.0.saturating_sub(age).max(earliest)).min(now)
+    }
+
     /// So that a member which is away for long can tell which of its mail has expired since.
     pub(super) fn log_served_time(&mut self) -> Result<(), Refusal> {
         let time = self.custody().map(|custody| self.served_time(custody)).unwrap_or_default();
@@ -211,7 +223,7 @@ impl Desk<'_> {
         }
         if let Some(index) = last {
             let term = custody.term_in_epoch(self.leader.term).unwrap_or(u8::MAX);
-            let saved = SavedAt { epoch, term, index, time: self.served_time(custody) };
+            let saved = SavedAt { epoch, term, index, time: self.time_of(index, custody) };
             extras.set(STUB, &Stub::new(&custody.stub_key, saved));
             if let through @ 1.. = self.ledger.expired().main {
                 extras.set(EXPIRED, &through);

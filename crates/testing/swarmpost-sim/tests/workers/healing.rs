@@ -266,8 +266,7 @@ fn a_sender_whose_map_is_of_a_lost_future_heals_at_a_sync_and_only_once() {
 }
 
 #[test]
-#[should_panic(expected = "lost mail does not go again")]
-fn open_k4_a_sender_whose_map_is_of_a_lost_future_heals_a_swarm_that_burns_after_the_restore() {
+fn a_sender_whose_map_is_of_a_lost_future_heals_a_swarm_that_burns_after_the_restore() {
     let [declared, undeclared] = [true, false].map(|is_declared| {
         let (mut world, sender, reader) = pair(5, 5);
         let backup = world.backup_everything();

@@ -16,8 +16,12 @@ const SPREADING_TIME: Duration = Duration::from_secs(120);
 
 impl Custody<'_> {
     pub(super) fn note_map_held(self) -> Result<()> {
-        if self.tx.setting(HELD)?.is_some_and(|(version, _)| version == self.map.version) {
-            return Ok(());
+        match self.tx.setting(HELD)? {
+            Some((version, _)) if version == self.map.version => return Ok(()),
+            Some((version, Some(_))) if self.map.has_skipped(version) => {
+                self.tx.groups().hear_of_lost_map()?
+            }
+            _ => {}
         }
         self.tx.set_setting(HELD, &(self.map.version, Some(self.tx.wall())))
     }
