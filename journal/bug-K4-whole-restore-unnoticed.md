@@ -30,6 +30,11 @@ Whatever calls the second a loss calls the first one too. The sender knows, but 
 | Hold every group's posts after each start of the whole network | Every power cut would stop all groups until their admins connected |
 | Have nodes notice that their files are copies, by inode and time of birth | It misses a restored disk image. A move to new machines would be called a loss, and stop all groups |
 
+**A fire after the restore.** A device with a lost map ignored the restored network's lower versions. So it never learned of a burnt swarm's new members, and sent nothing again.
+An accepted loss now skips 100,000 versions. That would have hidden the lost map, so the map lists the skip, and a device whose version falls in it holds its posts as above.
+Letting a device go back to a lower version was rejected on paper, since a guard could then replay an old map. The skip has a cost: after a restore from before it, devices ignore every map until `new-history`, which the status asks for.
+`a_sender_whose_map_is_of_a_lost_future_heals_a_swarm_…` was expected to fail, and now passes.
+
 **What is left** is the time until a device or a folder with some evidence connects. `open_k4_…` shows it, and is expected to fail.
 
 One member's later disk costs no mail, [before](bug-K4-later-disk-wins-without-new-history.md) `new-history` or [after](bug-N400-later-history-undoes-restore.md).

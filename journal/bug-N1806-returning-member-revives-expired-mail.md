@@ -15,6 +15,6 @@ A compaction can take that entry and leave its mail. So the leader also logs the
 
 **Cost.** One small entry an hour in a shard that holds mail, and one for each new leader.
 
-**What is left.** Mail from before the upgrade counts as saved at the upgrade, or has no time if its member left before that. Such a log holds nothing that relates its clock to the directory's.
+**What is left.** Mail from before the upgrade counts as saved at the upgrade, or has no time if its member left before that. Such a log holds nothing that relates its clock to the directory's. Take two runs in which that member is off for 100 days. In one the network serves throughout, and in the other it is down, so the mail is still owed. The log is the same in both, and no node has kept the time at which it ended.
 
-**Tests.** `a_member_that_was_long_away_hands_over_…` and `a_member_hands_over_no_expired_mail_…`.
+**Tests.** `a_member_that_was_long_away_hands_over_…` and `a_member_hands_over_no_expired_mail_…`. `open_n1806_…`, in `swarmpost-member`, is expected to fail.

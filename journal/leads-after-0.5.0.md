@@ -11,6 +11,4 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
 - A follower of a group whose record takes no notes trusts its subscription before a post, even after a sleep.
-- A device's proof of a restore may miss a backup that was taken just after a recovery.
-- A repeat's stub may revive expired mail.
 - After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
+use swarmpost_base::{Extra, Extras, MailboxId, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_map::{Epochs, Lives, ServedTime};
 use swarmpost_replica::{Lead, SetAside};
 use swarmpost_service::{Context, Running};
@@ -37,7 +37,12 @@ pub struct Parcel {
     /// No leader of an earlier history may take it.
     pub history: u64,
     pub mail: Vec<OldMail>,
+    #[serde(skip)]
+    pub extras: Extras,
 }
+
+/// With a parcel: the posting key of each record that its posts name, by that record's tag.
+pub const POSTERS: Extra<BTreeMap<[u8; 16], PublicKey>> = Extra::new(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldMail {
@@ -224,7 +229,9 @@ impl Task {
             Lead::Absent => self.hint.or(plan.holders.iter().copied().cycle().nth(self.tries as usize)),
             _ => None,
         };
-        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone() };
+        let posters = self.log.as_ref().map(|log| log.posters(&self.mail)).unwrap_or_default();
+        let extras = Extras::default().with(POSTERS, &posters);
+        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone(), extras };
         (self.step, self.tries) = (Step::Sent(ticket, cx.now.moment + ANSWER_WAIT), self.tries + 1);
         match leader.filter(|leader| *leader != cx.me) {
             Some(leader) => Message::HandOver(ticket, parcel).send(cx, leader),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_log::{Entry, Error, Log, Result};
 use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
@@ -49,8 +49,8 @@ pub struct OldLog {
     served: Option<ServedTime>,
     expired: Lanes<u64>,
     dropped: BTreeMap<MailboxId, Lanes<u64>>,
-    /// The tag of each record, by its number.
-    records: BTreeMap<(MailboxId, u32), [u8; 16]>,
+    /// The tag and posting key of each record, by its number.
+    records: BTreeMap<(MailboxId, u32), ([u8; 16], Option<PublicKey>)>,
 }
 
 impl OldLog {
@@ -95,6 +95,11 @@ impl OldLog {
         let first = first.map_or(0, |(index, _)| *index);
         self.posts.retain(|index, (of, _)| of != mailbox || *index >= first);
         self.postponed.insert(*mailbox);
+    }
+
+    pub fn posters(&self, mail: &[OldMail]) -> BTreeMap<[u8; 16], PublicKey> {
+        let records = mail.iter().filter_map(|mail| self.records.get(&(mail.mailbox, mail.record.0)));
+        records.filter_map(|&(tag, poster)| Some((tag, poster?))).collect()
     }
 
     fn postponed_posts(&self) -> BTreeMap<u64, MailboxId> {
@@ -186,7 +191,7 @@ impl OldLog {
             Ok(Command::Expire(through)) => raise(&mut self.expired, through),
             Ok(Command::Put { mailbox, put, .. } | Command::Copy { mailbox, put, .. }) if put.last => {
                 let id = put.record.id();
-                self.records.insert((mailbox, id.number), id.tag);
+                self.records.insert((mailbox, id.number), (id.tag, put.record.record.poster));
             }
             Ok(Command::Custody(custody)) => self.custody = Some(*custody),
             _ => {}
@@ -209,7 +214,8 @@ impl OldLog {
             if index > self.expired[lane]
                 && self.dropped.get(&mail.mailbox).is_none_or(|gone| mail.number > gone[lane])
             {
-                let record = (mail.record, self.records.get(&(mail.mailbox, mail.record)).copied());
+                let record =
+                    (mail.record, self.records.get(&(mail.mailbox, mail.record)).map(|(tag, _)| *tag));
                 self.posts.extend((mail.record > 0).then_some((index, (mailbox, Some(mail.item_id())))));
                 all.push(OldMail {
                     mailbox: mail.mailbox,
@@ -229,5 +235,54 @@ impl OldLog {
             Err(Error::Damaged(_)) => Ok(None),
             entry => Ok(Some(entry?).filter(|entry| entry.kind == KIND_DATA)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_base::MessageId;
+    use swarmpost_disk::MemoryDisk;
+    use swarmpost_log::{Config, HardState, Snapshot};
+    use swarmpost_map::{Epoch, EpochName, Kept};
+    use swarmpost_wire::mail::{ItemKind, Tag};
+
+    use super::*;
+    use crate::command::Mail;
+
+    /// Whether a text from the first day is offered after a loss on the hundredth, if `time` follows it in the log.
+    fn is_offered(time: Command<'_>) -> bool {
+        let (mailbox, id, kind) =
+            (MailboxId(PublicKey([1; 32])), MessageId([2; 16]), ItemKind::Head { parts: 0 });
+        let mail =
+            Mail { mailbox, number: 1, tag: Tag([3; 8]), record: 0, id, kind, parts: None, body: b"old" };
+        let commands = [Command::Custody(Box::default()), Command::Mail(mail), time];
+        let entry = |(command, index): (&Command<'_>, _)| Entry {
+            index,
+            term: 1,
+            kind: KIND_DATA,
+            data: command.encode(),
+        };
+        let snapshot = Snapshot { index: 1, term: 1, data: Default::default() };
+        let state = HardState { term: 1, vote: 0, commit: 1, extra: Default::default() };
+        let (disk, config) = (MemoryDisk::default().shared(), Config { segment_bytes: 1 << 20 });
+        let mut log = Log::create(disk, "log", config, 1, snapshot, state.clone()).unwrap();
+        log.append(&Vec::from_iter(commands.iter().zip(2..).map(entry)), state).unwrap();
+
+        let (mut log, mut epochs) = (OldLog::new(Box::new(log), &[], false), Epochs::default());
+        let loss = Epoch {
+            name: EpochName([1; 4]),
+            kept: Kept::default(),
+            began: ServedTime(100 * 86_400),
+            loss: None,
+        };
+        epochs.begin(loss, Duration::from_hours(14 * 24));
+        (0..2).any(|_| !log.step(&epochs, &Lives::default()).unwrap().is_empty())
+    }
+
+    #[test]
+    #[should_panic(expected = "expired mail is back")]
+    fn open_n1806_a_log_of_the_last_release_revives_no_expired_mail() {
+        assert!(!is_offered(Command::Served(ServedTime(1))));
+        assert!(!is_offered(Command::Confirm), "expired mail is back");
     }
 }

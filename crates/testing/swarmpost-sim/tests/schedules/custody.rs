@@ -3,7 +3,7 @@
 use swarmpost_base::{Extras, MessageId};
 use swarmpost_directory::admin::Request as Order;
 use swarmpost_map::{Epochs, NodeRole, Policy};
-use swarmpost_wire::custody::{CHECKED, Checked, EPOCHS, LOST, Stub};
+use swarmpost_wire::custody::{CHECKED, Checked, EPOCHS, LOST, STUB, Stub, requiring};
 use swarmpost_wire::mail::{Item, ItemKind, LossMark, Op, Refusal, Reply, Request};
 
 use super::*;
@@ -303,4 +303,18 @@ fn a_member_that_missed_a_cold_start_and_a_compaction_keeps_its_log_only_if_that
             is_restore
         );
     }
+}
+
+#[test]
+fn a_repeat_gets_a_stub_as_old_as_its_mail() {
+    let policy = Policy { retention: seconds(420), ..Policy::default() };
+    let (mut world, mailbox, [leader, ..]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let request = Request { mailbox: mailbox.id, op: Op::Send(vec![world.item(100)]) };
+    let [first, repeat] = [(); 2].map(|()| {
+        world.run(seconds(200));
+        let exchange = world.ask_with(leader, request.clone(), &requiring(epochs(&world).current()), None);
+        assert_eq!(world.finish_send(exchange), Sent::Saved);
+        world.extras(exchange).get(STUB).unwrap().saved.time
+    });
+    assert!(first.0.abs_diff(repeat.0) <= 35, "{first:?} and {repeat:?} are more than a step apart");
 }

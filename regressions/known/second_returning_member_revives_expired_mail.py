@@ -1,0 +1,40 @@
+"""A swarm's loss is accepted while two members are off. One returns and hands the mail over. It is read, waits its time and expires.
+The other member then returns. "Nor does a node that returns" revive expired mail (CHANGELOG.md; C4).
+
+--control: both return together.
+"""
+
+import shutil
+import signal
+import time
+
+from local_network import CONTROL, Worker, each, need, verdict, within
+from rig import Machine, admit, found, op, run, settle
+
+RETENTION = 50
+_, _, (first, second, *burnt) = found()
+op("network", "set", "--retention", f"{RETENTION}s", "--yes").must()
+sender, reader, numbers = Worker(), Worker(), [first.number(), second.number()]
+need(sender.send(reader.address, "saved"), "mail does not flow")
+each(lambda one: one.stop(signal.SIGKILL), [first, second, *burnt])
+for one in burnt:
+    shutil.rmtree(one.data)
+    one.start()
+need(within(30, lambda: run("node", "declare-lost", *numbers).code == 0), "they were not declared lost")
+admit(Machine("t1"), Machine("t2"))
+need(within(90, lambda: run("network", "accept-loss", "all", "--yes").code == 0), "no loss was accepted")
+settle().must()
+
+
+def bring_back(member: Machine) -> None:
+    member.start()
+    need(within(60, lambda: len(list(member.data.glob("set-aside/*/handed-over"))) == 12), "a hand-over never ended")
+
+
+each(bring_back, [first, second] if CONTROL else [first])
+need(reader.fetch() == ["saved"], "the mail was not handed over")
+time.sleep(RETENTION + 15)
+need(within(60, lambda: not reader.restored().fetch()), "the mail never expired")
+each(bring_back, [] if CONTROL else [second])
+got = reader.restored().fetch()
+verdict(not got, f"after the mail has expired, a new device gets {got}")
