@@ -6,7 +6,6 @@ off, and the admin vouches and adds one more. That member returns with the post,
 
 import shutil
 import signal
-import sys
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
 from rig import Machine, admit, found, run, settle
@@ -17,8 +16,6 @@ group("team", admin, [author, reader])
 need(author.send("team", "post") and author.send(reader.address, "text"), "a send was not saved")
 for newcomer in newcomers:
     admin("group", "add", "team", newcomer.address, "--wait").must()
-if "--rekey" in sys.argv:
-    admin("group", "remove", "team", newcomers[0].address, "--wait").must()
 number = away.number()
 each(lambda one: one.stop(signal.SIGKILL), [away, *burnt])
 for one in burnt:

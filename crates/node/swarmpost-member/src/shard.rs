@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
-use swarmpost_map::Network;
+use swarmpost_map::{Lives, Network, SavedAt, ServedTime};
 use swarmpost_replica::{Entry, KIND_DATA, KIND_EMPTY, Lead, ReadError, Replicas};
 
 use crate::clock::Clock;
 use crate::command::Command;
 use crate::keeper::Keeper;
 use crate::leader::Leader;
-use crate::ledger::{Fault, Ledger};
+use crate::ledger::{Fault, Ledger, custody_and_expiry};
 use crate::loan::Loan;
 use crate::locks;
 
@@ -95,6 +95,22 @@ impl Shard {
         self.ledger.as_ref().is_some_and(|ledger| {
             Some(ledger.applied()) >= replicas.committed(id) && (!self.loaded || ledger.was_ever_saved())
         })
+    }
+
+    /// Whether this log may have saved mail that the maker of `snapshot` has lost.
+    pub fn may_have_lost_mail(&self, id: ShardId, replicas: &Replicas, snapshot: &[u8]) -> bool {
+        let Some(ledger) = self.serving() else { return true };
+        let Some(own) = ledger.custody() else { return false };
+        let (theirs, epoch) =
+            (custody_and_expiry(snapshot).0.unwrap_or_default().epochs, own.epochs.current());
+        let is_lost = |(index, _)| {
+            let term = replicas.term(id, index).and_then(|term| own.term_in_epoch(term)).unwrap_or(u8::MAX);
+            index > ledger.expired().main
+                && theirs
+                    .has_lost(SavedAt { epoch, term, index, time: ServedTime(u32::MAX) }, &Lives::default())
+        };
+        theirs.after(epoch).is_none_or(|later| later.is_empty() || later.iter().any(|it| it.loss.is_some()))
+            || ledger.witness().is_some_and(is_lost)
     }
 
     /// Applies some of what has been committed.

@@ -128,6 +128,9 @@ impl Shards {
             });
             if step.more {
                 self.due.insert(id);
+            } else if let Some(snapshot) = self.replicas.waiting_snapshot(id) {
+                let keeps_log = self.held[&id].may_have_lost_mail(id, &self.replicas, &snapshot.data);
+                self.replicas.settle_snapshot(id, keeps_log);
             }
             bytes += step.bytes;
             self.borrow_deposits(cx, id);

@@ -38,7 +38,7 @@ pub struct Question {
     damaged: Vec<u64>,
 }
 
-/// The answer. It is empty while the image is being made.
+/// The answer. It is empty until the image has been made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     ticket: u64,
@@ -68,26 +68,36 @@ struct Download {
     ticket: u64,
     stage: Stage,
     gives_up_at: Moment,
+    /// An image that lacks some damaged entry's head, and the peer at which the search for that ends.
+    fallback: Option<(Box<Image>, NodeId)>,
 }
 
 enum Stage {
-    Asking { bytes: Vec<u8>, due: Moment },
+    Asking {
+        bytes: Vec<u8>,
+        due: Moment,
+    },
     Decoding(Running<Option<Box<Image>>>),
     Ready(Box<Image>),
+    /// No peer has more.
+    Best(Box<Image>),
 }
 
 impl Transfers {
     pub fn hear_question(&mut self, cx: &mut Context<'_>, shards: &Shards, from: NodeId, question: Question) {
         let Question { shard, ticket, offset, mut damaged } = question;
         let key = (from, ticket);
+        let mut piece = Piece { ticket, offset, is_last: false, bytes: Bytes::new() };
         if offset == 0
             && !self.offers.contains_key(&key)
-            && self.offers.len() < OFFERS_MAX
             && fellows(cx, shard).contains(&from)
             && let Some(ledger) = shards.held.get(&shard).and_then(|shard| shard.serving())
             && let Some(log) = shards.replicas.log(shard)
             && damaged.first().is_some_and(|first| *first <= ledger.applied())
         {
+            if self.offers.len() >= OFFERS_MAX {
+                return Message::Ledger(piece).send(cx, from);
+            }
             damaged.extend(log.damaged());
             damaged.sort_unstable();
             let image = ledger.image(damaged);
@@ -96,7 +106,6 @@ impl Transfers {
         }
         let Some(offer) = self.offers.get_mut(&key) else { return };
         offer.asked_at = cx.now.moment;
-        let mut piece = Piece { ticket, offset, is_last: false, bytes: Bytes::new() };
         if let Some(image) = offer.image.as_ref().filter(|image| offset < image.len()) {
             let end = image.len().min(offset + PIECE_BYTES);
             (piece.bytes, piece.is_last) = (image.slice(offset..end), end == image.len());
@@ -134,21 +143,36 @@ impl Transfers {
             }
             None => offer.image.is_none() || now - offer.asked_at < OFFER_KEPT_FOR,
         });
-        let download =
-            self.download.take().filter(|it| now < it.gives_up_at && shards.held_up.contains(&it.shard));
-        self.download = download.or_else(|| self.begin(cx, shards)).and_then(|it| it.advance(cx, shards));
+        let download = match self.download.take().filter(|it| shards.held_up.contains(&it.shard)) {
+            Some(download) if now < download.gives_up_at => Some(download),
+            Some(Download { shard, fallback: fallback @ Some(_), .. }) => self.ask_next(cx, shard, fallback),
+            _ => self.begin(cx, shards),
+        };
+        self.download = download.and_then(|it| it.advance(cx, shards));
     }
 
     /// One shard at a time, drawn at random so that a hopeless one holds up no other. Its peers are asked in turn.
     fn begin(&mut self, cx: &mut Context<'_>, shards: &Shards) -> Option<Download> {
         // A copy that is still being filled does not know of all its holes.
         let shard = *shards.held_up.iter().filter(|id| shards.replicas.is_current(**id)).choose(cx.random)?;
+        self.ask_next(cx, shard, None)
+    }
+
+    fn ask_next(
+        &mut self,
+        cx: &mut Context<'_>,
+        shard: ShardId,
+        fallback: Option<(Box<Image>, NodeId)>,
+    ) -> Option<Download> {
         let (peers, last) = (fellows(cx, shard), self.asked.get(&shard));
         let peer = *peers.iter().filter(|peer| Some(*peer) > last).min().or(peers.iter().min())?;
         self.asked.insert(shard, peer);
         let (now, ticket) = (cx.now.moment, cx.random.random());
-        let stage = Stage::Asking { bytes: Vec::new(), due: now };
-        Some(Download { shard, peer, ticket, stage, gives_up_at: now + SILENCE_MAX })
+        let (stage, fallback) = match fallback {
+            Some((image, end)) if peer == end || !peers.contains(&end) => (Stage::Best(image), None),
+            fallback => (Stage::Asking { bytes: Vec::new(), due: now }, fallback),
+        };
+        Some(Download { shard, peer, ticket, stage, gives_up_at: now + SILENCE_MAX, fallback })
     }
 }
 
@@ -169,7 +193,17 @@ impl Download {
                     self.stage = Stage::Ready(image?);
                 }
             }
-            Stage::Ready(image) if shards.replicas.committed(shard) >= Some(image.position().0) => {
+            Stage::Ready(mut image) if shards.replicas.committed(shard) >= Some(image.position().0) => {
+                let end = self.fallback.as_ref().map_or(self.peer, |(_, end)| *end);
+                self.fallback.take().into_iter().for_each(|(earlier, _)| image.add_heads(*earlier));
+                if image.has_heads_of(&shards.replicas.log(shard)?.damaged()) {
+                    self.stage = Stage::Best(image);
+                } else {
+                    (self.fallback, self.gives_up_at) = (Some((image, end)), cx.now.moment);
+                    self.stage = Stage::Asking { bytes: Vec::new(), due: cx.now.moment };
+                }
+            }
+            Stage::Best(image) => {
                 shards.adopt(cx.now, shard, *image);
                 return None;
             }

@@ -56,6 +56,8 @@ pub struct ShardCopy {
     pub plan: Plan,
     /// Whether the owner would rather not lead.
     owner_declines_lead: bool,
+    /// A leader's snapshot and its last part, until the owner has said whether the log may go.
+    pub waiting_snapshot: Option<(NodeId, swarmpost_log::Snapshot, crate::wire::SnapshotPart)>,
     /// Whether it would rather not have, for any reason, at the last tick.
     declined_lead: bool,
     /// Under way once the operator has accepted a loss.
@@ -126,6 +128,7 @@ impl ShardCopy {
             membership: membership.clone(),
             plan,
             owner_declines_lead: false,
+            waiting_snapshot: None,
             declined_lead: false,
             survey: None,
             outgrown_until: Moment::default(),

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extra, Extras, MailboxId, Moment, NodeId, PublicKey, ShardId};
+use swarmpost_base::{Extra, Extras, MailboxId, Moment, NodeId, ShardId, WallTime};
 use swarmpost_map::{Epochs, Lives, ServedTime};
 use swarmpost_replica::{Lead, SetAside};
 use swarmpost_service::{Context, Running};
@@ -41,15 +41,17 @@ pub struct Parcel {
     pub extras: Extras,
 }
 
-/// With a parcel: the posting key of each record that its posts name, by that record's tag.
-pub const POSTERS: Extra<BTreeMap<[u8; 16], PublicKey>> = Extra::new(0);
+/// With a parcel: when each item was first saved.
+pub const DATES: Extra<Vec<WallTime>> = Extra::new(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldMail {
     pub mailbox: MailboxId,
     /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
-    pub saved_at: swarmpost_base::WallTime,
+    /// It travels in [`DATES`], since release 0.5.0 has no such field.
+    #[serde(skip)]
+    pub saved_at: WallTime,
     pub item: Item,
 }
 
@@ -229,8 +231,8 @@ impl Task {
             Lead::Absent => self.hint.or(plan.holders.iter().copied().cycle().nth(self.tries as usize)),
             _ => None,
         };
-        let posters = self.log.as_ref().map(|log| log.posters(&self.mail)).unwrap_or_default();
-        let extras = Extras::default().with(POSTERS, &posters);
+        let dates = self.mail.iter().map(|mail| mail.saved_at).collect();
+        let extras = Extras::default().with(DATES, &dates);
         let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone(), extras };
         (self.step, self.tries) = (Step::Sent(ticket, cx.now.moment + ANSWER_WAIT), self.tries + 1);
         match leader.filter(|leader| *leader != cx.me) {

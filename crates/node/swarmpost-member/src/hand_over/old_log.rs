@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_base::MailboxId;
 use swarmpost_log::{Entry, Error, Log, Result};
 use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
@@ -49,8 +49,8 @@ pub struct OldLog {
     served: Option<ServedTime>,
     expired: Lanes<u64>,
     dropped: BTreeMap<MailboxId, Lanes<u64>>,
-    /// The tag and posting key of each record, by its number.
-    records: BTreeMap<(MailboxId, u32), ([u8; 16], Option<PublicKey>)>,
+    /// The tag of each record, by its number.
+    records: BTreeMap<(MailboxId, u32), [u8; 16]>,
 }
 
 impl OldLog {
@@ -95,11 +95,6 @@ impl OldLog {
         let first = first.map_or(0, |(index, _)| *index);
         self.posts.retain(|index, (of, _)| of != mailbox || *index >= first);
         self.postponed.insert(*mailbox);
-    }
-
-    pub fn posters(&self, mail: &[OldMail]) -> BTreeMap<[u8; 16], PublicKey> {
-        let records = mail.iter().filter_map(|mail| self.records.get(&(mail.mailbox, mail.record.0)));
-        records.filter_map(|&(tag, poster)| Some((tag, poster?))).collect()
     }
 
     fn postponed_posts(&self) -> BTreeMap<u64, MailboxId> {
@@ -191,7 +186,7 @@ impl OldLog {
             Ok(Command::Expire(through)) => raise(&mut self.expired, through),
             Ok(Command::Put { mailbox, put, .. } | Command::Copy { mailbox, put, .. }) if put.last => {
                 let id = put.record.id();
-                self.records.insert((mailbox, id.number), (id.tag, put.record.record.poster));
+                self.records.insert((mailbox, id.number), id.tag);
             }
             Ok(Command::Custody(custody)) => self.custody = Some(*custody),
             _ => {}
@@ -214,8 +209,7 @@ impl OldLog {
             if index > self.expired[lane]
                 && self.dropped.get(&mail.mailbox).is_none_or(|gone| mail.number > gone[lane])
             {
-                let record =
-                    (mail.record, self.records.get(&(mail.mailbox, mail.record)).map(|(tag, _)| *tag));
+                let record = (mail.record, self.records.get(&(mail.mailbox, mail.record)).copied());
                 self.posts.extend((mail.record > 0).then_some((index, (mailbox, Some(mail.item_id())))));
                 all.push(OldMail {
                     mailbox: mail.mailbox,
@@ -240,7 +234,7 @@ impl OldLog {
 
 #[cfg(test)]
 mod tests {
-    use swarmpost_base::MessageId;
+    use swarmpost_base::{MessageId, PublicKey};
     use swarmpost_disk::MemoryDisk;
     use swarmpost_log::{Config, HardState, Snapshot};
     use swarmpost_map::{Epoch, EpochName, Kept};

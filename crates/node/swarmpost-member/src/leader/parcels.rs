@@ -1,13 +1,13 @@
 //! Taking the mail that a member hands over from a log which it has set aside.
 
-use swarmpost_base::{Extras, PublicKey};
+use swarmpost_base::{Extras, WallTime};
 use swarmpost_wire::custody::EPOCHS;
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::record::RecordId;
 
 use super::judge::Stop;
 use super::{Asker, Desk, Held};
-use crate::hand_over::{OldMail, POSTERS, Parcel};
+use crate::hand_over::{DATES, OldMail, Parcel};
 use crate::ledger::Fault;
 use crate::peer::Outcome;
 
@@ -20,9 +20,9 @@ impl Desk<'_> {
         let Some(custody) = self.custody().filter(|_| is_ready) else { return declined(Refusal::NoQuorum) };
         let extras = Extras::default().with(EPOCHS, &custody.epochs);
         let (mut saved, mut rest) = (0, None);
-        let posters = parcel.extras.get(POSTERS).unwrap_or_default();
+        let mut dates = parcel.extras.get(DATES).unwrap_or_default().into_iter();
         for mail in &parcel.mail {
-            match self.take_old_mail(mail, mail.record.1.and_then(|tag| posters.get(&tag).copied())) {
+            match self.take_old_mail(mail, dates.next()) {
                 // Only its sender can make such a file whole.
                 Ok(()) | Err(Stop::Refused(Refusal::PartsMissing)) => saved += 1,
                 Err(Stop::Fault(fault)) => return Err(fault),
@@ -45,8 +45,8 @@ impl Desk<'_> {
     /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(
         &mut self,
-        OldMail { mailbox, record: (number, tag), saved_at, item }: &OldMail,
-        poster: Option<PublicKey>,
+        OldMail { mailbox, record: (number, tag), item, .. }: &OldMail,
+        saved_at: Option<WallTime>,
     ) -> Result<(), Stop> {
         if self.network.map.shard_of(mailbox) != self.shard || self.holds(mailbox, item.item_id())? {
             return Ok(());
@@ -64,11 +64,9 @@ impl Desk<'_> {
             Some(tag) => held.descends_from(RecordId { number: *number, tag }),
             None => *number <= held.id().number,
         };
-        // Only 64 ancestors need be listed, but the same posting key means the same group key.
-        let has_same_keys = poster.is_some() && poster == held.record().and_then(|it| it.record.poster);
-        if is_in_line || has_same_keys || held.is_lock() || held.check_post(None, None).is_ok() {
+        if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
-            self.append(mailbox, item, parts, Some(*saved_at))?;
+            self.append(mailbox, item, parts, saved_at)?;
         }
         Ok(())
     }

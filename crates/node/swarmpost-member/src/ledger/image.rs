@@ -33,6 +33,19 @@ impl Image {
     pub fn position(&self) -> (u64, u64) {
         (self.header.applied, self.header.applied_term)
     }
+
+    /// Takes the heads that another peer's image has rescued.
+    pub fn add_heads(&mut self, other: Self) {
+        self.rescued.extend(other.rescued);
+    }
+
+    /// Whether it has the head in each of the `damaged` entries, which are sorted.
+    pub fn has_heads_of(&self, damaged: &[u64]) -> bool {
+        let slots = self.mailboxes.iter().flat_map(|(.., slots)| &slots.main);
+        slots
+            .filter(|slot| damaged.binary_search(&slot.index).is_ok())
+            .all(|slot| self.rescued.contains_key(&slot.index))
+    }
 }
 
 impl Ledger {

@@ -91,6 +91,22 @@ impl ShardCopy {
 
     /// Takes a whole snapshot from a leader, with its last part.
     pub fn on_snapshot(&mut self, node: &mut Node, from: NodeId, snapshot: Snapshot, part: &SnapshotPart) {
+        self.take_snapshot(node, (from, snapshot, part), None);
+    }
+
+    /// Goes on with the snapshot that awaited the owner's word.
+    pub fn settle_snapshot(&mut self, node: &mut Node, keeps_log: bool) {
+        if let Some((from, snapshot, part)) = self.waiting_snapshot.take() {
+            self.take_snapshot(node, (from, snapshot, &part), Some(keeps_log));
+        }
+    }
+
+    fn take_snapshot(
+        &mut self,
+        node: &mut Node,
+        (from, snapshot, part): (NodeId, Snapshot, &SnapshotPart),
+        keeps_log: Option<bool>,
+    ) {
         let term = part.term;
         if self.is_on_trial()
             || self.is_superseded()
@@ -109,7 +125,11 @@ impl ShardCopy {
         let cannot_write_it = self.disk.is_refusing && position.index > self.log().last_index();
         if position.index > self.raft.raft_log.committed || cannot_write_it {
             if self.has_missed_cold_start(node, position) {
-                return self.end = Some(End::Unchecked(None));
+                match keeps_log {
+                    None => return self.waiting_snapshot = Some((from, snapshot, part.clone())),
+                    Some(true) => return self.end = Some(End::Unchecked(None)),
+                    Some(false) => {}
+                }
             }
             let result = self.reset_to(node, snapshot, part);
             if !self.survive(result) {

@@ -179,6 +179,20 @@ impl Replicas {
         }
         if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
             group.on_snapshot(&mut self.node, from, snapshot, part);
+            self.changed.insert(id);
+            self.touch(id);
+        }
+    }
+
+    /// A snapshot from after a cold start that this copy missed. It replaces the log only on the owner's word.
+    pub fn waiting_snapshot(&self, id: GroupId) -> Option<&Snapshot> {
+        self.groups.get(&id)?.waiting_snapshot.as_ref().map(|(_, snapshot, _)| snapshot)
+    }
+
+    /// Gives that word. A log that is kept is set aside unchecked, and the copy then counts as an empty disk.
+    pub fn settle_snapshot(&mut self, id: GroupId, keeps_log: bool) {
+        if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
+            group.settle_snapshot(&mut self.node, keeps_log);
             self.touch(id);
         }
     }
