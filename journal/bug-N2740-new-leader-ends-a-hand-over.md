@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** [N2444](bug-N2444-retire-cuts-a-hand-over-short.md)'s fix went by the last report, which only the leader's memory had. It also gave up on any node that was lost.
 
-**Fix.** The roster notes whether each retiring storage node may owe such mail. Only its own report clears that. After a loss, one that has not been heard, or is too old to say, is taken to owe some.
+**Fix.** The roster notes whether each retiring storage node may owe such mail. Only its own report clears that. After a loss, one that is too old to say is taken to owe some.
 
 **Cost.** `declare-lost` no longer ends the wait. `retire` then exits with 3, and advises starting the node or evicting it.
 

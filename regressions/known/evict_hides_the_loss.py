@@ -12,6 +12,9 @@ from rig import found, op, run
 _, _, (survivor, *burnt) = found()
 sender, reader = Worker(), Worker()
 need(sender.send(reader.address, "saved"), "mail does not flow")
+op("network", "new-history", "--yes").must()
+if "hand over" not in op("node", "evict", survivor.number()).err:
+    verdict(False, "after `new-history`, it says nothing of mail that waits to be handed over")
 numbers = [one.number() for one in burnt]
 each(lambda one: one.stop(signal.SIGKILL), burnt)
 need(within(30, lambda: run("node", "declare-lost", *numbers).code == 0), "they were not declared lost")

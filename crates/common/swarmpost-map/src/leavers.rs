@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::NodeId;
 
-use crate::{Column, Roster};
+use crate::{Column, NodeState, Roster};
 
 const UNSIGNED: Column<()> = Column::new(4);
 const OWES_MAIL: Column<bool> = Column::new(5);
+const HANDING_OVER: Column<()> = Column::new(6);
 
 impl Roster {
     /// The nodes that were retiring before that took the operator's signature.
@@ -30,13 +31,30 @@ impl Roster {
         self.annex.set(OWES_MAIL, node.0.into(), &owes);
     }
 
-    /// Drops the notes of all other nodes.
+    /// Whether a storage node, retiring or not, may still have had mail to hand over when it was last heard.
+    pub fn is_handing_over(&self, node: NodeId) -> bool {
+        self.annex.get(HANDING_OVER, node.0.into()).is_some()
+    }
+
+    /// Sets [`Roster::is_handing_over`].
+    pub fn set_handing_over(&mut self, node: NodeId, is_so: bool) {
+        match is_so {
+            true => self.annex.set(HANDING_OVER, node.0.into(), &()),
+            false => self.annex.remove(HANDING_OVER, node.0.into()),
+        }
+    }
+
+    /// Drops the notes of other nodes' retirements. A lost node's stay, since a restored directory knows no other trace of it.
     pub fn keep_leavers(&mut self, leaving: &BTreeSet<NodeId>) {
         let mut noted = self.unsigned_leavers();
         noted.extend(self.annex.rows(OWES_MAIL).map(|(row, _)| NodeId(row as u32)));
-        for node in noted.difference(leaving) {
-            self.annex.remove(UNSIGNED, node.0.into());
-            self.annex.remove(OWES_MAIL, node.0.into());
-        }
+        noted.retain(|node| self.nodes.get(node).is_none_or(|record| record.state != NodeState::Lost));
+        noted.difference(leaving).for_each(|&node| self.forget_leaver(node));
+    }
+
+    /// Drops the notes of one retirement.
+    pub fn forget_leaver(&mut self, node: NodeId) {
+        self.annex.remove(UNSIGNED, node.0.into());
+        self.annex.remove(OWES_MAIL, node.0.into());
     }
 }

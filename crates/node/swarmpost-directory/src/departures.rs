@@ -81,6 +81,7 @@ impl Draft {
             record.state = NodeState::Active;
         }
         self.ledger.leaving.remove(&node);
+        self.roster.forget_leaver(node);
         Ok(())
     }
 
@@ -112,6 +113,7 @@ impl Draft {
             self.roster.bar(record.contact.key, departure);
         }
         self.ledger.leaving.remove(&node);
+        self.roster.set_handing_over(node, false);
         self.map.relays.remove(&node);
         self.map.onion_keys.remove(&node);
     }

@@ -96,6 +96,10 @@ impl Draft {
             if self.roster.owes_mail(holder).is_some() {
                 self.roster.set_owes_mail(holder, true);
             }
+            let is_expected = self.roster.nodes.get(&holder).is_some_and(|it| it.state != NodeState::Lost);
+            if is_expected && !fleet.is_up(holder) && self.roster.policy.feature_level >= ANNEX_LEVEL {
+                self.roster.set_handing_over(holder, true);
+            }
         }
         Ok(())
     }
@@ -120,11 +124,16 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
         .collect()
 }
 
-/// Notes in the roster which retiring nodes may have mail from before a loss, so that every later leader knows.
+/// Notes in the roster which nodes may have mail from before a loss, so that every later leader knows.
 pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
     // A node of 0.4.0 could read no annex.
-    let can_note = roster.policy.feature_level >= ANNEX_LEVEL;
-    for &node in ledger.leaving.iter().filter(|_| can_note) {
+    if roster.policy.feature_level < ANNEX_LEVEL {
+        return;
+    }
+    for (node, seen) in fleet.up().filter_map(|node| Some((node, fleet.last_sighting(node)?))) {
+        roster.set_handing_over(node, seen.extras.get(HANDING_OVER).is_some());
+    }
+    for &node in &ledger.leaving {
         let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
             continue;
         };
@@ -141,9 +150,10 @@ fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
         roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| copy.history < plan.history)
             && !copy.health.is_unreadable()
     };
-    match fleet.last_sighting(node).filter(|_| !reach::is_too_old(node, roster, fleet)) {
+    match fleet.last_sighting(node) {
+        Some(_) if reach::is_too_old(node, roster, fleet) => roster.names_a_loss(),
         Some(last) => last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former),
-        None => roster.names_a_loss(),
+        None => roster.is_handing_over(node),
     }
 }
 

@@ -8,7 +8,7 @@ use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
 use swarmpost_facts::Decision;
 use swarmpost_local::Operator;
-use swarmpost_map::{Contact, Network, NodeRole, NodeState, Roster, Signers};
+use swarmpost_map::{Contact, Network, NodeRole, NodeState, Signers};
 use swarmpost_wire::report::CopyHealth;
 use tokio::task::JoinSet;
 
@@ -53,7 +53,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
             "Every node there has left already.",
         );
     }
-    let costs = costs(&session.glance().await?, &network.roster, &nodes);
+    let costs = costs(&session.glance().await?, &network, &nodes);
     let lines: String = costs.iter().map(|cost| format!("\n- {cost}")).collect();
     let warning = format!("Evicting {} cannot be undone.{lines}", words::some(&nodes));
     if !confirmed {
@@ -116,7 +116,7 @@ async fn shun(operator: &mut Operator, signers: &Signers, staying: Vec<Contact>,
     }
 }
 
-fn costs(status: &Status, roster: &Roster, nodes: &[NodeId]) -> Vec<String> {
+fn costs(status: &Status, network: &Network, nodes: &[NodeId]) -> Vec<String> {
     let takes = |role| nodes.iter().any(|&node| status.node(node).is_some_and(|node| node.role == role));
     let staying = |role| {
         status.nodes.iter().filter(move |node| node.role == role && node.up && !nodes.contains(&node.node))
@@ -159,7 +159,7 @@ fn costs(status: &Status, roster: &Roster, nodes: &[NodeId]) -> Vec<String> {
                 words::some(unsure)
             ));
         }
-        if roster.names_a_loss() {
+        if network.roster.names_a_loss() || network.map.about.last_restore() > 0 {
             costs.push("Any mail from before a loss that it has yet to hand over is given up.".to_owned());
         }
         let hosts: BTreeSet<_> = staying(NodeRole::Storage).map(|node| &node.host).collect();

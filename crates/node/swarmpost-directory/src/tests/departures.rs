@@ -287,6 +287,11 @@ fn a_loss_keeps_the_members_that_were_retired_while_they_ran_and_no_others() {
     bench.configs[0].history = 1;
     bench.finish_moves();
     bench.run(10);
+    // As in a restored directory, where the operator then repeats the command.
+    bench.state.ledger.leaving.clear();
+    bench.run(1);
+    bench.decide(Some(Request::Retire(old.clone()))).unwrap();
+    bench.run(10);
     let roster = &bench.state.network.roster;
     assert_eq!(Vec::from_iter(old.iter().copied().filter(|node| roster.nodes.contains_key(node))), old[..2]);
 }
@@ -327,4 +332,22 @@ fn a_missing_copy_takes_one_node_that_no_middle_reaches_and_silent_middles_take_
     bench.run(1);
     lose(&mut bench, &[NodeId(FIRST_STORAGE)]);
     assert_eq!(placed(&mut bench), 1);
+}
+
+#[test]
+fn a_new_leader_keeps_a_silent_leaver_only_if_it_was_handing_over() {
+    for was_handing_over in [false, true] {
+        let mut bench = Bench::new(8, 1);
+        let spare = a_spare(&bench);
+        (bench.handing_over, bench.feature_level) = (was_handing_over.then_some(spare), |_| 4);
+        // An old loss must hold nobody up, and a restore of every node begins no shard's history.
+        bench.configs[0].history = u64::from(!was_handing_over);
+        bench.run(2);
+        bench.silent.insert(spare);
+        bench.fleet = Fleet::new(bench.now, &bench.state.network.roster, 1);
+        bench.run(15);
+        bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+        bench.run(10);
+        assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), was_handing_over);
+    }
 }
