@@ -24,5 +24,8 @@ rot behind the reader, who may also be served by the page cache. The scrub bound
 So it is a limit, and the manual says what the two answers rest on. Acting on them loses nothing. A stop deletes no copy, a damaged entry is never served, and [none is given up unasked](bug-K21-damaged-everywhere.md).
 `silent_damage_in_every_copy_that_runs_…` tries the worst case: the entry waits until the stopped members return. `open_k15_…` flips a bit in an old segment, and is expected to fail.
 
+**Reading everything at each roll call** was tried. `open_k15_…` then passed. But each question began the reading again, so sound copies did not count either, and `a_member_whose_idle_disk_…` failed: a stop was refused for want of a majority.
+Trusting a recent reading instead is what the scrub already does.
+
 **While the node is stopped.** A segment's table is written after its last entry. So at a start, a segment that has changed later than its table, or that follows a missing one, is read through before the copy counts.
 A `chown` or a restore can have sound segments read too, at 4 MiB a second for each shard. The test is `a_copy_whose_old_segment_is_deleted_or_was_spoilt_…`. The script's control again asks only once.
