@@ -62,7 +62,7 @@ impl<F: Fn() + Send> Disk for Measured<F> {
 }
 
 fn file(seed: u8) -> Message {
-    Message::file("survey.bin", noise(seed.into(), FILE_BYTES as usize))
+    Message::file("survey.bin", noise(seed, FILE_BYTES as usize))
 }
 
 fn receive_file(device: &Device, number: u8, lacks: usize) {
@@ -97,7 +97,7 @@ fn many_texts_disappear_at_once_on_a_tight_disk() {
     let (mut device, folder) = on_file();
     for number in 1..=250 {
         let (row, timer) = (Row(number.into()), Some(Timer { set_at: 0, seconds: 60 }));
-        let text = Message::text(data_encoding::BASE64.encode(&noise(number.into(), 5000)));
+        let text = Message::text(data_encoding::BASE64.encode(&noise(number, 5000)));
         device.receive(device.cursor(), &device.letter(number, &text));
         device.with(|tx| {
             tx.timers().note_received(row, &peer().address().0, &tx.listed(row)?.record, timer, None)?;
