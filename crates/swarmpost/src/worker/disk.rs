@@ -69,7 +69,7 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
             path.display()
         ));
     }
-    for path in Home::erase_spare_stores(&session.folder) {
+    for path in Home::set_aside(&session.folder) {
         session.output.note(format!(
             "{}, from a repair, may still hold what you deleted. Remove it once you need nothing that the repair lost.",
             path.display()

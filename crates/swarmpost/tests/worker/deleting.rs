@@ -84,10 +84,9 @@ fn a_store_that_a_repair_set_aside_is_named_and_left_alone() {
     let ann = world.worker("ann");
     let sent = ann.json(&["send", &ann.address, "secret", "--timeout", "0"]).remove(0);
     ann.ok(&["cancel", "1"]);
-    ann.ok(&["send", &ann.address, "--file", &world.file("map", 100_000).0, "--timeout", "0"]);
-    // The repair must lose something: here the end of that file.
-    let bytes = fs::read(ann.home.join("mail.db")).unwrap();
-    fs::write(ann.home.join("mail.db"), &bytes[..bytes.len() - 20_000]).unwrap();
+    let mut bytes = fs::read(ann.home.join("mail.db")).unwrap();
+    bytes[0] ^= 1;
+    fs::write(ann.home.join("mail.db"), bytes).unwrap();
     let aside = ann.json(&["repair"])[0]["set_aside"].clone();
     let said = delete(&ann, &sent);
     assert_eq!([&said[0], &said[1][0]], [&json!(false), &aside]);

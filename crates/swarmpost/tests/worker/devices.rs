@@ -327,20 +327,7 @@ fn dropped_history_takes_earlier_rows_than_newer_mail() {
 
 #[test]
 #[should_panic(expected = "N1835")]
-fn open_n1835_deleted_mail_stays_in_no_store_from_which_a_repair_lost_something() {
-    let world = World::stopped();
-    let (ann, (file, _)) = (world.worker("ann"), world.file("map", 100_000));
-    ann.ok(&["send", &ann.address, "secret", "--timeout", "0"]);
-    ann.ok(&["send", &ann.address, "--file", &file, "--timeout", "0"]);
-    let store = fs::read(ann.home.join("mail.db")).unwrap();
-    fs::write(ann.home.join("mail.db"), &store[..store.len() - 20_000]).unwrap();
-    assert!(ann.ok(&["repair"]).contains("could not be saved"));
-    ann.ok(&["cancel", "1"]);
-    assert_eq!(ann.json(&["delete", "1"])[0]["staying"], serde_json::json!([]), "N1835");
-}
-
-#[test]
-fn deleted_mail_stays_in_no_store_from_which_a_repair_lost_nothing() {
+fn open_n1835_deleted_mail_stays_in_no_store_that_a_repair_has_set_aside() {
     let world = World::stopped();
     let ann = world.worker("ann");
     ann.ok(&["send", &ann.address, "secret", "--timeout", "0"]);

@@ -11,7 +11,6 @@ use swarmpost_map::Invite;
 pub(crate) use swarmpost_system::private;
 use swarmpost_system::{create_private_folders, folder_lock, lock_shared, sync};
 
-use crate::set_aside::{self, SET_ASIDE_PREFIX};
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Founder, Options, Result, Salvage, Store, StoreMode, Tx};
 use crate::{database, machine};
@@ -25,7 +24,7 @@ const TURN_FILE: &str = "turn.lock";
 pub(crate) const STORE_FILE: &str = "mail.db";
 const LOG_FILE: &str = "mail.db-wal";
 /// A store that is being made. It is whole before the one that it replaces is touched.
-pub(crate) const NEXT_STORE_FILE: &str = "mail.db.next";
+const NEXT_STORE_FILE: &str = "mail.db.next";
 /// What SQLite adds to a store's name for its files. The store goes first, since it must not be opened without its log.
 const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
@@ -36,6 +35,7 @@ pub(crate) const OWNER_FILE: &str = "owner.lock";
 const UNFINISHED_FILE: &str = "unfinished.lock";
 /// There while the key has a passphrase, since key files that are damaged or lost cannot say so.
 const LOCKED_FILE: &str = "passphrase.lock";
+const SET_ASIDE_PREFIX: &str = "damaged-";
 
 /// A worker's folder, unlocked. Everything in it is readable by its owner alone.
 #[derive(Clone, Debug)]
@@ -99,6 +99,25 @@ impl Home {
     /// Whether a folder holds an identity.
     pub fn exists(path: impl AsRef<Path>) -> bool {
         KEY_FILES.iter().any(|name| path.as_ref().join(name).exists())
+    }
+
+    /// The files of the stores that rebuilds have set aside in the home at `path`. They hold what was deleted since.
+    pub fn set_aside(path: impl AsRef<Path>) -> Vec<PathBuf> {
+        let is_store = |name: &str| {
+            name.starts_with(SET_ASIDE_PREFIX) && name.contains(STORE_FILE)
+                || name.starts_with(NEXT_STORE_FILE)
+        };
+        let files = fs::read_dir(&path).into_iter().flatten().flatten();
+        let stores = files.filter(|file| file.file_name().to_str().is_some_and(is_store));
+        let mut stores = Vec::from_iter(stores.map(|file| file.path()));
+        // Of a linked store only the link was set aside. The one in use may have been moved to its place since.
+        let live = path.as_ref().join(STORE_FILE).canonicalize().ok();
+        let targets = stores.iter().filter(|store| store.is_symlink()).flat_map(|link| link.canonicalize());
+        let linked =
+            targets.filter(|target| Some(target) != live.as_ref()).flat_map(|target| with_suffixes(&target));
+        stores.extend(Vec::from_iter(linked.filter(|file| file.exists())));
+        stores.sort();
+        stores
     }
 
     /// Whether the home at `path` has a passphrase.
@@ -313,17 +332,12 @@ impl Home {
             }
         }
         let wreck = Wreck::new(&path, &log).map_err(at(&path))?;
-        let salvage = self.start_store(invite, |tx| {
+        self.start_store(invite, |tx| {
             let mut old = self.store_files(STORE_FILE).into_iter().zip(self.names_aside());
             let set_aside = old.find_map(|(from, to)| from.exists().then_some(to));
             let salvage = Salvage { set_aside, ..tx.salvage(|| wreck.cells(), wreck.is_mixed())? };
             tx.set_untold_salvage(Some(&salvage)).map(|()| salvage)
-        })?;
-        // After a damaged log, the counts themselves may be old.
-        if let Some(store) = salvage.set_aside.as_ref().filter(|_| salvage.is_whole() && !wreck.is_mixed()) {
-            set_aside::mark_as_spare(store);
-        }
-        Ok(salvage)
+        })
     }
 
     fn start_store(
@@ -363,9 +377,7 @@ impl Home {
     fn names_aside(&self) -> [PathBuf; 3] {
         let mut names =
             (1u32..).map(|number| self.store_files(&format!("{SET_ASIDE_PREFIX}{number}-{STORE_FILE}")));
-        names
-            .find(|files| !files.iter().chain([&set_aside::mark_of(&files[0])]).any(|file| file.exists()))
-            .expect("numbers do not run out")
+        names.find(|files| !files.iter().any(|file| file.exists())).expect("numbers do not run out")
     }
 
     fn rename_all(&self, pairs: impl Iterator<Item = (PathBuf, PathBuf)>) -> Result<()> {

@@ -39,7 +39,6 @@ mod overwriting;
 mod owner;
 mod preparing;
 mod printed;
-mod set_aside;
 mod trial;
 mod wipe;
 mod wiping;

@@ -129,7 +129,7 @@ async fn delete(State(app): Shared, Path(row): Path<Row>) -> Result<Json<Vec<Str
     blocking(move || {
         let mut staying = Downloads::of(&app.folder).remove_copies(&app.client, Some(&[row]))?;
         app.client.call(ask::DeleteEvenUnsent { row })?;
-        staying.extend(Home::erase_spare_stores(&app.folder));
+        staying.extend(Home::set_aside(&app.folder));
         Ok(Json(staying.iter().map(|path| path.display().to_string()).collect()))
     })
     .await
