@@ -6,9 +6,11 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
+- On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
 
 ## Read in the code
 
+- Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
 - A follower of a group whose record takes no notes trusts its subscription before a post, even after a sleep.
 - After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.
