@@ -4,12 +4,15 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 ## Seen once
 
+- The first script for N1870 once ended in its set-up, since `network status --wait` found the network in need of attention. The load average was 172, and the finding was not kept.
+- A schedule in the simulator left its shard stranded under [a change that was not kept](bug-K38-replay-after-a-power-cut.md).
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
 
 ## Read in the code
 
+- A retiring node whose old log is unreadable for a moment may be taken to owe no mail. So may one that has been off ever since a restore of every node.
 - Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
 - A follower of a group whose record takes no notes trusts its subscription before a post, even after a sleep.
