@@ -415,13 +415,25 @@ impl Tx<'_> {
     }
 
     pub(super) fn found_group_with(&self, name: &str, nonce: [u8; 16], announce: bool) -> Result<PublicKey> {
+        let key = Charter::new(self.identity(), nonce).conversation();
+        let name = self.free_name(name, &key, Use::Chosen)?;
+        self.found_named(&name, name.clone(), nonce, announce)
+    }
+
+    /// Its members are told `name`, whatever this device calls it.
+    pub(super) fn found_named(
+        &self,
+        name: &str,
+        here: String,
+        nonce: [u8; 16],
+        announce: bool,
+    ) -> Result<PublicKey> {
         self.check_room_for_group()?;
         let (me, charter) = (self.identity().address(), Charter::new(self.identity(), nonce));
-        let (key, name) =
-            (charter.conversation(), self.free_name(name, &charter.conversation(), Use::Chosen)?);
-        let mut tracker = Tracker::new(charter, &name, Standing::Member, self.wall());
+        let key = charter.conversation();
+        let mut tracker = Tracker::new(charter, name, Standing::Member, self.wall());
         tracker.found(announce);
-        self.put_about(&key, &About { name: Some(name), ..About::default() })?;
+        self.put_about(&key, &About { name: Some(here), ..About::default() })?;
         self.groups().note_founding(&key, Some(announce))?;
         // The worker's other devices hear of it by an invitation.
         self.queue_change(Kept::new(tracker, me), Wish::Add(vec![me])).map(|()| key)

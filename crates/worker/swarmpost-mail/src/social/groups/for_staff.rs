@@ -171,7 +171,7 @@ impl Groups<'_> {
         Ok(charters.filter(|one| one.founder == self.0.identity().address()).map(|one| one.nonce).collect())
     }
 
-    /// The group of this worker's that has `nonce`. It is made if there is none, with a number if its name is taken.
+    /// The group of this worker's that has `nonce`. It is made if there is none, with a number here if its name is taken.
     pub(in crate::social) fn found_once(
         self,
         name: &str,
@@ -181,12 +181,11 @@ impl Groups<'_> {
         let (tx, me) = (self.0, self.0.identity().address());
         let key = GroupId::new(&me, &nonce).conversation();
         if self.get(&key)?.is_none() {
-            let own = if tx.rivals_for(name, &key).is_ok() && !tx.staff().uses_name(name)? {
-                name.to_owned()
-            } else {
-                tx.name_like(name, &key, &me)?
-            };
-            tx.unless_rejected(|| tx.found_group_with(&own, nonce, announce))?;
+            let is_free = tx.rivals_for(name, &key).is_ok() && !tx.staff().uses_name(name)?;
+            tx.unless_rejected(|| match is_free {
+                true => tx.found_group_with(name, nonce, announce),
+                false => tx.found_named(name, tx.name_like(name, &key, &me)?, nonce, announce),
+            })?;
         }
         Ok(key)
     }
