@@ -6,7 +6,7 @@ If a tablet shows that the list has the change, a phone's later message must not
 
 from fleet import swarms
 from linked_kit import linked, settle
-from local_network import CONTROL, Worker, each, run, verdict
+from local_network import CONTROL, Worker, each, need, run, verdict
 
 (faulty, _), _ = swarms(14)
 former, new = Worker(), Worker()
@@ -25,7 +25,7 @@ def move(devices: list[Worker]) -> bool:
     laptop("contact", "remove", "Driver").must()
     laptop("contact", "add", "Driver", new.address).must()
     for device in laptop, tablet:
-        device("sync", "--timeout", 12)
+        device("sync", "--timeout", 25)
     return new.address in tablet("contact", "list").out
 
 
@@ -33,6 +33,7 @@ workers = each(prepare, range(24))
 for node in faulty * (not CONTROL):
     node.stop()
 workers = [devices for devices, is_moved in zip(workers, each(move, workers, 24), strict=True) if is_moved]
+need(workers, "no change reached a list")
 for node in faulty * (not CONTROL):
     node.start()
 run("network", "status", "--wait", "60s").must()

@@ -37,8 +37,13 @@ static PLACE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!(r"(?i-u){names}|{keywords}|\d\.\d{{3,}}[ns]?(?:[,;] ?[+-]?|[+-])\d+\.\d{{3}}"))
         .expect("it is fixed")
 });
-/// Base64 or hexadecimal, which may wrap anything.
-static ENCODED: LazyLock<Regex> = LazyLock::new(|| Regex::new("[A-Za-z0-9+/]{64}").expect("it is fixed"));
+/// Base64 or hexadecimal, which may wrap anything. Some programs break it into shorter lines.
+static ENCODED: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)[A-Za-z0-9+/]{32}(?:\s|&#\w+;)*[A-Za-z0-9+/]{32}").expect("it is fixed")
+});
+/// How a PNG, a JPEG or a WebP begins.
+static PICTURE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?s-u)\x89PNG\r\n|\xff\xd8\xff|RIFF....WEBP").expect("it is fixed"));
 
 /// What a file says of where it was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,8 +110,10 @@ fn in_file(file: &[u8], files_left: usize, budget: &mut Budget) -> Option<Locati
     // It is the next picture in a container that goes without.
     budget.spend(metadata.inflated_bytes);
     let in_pieces = metadata.pieces.iter().map(|piece| match piece.content {
-        Content::Exif(exif) => in_exif(exif).max(search(exif)),
-        Content::Text(ref text) => in_text(text).max(in_covers(text, files_left, budget)),
+        Content::Exif(exif) => in_exif(exif).max(search(exif)).max(in_thumbnails(exif, files_left, budget)),
+        Content::Text(ref text) => in_text(text)
+            .max(in_covers(text, files_left, budget))
+            .max(in_thumbnails(text, files_left, budget)),
         Content::Appended(rest) if rest.len() <= PADDING_BYTES_MAX => Location::Absent,
         Content::Appended(rest) => {
             let next = &rest[rest.iter().position(|&byte| byte != 0).unwrap_or(0)..];
@@ -134,6 +141,17 @@ fn in_covers(words: &[u8], files_left: usize, budget: &mut Budget) -> Location {
         }
     }
     found
+}
+
+/// Pictures within a piece of metadata. Where each ends is not known, so the rest of the piece is no cause for doubt.
+fn in_thumbnails(piece: &[u8], files_left: usize, budget: &mut Budget) -> Location {
+    let mut starts = PICTURE.find_iter(piece).map(|found| found.start());
+    let mut looked_at = starts.by_ref().take(files_left);
+    if looked_at.any(|at| in_file(&piece[at..], 0, budget) == Some(Location::Present)) {
+        Location::Present
+    } else {
+        starts.next().map_or(Location::Absent, |_| Location::Unknown)
+    }
 }
 
 pub(crate) fn in_other_format(file: &[u8]) -> Location {
