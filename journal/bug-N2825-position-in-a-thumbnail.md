@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Every piece of Exif data or text is searched for the start of a picture. Base64 counts across a line's end.
 
-**Cost.** A piece with over eight such starts needs `--keep-location`.
+**Cost.** A file needs `--keep-location` if a piece has over eight such starts, or its XMP has a thumbnail, even a clean one. The finder's control sent the latter, and no longer does.
 
 **What is left.** Hand-made files passed once each, and have no test: a picture in a PDF's literal string, bare base64 or gzip between two PDFs, base64 of zlib in a PDF's stream, and a picture before a false end of a zip.
 
