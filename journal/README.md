@@ -605,18 +605,17 @@ Each entry argues why the rest is a limit.
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | By the search of 0.5.0 | 54 | 11 | 0 |
-| Since | 122 | 4 | 6 |
+| Since | 177 | 8 | 5 |
 
-The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561 and N2562. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused 59 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822 and N2824. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
 - [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
-- [N2344: a directory node that returns on 0.5.0 cannot rejoin](bug-N2344-old-directory-node-stays-away.md)
-- [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
-- [N2561: a restored board calls a reinstated worker revoked](bug-N2561-restored-board-revokes-reinstated.md)
-- [N2562: a restored device's backup counts a revoked thief's "safe"](bug-N2562-revoked-safe-in-other-backups.md)
+- [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
+- [N2706: a hand-over discards the posts of a group that has changed over 64 times](bug-N2706-busy-groups-posts.md)
+- [N2748: a second returning member revives mail that was handed over and has expired](bug-N2748-second-member-revives-mail.md)
 
 **Partly fixed**
 
@@ -633,8 +632,12 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](bug-N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 - [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
-- [N2310: a post's wait for the book runs out while its program is frozen](bug-N2310-wait-for-the-book-ends-in-a-sleep.md)
-- [N2524: a restart forgot sign-outs that were put back on full disks](bug-N2524-restart-forgets-borrowed-sign-outs.md)
+- [N2640: an admin on 0.5.0 takes a sign-out note away](bug-N2640-old-admin-takes-sign-out-note-away.md)
+- [N2661: a check of names showed a storage node who was sending](bug-N2661-check-of-names-shows-the-sender.md)
+- [N2704: a loss revives mail that expired during an outage, or that was repeated](bug-N2704-served-time-lags.md)
+- [N2729: no mail moved through a SOCKS proxy at the far end of a long link](bug-N2729-far-proxy-on-a-long-link.md)
+- [N2782: a name that a newly added device on 0.5.0 moved raised no flag](bug-N2782-old-device-moves-a-name-unflagged.md)
+- [N2825: a position left in a thumbnail or an MP4's artwork](bug-N2825-position-in-a-thumbnail.md)
 
 **Fixed**
 
@@ -750,6 +753,7 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2300: a story demanded `refused` of a post that was rightly `unknown`](bug-N2300-story-demands-refused.md)
 - [N2301: a script needed luck to reach a verdict](bug-N2301-script-needs-luck.md)
 - [N2302: a second revocation kept the first one's date](bug-N2302-second-revocation-keeps-first-date.md)
+- [N2310: a post's wait for the book runs out while its program is frozen](bug-N2310-wait-for-the-book-ends-in-a-sleep.md)
 - [N2320: a lost swarm, a new directory disk and one late node undid a sign-out](bug-N2320-late-directory-node-undoes-sign-out.md)
 - [N2321: a device that was linked after a sign-out could fail its first sync](bug-N2321-linked-device-refused-as-not-the-owner.md)
 - [N2322: deposits that came back after a loss were spread only an hour later](bug-N2322-returned-deposits-wait-an-hour.md)
@@ -758,6 +762,7 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2341: the status takes a slow election for a loss](bug-N2341-slow-election-called-a-loss.md)
 - [N2342: a stalled retirement keeps an evicted key signing](bug-N2342-evicted-key-keeps-signing.md)
 - [N2343: a race can shorten the retention without `--yes`](bug-N2343-race-shortens-retention.md)
+- [N2344: a directory node that returned on 0.5.0 could not rejoin](bug-N2344-old-directory-node-stays-away.md)
 - [N2360: a backup lacked a file that was saved ahead of a backlog](bug-N2360-backup-lacks-file-ahead-of-backlog.md)
 - [N2361: refused copies were uploaded again at every sync](bug-N2361-refused-copies-go-at-every-sync.md)
 - [N2380: a position still left unasked in rarer wrappings](bug-N2380-position-in-rarer-wrappings.md)
@@ -800,7 +805,6 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2500: an addition that was refused later undid a removal](bug-N2500-refused-addition-undoes-removal.md)
 - [N2501: posts reached the revoked if the registrar did not know that it was an admin](bug-N2501-unknowing-registrar-admin.md)
 - [N2502: a delivered message was called unsent when its name had moved](bug-N2502-repeat-called-unsent.md)
-- [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
 - [N2504: a signed-out device read on in a group that was never joined](bug-N2504-unjoined-group-keeps-thief.md)
 - [N2505: a post that was tried again did not read the book again](bug-N2505-retried-post-skips-the-book.md)
 - [N2506: a check of names ended a saved message for good after a loss](bug-N2506-check-ends-saved-mail.md)
@@ -808,9 +812,63 @@ The older bugs above are not counted. Fixes caused 39 of the new ones: N2061, N2
 - [N2521: after a restore, a signed-out device undid a sign-out by syncing](bug-N2521-earlier-postmark-undoes-sign-out.md)
 - [N2522: admitting a directory node in mid-upgrade stops all signing](bug-N2522-admission-in-mid-upgrade-stops-signing.md)
 - [N2523: a member that was off while its posts waited handed expired mail over again](bug-N2523-resting-hand-over-revives-mail.md)
+- [N2524: a restart forgot sign-outs that were put back on full disks](bug-N2524-restart-forgets-borrowed-sign-outs.md)
 - [N2540: a newly linked device counted a signed-out thief's "safe"](bug-N2540-thiefs-safe-counts-on-a-new-device.md)
 - [N2541: an upgraded device passed over 0.5.0's copies of calls for help](bug-N2541-upgraded-device-drops-copied-calls-for-help.md)
 - [N2542: a restored board counted a revoked thief's "safe"](bug-N2542-restored-board-counts-a-revoked-safe.md)
+- [N2543: a withheld call for help outlived "safe" on another device](bug-N2543-withheld-call-for-help-outlives-safe.md)
 - [N2544: a linked device's search put the latest sent mail last](bug-N2544-linked-search-out-of-order.md)
 - [N2545: the web app greeted a worker whose key was lost as a newcomer](bug-N2545-lost-key-greeted-as-newcomer.md)
 - [N2560: a device tells a reinstated caller "safe" while its worker needs help](bug-N2560-withheld-safe-sent-during-need.md)
+- [N2561: a restored board calls a reinstated worker revoked](bug-N2561-restored-board-revokes-reinstated.md)
+- [N2562: a restored device's backup counts a revoked thief's "safe"](bug-N2562-revoked-safe-in-other-backups.md)
+- [N2600: readers who left early made a member refuse all others](bug-N2600-member-refuses-every-reader.md)
+- [N2601: a restore was told in only one shard if its backup had followed a recovery](bug-N2601-restore-just-after-a-recovery.md)
+- [N2620: the status was Healthy while a map could not get its signatures](bug-N2620-healthy-while-unsigned.md)
+- [N2641: a leave can leave no room for a sign-out note](bug-N2641-no-room-for-a-sign-out-note.md)
+- [N2660: a new reader took another's place, and freed timers to erase its mail](bug-N2660-new-reader-takes-anothers-place.md)
+- [N2662: the load's checker raised a false alarm over a file that was lost for a moment](bug-N2662-false-alarm-of-a-lost-file.md)
+- [N2700: a hand-over before `new-history` discarded its posts](bug-N2700-early-hand-over-discards-posts.md)
+- [N2701: a caption that went again alone kept its file from being handed over](bug-N2701-caption-blocks-its-file.md)
+- [N2702: a member that had been called diverged deleted its log](bug-N2702-diverged-member-deletes-its-log.md)
+- [N2703: one damaged entry made a hand-over offer nothing](bug-N2703-bad-entry-empties-hand-over.md)
+- [N2705: a later disk was deleted if the restored shard had compacted its log](bug-N2705-compaction-hides-a-later-log.md)
+- [N2707: waiting mail of a swarm that kept freezing was taken for expired](bug-N2707-stalls-age-lost-mail.md)
+- [N2720: a colleague's former name passed to a newcomer, with their mail](bug-N2720-used-name-passes-to-a-newcomer.md)
+- [N2721: a new colleague's mail went to a group of that name](bug-N2721-group-takes-a-later-colleagues-mail.md)
+- [N2722: more spreadsheets made false teams](bug-N2722-more-false-teams.md)
+- [N2723: a photo's position left unasked beside a PDF, after a zip, or as a cover](bug-N2723-position-beside-a-pdf.md)
+- [N2724: after a restore by a personal link, that link did nothing](bug-N2724-restore-swallows-a-personal-invite.md)
+- [N2725: the page hid that somebody else had used the worker's invite](bug-N2725-page-hides-a-taken-invite.md)
+- [N2726: a revoked person got a new invite when their ID lost its zero](bug-N2726-dropped-zero-invites-the-revoked.md)
+- [N2727: a disappearing file stopped all mail on a nearly full disk](bug-N2727-timed-file-stops-mail-on-a-tight-disk.md)
+- [N2728: a large file could not be deleted to make room](bug-N2728-deleting-needs-the-files-room.md)
+- [N2730: a restored registrar took a personal invite, and became that worker](bug-N2730-restored-registrar-enrols-as-a-worker.md)
+- [N2731: a numbered team took the posts of the team that really had that name](bug-N2731-numbered-team-takes-anothers-name.md)
+- [N2740: a new directory leader retired a node in the middle of its hand-over](bug-N2740-new-leader-ends-a-hand-over.md)
+- [N2741: members that went off while retiring were barred after `accept-loss`](bug-N2741-lost-in-mid-retirement.md)
+- [N2742: one lost member moved mail to nodes that no relay reaches](bug-N2742-one-loss-moves-mail-out-of-reach.md)
+- [N2743: a member that was off while its posts waited discarded them](bug-N2743-restart-discards-waiting-posts.md)
+- [N2744: a handed-over post is never shown if its author has since left](bug-N2744-handed-over-post-of-a-leaver.md)
+- [N2745: `node evict` did not say that it would lose the only copy](bug-N2745-evict-hides-a-loss.md)
+- [N2746: `new-history` failed on a backup that had 0.5.0](bug-N2746-new-history-on-an-old-backup.md)
+- [N2747: the end of an upgrade cancelled a lost node's retirement](bug-N2747-upgrade-cancels-a-retirement.md)
+- [N2760: a restored device sent a withheld call for help to the revoked caller](bug-N2760-restored-need-goes-to-revoked-caller.md)
+- [N2770: on a full disk, the web app called the browser unfit](bug-N2770-full-disk-calls-the-browser-unfit.md)
+- [N2780: a colleague's name that was given to a contact raised no flag](bug-N2780-colleagues-name-raises-no-flag.md)
+- [N2781: a name moved on the list while its flag stayed unraised](bug-N2781-name-moves-before-its-flag.md)
+- [N2783: an older "safe" ended a later call for help on one board](bug-N2783-unknowing-safe-ends-later-need.md)
+- [N2784: deleting a finished call revived a withheld call for help](bug-N2784-deleted-call-revives-ended-need.md)
+- [N2785: a colleague's former name still passed to others](bug-N2785-former-name-passes-on.md)
+- [N2786: a withheld "safe" ended a later call for help](bug-N2786-withheld-safe-ends-later-need.md)
+- [N2787: more marks for a missing value made teams](bug-N2787-more-marks-make-teams.md)
+- [N2800: after any loss, a node that was off could not be retired](bug-N2800-silent-node-never-retires.md)
+- [N2801: a move dropped a text that four members could still read](bug-N2801-move-drops-sound-heads.md)
+- [N2802: a sound member that had missed a reboot emptied itself](bug-N2802-late-member-empties-itself.md)
+- [N2803: a restored directory forgot that retiring nodes had the last copy](bug-N2803-restored-directory-bars-the-last-copy.md)
+- [N2804: after a whole restore, `node evict` did not mention a waiting hand-over](bug-N2804-evict-hides-a-hand-over.md)
+- [N2805: hand-overs failed between 0.5.0 and this release](bug-N2805-hand-over-across-releases.md)
+- [N2806: after a whole restore, a new leader retired a node in the middle of its hand-over](bug-N2806-hand-over-after-a-restore-is-cut.md)
+- [N2820: the registrar's number became a team's name for everybody](bug-N2820-registrars-number-renames-a-team.md)
+- [N2822: `delete` erased the last copy of mail that a second repair had lost](bug-N2822-delete-erases-a-last-copy.md)
+- [N2824: with 1 MB free, `delete` said that a file was erased and freed nothing](bug-N2824-deleted-file-frees-no-room.md)
