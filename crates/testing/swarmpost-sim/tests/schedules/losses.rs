@@ -221,7 +221,7 @@ fn no_restart_lets_a_shard_move_onto_members_that_a_hole_holds_up() {
     world.filter_frames(|_, _, frame| !matches!(frame, PeerFrame::Member(bytes) if bytes[1] == LEDGER_FRAME));
     world.insist(Request::Retire(old.to_vec()));
     world.run(seconds(90));
-    assert!(is_damage_named(&mut world));
+    assert!(world.status().is_blocked_by_damage(SHARD));
     for _ in 0..3 {
         each(&mut world, &old, World::stop_and_wait);
         each(&mut world, &old, World::start);
