@@ -8,6 +8,7 @@ Status: fixed
 
 **Fix.** Its tag says that it was handed over, and so does the page that brings it. The reader then checks only that its author held the key. It also keeps its first date, which mends part of [K51](bug-K51-earlier-mail-loses-its-name.md).
 Logging it under its first record was weighed, but the search for turns needs those numbers to rise.
+The date was first put inside the parcel, on the wrong guess that no release sends one. That broke hand-overs with 0.5.0 (N2805).
 
 **Cost.** Such a tag has 14 random bits, not 20. One post in 64 that an earlier release stored passes for handed over, and skips that check. Readers on 0.5.0 still miss these posts.
 

@@ -62,7 +62,7 @@ fn so_it_is_for_a_member_who_enrols_after_joining() {
     let invite = org.invite(1);
     org.world.command(bosco, |tx| tx.enrol(&invite)).unwrap();
     org.try_sync(bosco);
-    org.settle(&[bosco]);
+    org.settle(&[]);
     org.try_sync(admin);
     let revoked = org.seize(bosco);
     org.order(|tx| tx.replace_staff("1"));

@@ -128,7 +128,7 @@ impl Staff<'_> {
     /// Has admins from outside the organisation read the worker's lock, which names the book that their members must read.
     pub(super) fn tell_outside_admins(self) -> Result<()> {
         let tx = self.0;
-        if self.is_book_coming()? || !self.vouches_for(&tx.identity().address())? {
+        if self.is_book_coming()? || tx.is_lock_open()? {
             return Ok(());
         }
         let mut knowing = tx.setting(KNOWING_ADMINS)?.unwrap_or_default();
