@@ -186,7 +186,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K44 to K46: links that are slow, throttled or reordered](bug-K44-K46-throttled-links.md)
 - [K51: mail from before a sign-out or a revocation can lose its name](bug-K51-earlier-mail-loses-its-name.md)
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
-- [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
 - [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
 - [A file for a full mailbox resumed after four minutes](bug-K31-file-for-full-mailbox.md)
@@ -242,6 +241,7 @@ Each entry argues why the rest is a limit.
 - [K11: a second device's other message under one `--id` was called saved](bug-K11-one-id-two-messages.md)
 - [Expired mail was stored again after a pause of a guard](bug-K12-expired-mail-comes-back.md)
 - [A lying guard could deliver a send that was called refused](bug-K19-lying-guard-delivers-refused.md)
+- [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [A learner never caught up with a shard that was written faster than the pace](bug-K21-learner-never-catches-up.md)
 - [A disk with no byte left could neither vote nor free itself](bug-K22-full-disks-cannot-vote-or-free-themselves.md)
 - [One full new node kept a sound one from getting any shard](bug-K22-full-newcomer-blocks-repair.md)

@@ -9,9 +9,15 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
+- `regressions/record/check` passed seven runs in a row. The run before had no verdict: for three minutes, the web app did not offer to join.
+- The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
+- A colleague's private group keeps its name when a team of that name comes later, and so gets the mail that is typed for the team.
+- A clean PDF with 5,000 zeros after it was refused. `contact block` exited with 2 after a mere rename on another device.
 
 ## Read in the code
 
+- Names' flags are never renewed, and a restore of every node without `new-history` may lose them.
+- A restarted hand-over may discard posts, and a quota may stall one. One in 64 of 0.5.0's tags may pass for handed over.
 - A retiring node whose old log is unreadable for a moment may be taken to owe no mail. So may one that has been off ever since a restore of every node.
 - Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
