@@ -605,9 +605,9 @@ Each entry argues why the rest is a limit.
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | By the search of 0.5.0 | 54 | 11 | 0 |
-| Since | 177 | 8 | 5 |
+| Since | 178 | 9 | 7 |
 
-The older bugs above are not counted. Fixes caused 59 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822 and N2824. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824 and N2840. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
 
 **Open**
 
@@ -616,6 +616,8 @@ The older bugs above are not counted. Fixes caused 59 of the new ones: N2061, N2
 - [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
 - [N2706: a hand-over discards the posts of a group that has changed over 64 times](bug-N2706-busy-groups-posts.md)
 - [N2748: a second returning member revives mail that was handed over and has expired](bug-N2748-second-member-revives-mail.md)
+- [N2823: an admin from outside adds a revoked worker, and is not told](bug-N2823-outside-admin-invites-the-revoked.md)
+- [N2841: on a long round trip, a firewall that cuts UDP flows stops sending](bug-N2841-cut-udp-on-a-long-round-trip.md)
 
 **Partly fixed**
 
@@ -637,6 +639,7 @@ The older bugs above are not counted. Fixes caused 59 of the new ones: N2061, N2
 - [N2704: a loss revives mail that expired during an outage, or that was repeated](bug-N2704-served-time-lags.md)
 - [N2729: no mail moved through a SOCKS proxy at the far end of a long link](bug-N2729-far-proxy-on-a-long-link.md)
 - [N2782: a name that a newly added device on 0.5.0 moved raised no flag](bug-N2782-old-device-moves-a-name-unflagged.md)
+- [N2821: outsiders post to a revoked member who enrolled after joining](bug-N2821-late-enrolment-goes-untold.md)
 - [N2825: a position left in a thumbnail or an MP4's artwork](bug-N2825-position-in-a-thumbnail.md)
 
 **Fixed**
@@ -872,3 +875,4 @@ The older bugs above are not counted. Fixes caused 59 of the new ones: N2061, N2
 - [N2820: the registrar's number became a team's name for everybody](bug-N2820-registrars-number-renames-a-team.md)
 - [N2822: `delete` erased the last copy of mail that a second repair had lost](bug-N2822-delete-erases-a-last-copy.md)
 - [N2824: with 1 MB free, `delete` said that a file was erased and freed nothing](bug-N2824-deleted-file-frees-no-room.md)
+- [N2840: after a loss, a name's flag was never raised again](bug-N2840-lost-flag-is-never-raised-again.md)

@@ -19,3 +19,5 @@ If it holds no saved mail that is lost, the node deletes it.
 **Cost.** Such a log is read through once. A member that stays is refilled as an empty one is, and needs room for both meanwhile.
 
 **Test.** `known/quiet_shard_wipes_later_mail`, and `a_member_that_missed_a_cold_start_…` in the simulator's schedules.
+
+The finder's script also passes with `--stays`, a case that the copy lacks.

@@ -22,3 +22,5 @@ Status: fixed
 **Cost.** One more commit after any that frees over 128 KiB. A deletion still needs some room: a few hundred kB, an estimated 2% of its files, and the size of its texts. So on a nearly full disk a long conversation may have to be deleted in parts. With no room at all nothing can be deleted, timed mail included.
 
 **Tests.** `tests/room.rs` of `swarmpost-mail`, and `regressions/device/deleting_needs_the_files_room`.
+
+The finder's script for the web app passed once in Chromium after the fix. CI does not run it.

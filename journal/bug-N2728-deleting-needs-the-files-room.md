@@ -9,3 +9,5 @@ Status: fixed
 **Cause.** That of [N2727](bug-N2727-timed-file-stops-mail-on-a-tight-disk.md), which has the fix and its cost.
 
 **Test.** `regressions/device/deleting_needs_the_files_room`.
+
+The finder's script for the web app passed once in Chromium after the fix. CI does not run it.

@@ -41,3 +41,21 @@ In two rows the ranges do not overlap. An office's median send takes 2 ms longer
 | Directory nodes | 3.6 (3.5 to 3.6) | 4.2 (4.0 to 4.4) |
 
 Both measurements lean the same way, so a cost in CPU is likely. Its size is unsure, since 0.5.0 alone ranged from 4.82 to 5.71 ms the first time. The runs do not show which change costs it, or what it takes from peak throughput, because the load is fixed at 330 sends a second.
+
+## At `8d5c632a`
+
+Release builds of `8c4c67ed` and `8d5c632a` took turns in the same way on 32 AMD EPYC cores, three runs each, with no warm-up run.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Send from an office, p50 | 49 (49 to 49) | 51 (50 to 51) |
+| The same, p99 | 687 (658 to 722) | 739 (607 to 812) |
+| Delivery to an office, p99 | 982 (945 to 1,037) | 1,033 (929 to 1,041) |
+| Send from the field, p50 | 180 (179 to 180) | 181 (180 to 181) |
+| The same, p99 | 980 (979 to 1,096) | 894 (769 to 1,205) |
+| Delivery to the field, p99 | 1,140 (1,124 to 1,147) | 1,127 (1,064 to 1,258) |
+| CPU for each send | 5.48 (5.37 to 5.53) | 5.77 (5.58 to 5.89) |
+
+No run had a violation.
+
+As at `07451dcd`, the ranges are apart in two rows: an office's median send takes 2 ms longer, and the nodes use more CPU for each send, this time 5% (7, 1 and 7% in the three pairs). The ranges of every p99 overlap, though three runs with ranges this wide could hide a cost. The runs do not show which change costs the CPU, or what it takes from peak throughput, because the load is fixed at 330 sends a second.

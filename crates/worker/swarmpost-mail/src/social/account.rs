@@ -62,6 +62,7 @@ impl Tx<'_> {
 
     /// Records what the worker has decided of a name.
     pub(super) fn decide_name(&self, name: &str, owner: &PublicKey, used: Use) -> Result<()> {
+        self.forget_flags_of(self.name_hash(name))?;
         let choice = self.claims(name)?.choice(self.name_hash(name), *owner, used, self.wall().0);
         self.share(choice.into_iter().map(Fact::Name))
     }

@@ -93,6 +93,20 @@ impl Tx<'_> {
         Ok(put.map(|put| task(Op::PutRecord(put.into()))))
     }
 
+    /// A flag that was seen raised may have been lost since. Each is then raised again with the next write of its name.
+    pub(super) fn forget_raised_flags(&self) -> Result<()> {
+        Ok(self.db.remove_setting(RAISED)?)
+    }
+
+    /// The same for one name, which the worker is moving.
+    pub(super) fn forget_flags_of(&self, name: NameHash) -> Result<()> {
+        let Some(mut raised) = self.setting(RAISED)? else { return Ok(()) };
+        for claim in self.claims_by_hash(&name)?.0 {
+            raised.remove(&self.flag(name, claim.owner));
+        }
+        self.set_setting(RAISED, &raised)
+    }
+
     pub(super) fn note_raised(&self, flag: Flag) -> Result<()> {
         let [mut owed, mut raised] =
             [self.setting(OWED)?, self.setting(RAISED)?].map(Option::unwrap_or_default);

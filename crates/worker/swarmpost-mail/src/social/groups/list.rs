@@ -257,6 +257,9 @@ impl Groups<'_> {
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         if next != held {
+            if next.id().number <= held.id().number {
+                tx.forget_raised_flags()?;
+            }
             tx.db.set_setting(RECORD, &next)?;
             let is_by_old_device = is_answered && AccountRecord::has_released_news(&next, held.id().number);
             tx.merge_facts(is_by_old_device.then_some(Fact::RELEASED_DEVICES))?;
