@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** Reports say so. A retiring node stays while its last report does, or shows a copy from before a loss.
 
-**Cost.** A retirement waits for the hand-over, and so for those shards' leaders, and for any group's record that a lost post needs. A log that cannot be read holds nothing up. `evict` ends the wait. [N2740](bug-N2740-new-leader-ends-a-hand-over.md) completed this fix.
+**Cost.** A retirement waits for the hand-over, and so for those shards' leaders, and for any group's record that a lost post needs. A log that could not be read held nothing up, which was [N2960](bug-N2960-unreadable-log-ends-a-retirement.md). `evict` ends the wait. [N2740](bug-N2740-new-leader-ends-a-hand-over.md) completed this fix.
 
 At first another network's log held a retirement up for good, which the simulator's seeds 22 and 91 showed.
 

@@ -21,7 +21,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - Names' flags are never renewed, and nothing raises one again if its swarm is lost and the list's is not ([N2840](bug-N2840-lost-flag-is-never-raised-again.md)).
 - A restarted hand-over may discard posts, and a quota may stall one. One in 64 of 0.5.0's tags may pass for handed over.
-- A retiring node whose old log is unreadable for a moment may be taken to owe no mail. So may one that has been off ever since a restore of every node.
 - Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
 - A follower of a group whose record takes no notes trusts its subscription before a post, even after a sleep.

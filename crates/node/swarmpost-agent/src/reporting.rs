@@ -47,7 +47,7 @@ impl<R: Role> Agent<R> {
         }
         let RoleReport { ready, shards, metrics } = self.role_report(now);
         let is_overloaded = self.overload.look(now.moment, &metrics);
-        let hands_over = self.role.as_ref().is_some_and(|role| role.is_handing_over(now));
+        let hands_over = self.role.as_ref().is_some_and(|role| role.is_handing_over());
         let hindrances =
             self.role.as_ref().map(|role| role.hindrances(now, &self.network, &shards)).unwrap_or_default();
         let to = self.liaison.look(

@@ -26,6 +26,23 @@ impl Draft {
         }
     }
 
+    /// Comes when the directory may have been restored from `last`. A member that is away then may have later mail.
+    pub(crate) fn doubt_absentees(&mut self, last: &Network, fleet: &Fleet) {
+        for (node, record) in last.roster.with_role(NodeRole::Storage) {
+            if last.roster.policy.feature_level >= ANNEX_LEVEL
+                && record.state != NodeState::Lost
+                && last.map.onion_keys.contains_key(&node)
+                && self.roster.nodes.contains_key(&node)
+                && fleet.fresh_report(node).is_none()
+            {
+                self.roster.set_handing_over(node, true);
+                if self.roster.owes_mail(node).is_some() {
+                    self.roster.set_owes_mail(node, true);
+                }
+            }
+        }
+    }
+
     /// It changes nothing while the last founder can still do its work, since a later history would supersede that one.
     ///
     /// A shard that damage has blocked is only stopped. It may still be saving mail, so its best log is not known until then.
@@ -131,7 +148,15 @@ pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &F
         return;
     }
     for (node, seen) in fleet.up().filter_map(|node| Some((node, fleet.last_sighting(node)?))) {
-        roster.set_handing_over(node, seen.extras.get(HANDING_OVER).is_some());
+        // One that has just returned sets nothing aside until it has met the other members.
+        let is_untried = |copy: &ShardReport| {
+            roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| {
+                !copy.health.is_unreadable()
+                    && (copy.health != CopyHealth::Current || !plan.holders.contains(&node))
+            })
+        };
+        let may_begin = roster.is_handing_over(node) && seen.report.shards.iter().any(is_untried);
+        roster.set_handing_over(node, may_begin || seen.extras.get(HANDING_OVER).is_some());
     }
     for &node in &ledger.leaving {
         let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
@@ -151,9 +176,10 @@ fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
             && !copy.health.is_unreadable()
     };
     match fleet.last_sighting(node) {
+        _ if roster.is_handing_over(node) => true,
         Some(_) if reach::is_too_old(node, roster, fleet) => roster.names_a_loss(),
         Some(last) => last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former),
-        None => roster.is_handing_over(node),
+        None => false,
     }
 }
 

@@ -471,6 +471,9 @@ impl Office {
             }
             true
         });
+        if !is_sure || draft.map.about.last_restore() != state.network.map.about.last_restore() {
+            draft.doubt_absentees(&state.network, &self.fleet);
+        }
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         draft.outrun_lost_maps(&state.network);

@@ -490,8 +490,8 @@ impl Role for Member {
         leaders.filter(|(_, leader)| leader.has_claim_of_loss(now.moment)).map(|(id, _)| id).collect()
     }
 
-    fn is_handing_over(&self, now: Now) -> bool {
-        self.hand_over.is_pending(now.moment, &self.shards)
+    fn is_handing_over(&self) -> bool {
+        self.hand_over.is_pending(&self.shards)
     }
 
     fn hindrances(&self, now: Now, network: &Network, copies: &[ShardReport]) -> Hindrances {

@@ -55,7 +55,7 @@ pub trait Role {
         Hindrances::default()
     }
     /// Whether it has yet to offer the mail of a log that was set aside.
-    fn is_handing_over(&self, _now: Now) -> bool {
+    fn is_handing_over(&self) -> bool {
         false
     }
     /// The operator is about to rely on its next report.

@@ -351,3 +351,33 @@ fn a_new_leader_keeps_a_silent_leaver_only_if_it_was_handing_over() {
         assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), was_handing_over);
     }
 }
+
+#[test]
+fn a_leaver_that_is_away_at_a_restore_stays_until_its_logs_have_been_compared() {
+    for is_retired_first in [false, true] {
+        let mut bench = Bench::new(6, 1);
+        bench.feature_level = |_| 4;
+        bench.run(1);
+        let leaver = bench.configs[0].voters[1];
+        let (last_report, retire) =
+            (bench.fleet.report(leaver).unwrap().clone(), Request::Retire(vec![leaver]));
+        bench.decide(is_retired_first.then(|| retire.clone())).unwrap();
+        bench.silent.insert(leaver);
+        bench.fleet.disconnect(leaver);
+        let mut draft = bench.state.draft(WallTime(0));
+        draft.doubt_absentees(&bench.state.network, &bench.fleet);
+        bench.state.apply(&bench.state.entry_for(draft).unwrap()).unwrap();
+        bench.decide(Some(retire)).unwrap();
+        bench.run(5);
+        bench.finish_moves();
+        bench.run(10);
+        for _ in 0..10 {
+            bench.fleet.hear(Now::new(bench.now, WallTime(0)), leaver, last_report.clone());
+            bench.run(1);
+        }
+        assert!(bench.state.network.roster.nodes.contains_key(&leaver));
+        bench.silent.clear();
+        bench.run(5);
+        assert!(!bench.state.network.roster.nodes.contains_key(&leaver));
+    }
+}

@@ -26,6 +26,7 @@ const RETRY_GAP: Duration = Duration::from_millis(250);
 const TRIES_MAX: u32 = 20;
 /// For a log that cannot be read or marked.
 const REST: Duration = Duration::from_secs(60);
+const NEVER: Moment = Moment(u64::MAX);
 
 /// Posts whose records are not back are offered again after an eighth of the time that they have waited, within these.
 const ROUND_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
@@ -96,7 +97,7 @@ impl HandOver {
             let logs = shards.replicas.set_aside_logs().unmarked();
             // Another network's log may be of a shard that this one lacks.
             let foreign = logs.iter().filter(|(shard, _)| shard.0 as usize >= cx.network.map.shards.len());
-            self.tried.extend(foreign.map(|(_, name)| (name.clone(), Moment(u64::MAX))));
+            self.tried.extend(foreign.map(|(_, name)| (name.clone(), NEVER)));
             let due = |name: &String| self.tried.get(name).copied().unwrap_or_default();
             let next = logs.into_iter().filter(|(_, name)| due(name) <= now);
             self.task = next.min_by_key(|(_, name)| due(name)).map(|(shard, name)| Task {
@@ -135,12 +136,9 @@ impl HandOver {
         self.task = None;
     }
 
-    /// Whether a log is left, other than one that could not be read.
-    pub fn is_pending(&self, now: Moment, shards: &Shards) -> bool {
-        let logs = shards.replicas.set_aside_logs().unmarked();
-        logs.iter().any(|(_, name)| {
-            self.resting.contains_key(name) || self.tried.get(name).is_none_or(|due| *due <= now)
-        })
+    /// Whether a log may be left. One that cannot be read now may be read later.
+    pub fn is_pending(&self, shards: &Shards) -> bool {
+        shards.replicas.set_aside_logs().may_have_unmarked(|name| self.tried.get(name) != Some(&NEVER))
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {

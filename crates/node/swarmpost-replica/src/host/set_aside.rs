@@ -36,12 +36,18 @@ impl SetAside {
     /// The group and name of each log.
     pub(super) fn all(&self) -> impl Iterator<Item = (GroupId, String)> + use<> {
         let names = self.disk.list(SET_ASIDE).unwrap_or_default().into_iter();
-        names.filter_map(|name| Some((ShardId(name.split_once('-')?.0.parse().ok()?), name)))
+        names.filter_map(|name| Some((group_of(&name)?, name)))
     }
 
     /// The group and name of each log that has not been marked.
     pub fn unmarked(&self) -> Vec<(GroupId, String)> {
         self.all().filter(|(_, name)| self.is_unmarked(name)).collect()
+    }
+
+    /// Whether one of those `counts`, or the folder cannot be listed.
+    pub fn may_have_unmarked(&self, counts: impl Fn(&str) -> bool) -> bool {
+        let Ok(names) = self.disk.list(SET_ASIDE) else { return true };
+        names.iter().any(|name| group_of(name).is_some() && counts(name) && self.is_unmarked(name))
     }
 
     /// It may also have been deleted.
@@ -86,4 +92,8 @@ impl SetAside {
     pub fn mark(&self, name: &str) -> io::Result<()> {
         self.disk.replace(&format!("{SET_ASIDE}/{name}/{MARK}"), &[])
     }
+}
+
+fn group_of(name: &str) -> Option<GroupId> {
+    Some(ShardId(name.split_once('-')?.0.parse().ok()?))
 }
