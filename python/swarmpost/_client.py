@@ -78,8 +78,8 @@ class Client:
         if not outcome.code:
             return batch
         error = outcome.error()
-        # The exit code tells only of the bad lines, and `BadInput` would say that nothing was changed.
-        if isinstance(error, BadInput):
+        # The exit code tells only of the bad lines.
+        if isinstance(error, (BadInput, PartlyQueued)):
             is_in_doubt = wait and batch.saved < batch.queued
             error = OutcomeUnknown(f"not all are saved yet; {error}") if is_in_doubt else PartlyQueued(str(error))
         error.batch = batch

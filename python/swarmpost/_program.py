@@ -10,11 +10,18 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ._errors import BadInput, Error, Failed, OutcomeUnknown, Refused, Unreachable
+from ._errors import BadInput, Error, Failed, OutcomeUnknown, PartlyQueued, Refused, Unreachable
 from ._values import Line, StrPath
 
 CARRIED = Path(__file__).parent / "bin" / ("swarmpost.exe" if os.name == "nt" else "swarmpost")
-BY_EXIT_CODE: dict[int, type[Error]] = {1: Failed, 2: BadInput, 3: Refused, 4: OutcomeUnknown, 5: Unreachable}
+BY_EXIT_CODE: dict[int, type[Error]] = {
+    1: Failed,
+    2: BadInput,
+    3: Refused,
+    4: OutcomeUnknown,
+    5: Unreachable,
+    7: PartlyQueued,
+}
 log = logging.getLogger("swarmpost")
 
 

@@ -16,7 +16,8 @@ Exit codes:
   3  refused: certainly not stored or carried out
   4  unknown: it may or may not be stored; trying again is safe
   5  unreachable: the network did not answer in time
-  6  unhealthy: a check found a problem";
+  6  unhealthy: a check found a problem
+  7  partial: a batch's bad lines were left out, and the others are queued";
 
 /// Why a command failed. Scripts rely on these numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -28,6 +29,7 @@ pub enum Exit {
     Unknown = 4,
     Unreachable = 5,
     Unhealthy = 6,
+    Partial = 7,
 }
 
 impl Exit {

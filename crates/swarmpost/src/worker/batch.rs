@@ -84,7 +84,8 @@ pub async fn send_lines(session: &Session, send: Send) -> anyhow::Result<()> {
         .result("batch", &json!({ "queued": queued, "saved": saved, "bad": bad }), text)
         .map_err(|error| tell_queued(&rows, error))?;
     if bad > 0 {
-        Err(Exit::BadInput.because(format!("{} not queued; every other line is", count(bad, "line"))))
+        let exit = if queued == 0 { Exit::BadInput } else { Exit::Partial };
+        Err(exit.because(format!("{} not queued; every other line is", count(bad, "line"))))
     } else if !failed.is_empty() {
         bail!("{} failed; `swarmpost outbox` says why", count(failed.len() as u64, "message"))
     } else if delivery.wait && saved < queued {

@@ -30,7 +30,7 @@ fn a_bad_line_is_named_and_costs_no_other() {
         Vec::from_iter(notices.iter().map(|notice| notice["line"].as_u64().unwrap())),
         [2, 3, 5, 6, 7]
     );
-    assert_eq!((ran.code, &ran.lines()[3]["saved"]), (2, &json!(3)), "{ran:?}");
+    assert_eq!((ran.code, &ran.lines()[3]["saved"]), (7, &json!(3)), "{ran:?}");
     let got = bob.json(&["fetch"]);
     assert_eq!(texts(&got), ["first", "map"]);
     assert!(contents(&got[1]) == data && got[1]["urgent"] == true);
@@ -122,11 +122,12 @@ fn a_file_may_come_before_the_address_and_have_its_own_path_as_its_text() {
 }
 
 #[test]
-#[should_panic(expected = "N1831")]
-fn open_n1831_a_batch_that_exits_with_2_has_changed_nothing() {
+fn a_batch_that_exits_with_2_has_changed_nothing() {
     let world = World::stopped();
     let ann = world.worker("ann");
     let input = format!("{{\"to\": \"{}\", \"text\": \"good\"}}\nbad\n", ann.address);
-    let ran = ann.run_with_input(&["send", "--json-lines", "--timeout", "0"], input);
-    assert!(ran.code != 2 || ann.json(&["outbox"]).is_empty(), "N1831");
+    for (input, expected) in [("bad\n".to_owned(), (2, 0)), (input, (7, 1))] {
+        let ran = ann.run_with_input(&["send", "--json-lines", "--timeout", "0"], input);
+        assert_eq!((ran.code, ann.json(&["outbox"]).len()), expected);
+    }
 }
