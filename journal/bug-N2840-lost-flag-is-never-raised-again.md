@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** One write for each flag, after such a loss.
 
-**Not tried.** A loss of the flag's swarm alone, while the list's survives. By the code, nothing then raises the flag again. A sender should read the list if the flag's shard has had a loss.
+**Not covered.** A loss of the flag alone, while the list survives. That was [N2900](bug-N2900-absent-flag-is-taken-for-proof.md).
 
 **Test.** `regressions/device/lost_flag_is_never_raised_again`. CI does not run its `--back` form.

@@ -12,14 +12,12 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - `regressions/record/check` passed seven runs in a row. The run before had no verdict: for three minutes, the web app did not offer to join.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
 - A colleague's private group keeps its name when a team of that name comes later, and so gets the mail that is typed for the team.
-- With one swarm of two down and contacts removed, `sign-out` exited with 5 though the device was shut out, and `sync` often exited with 0 though the removal was probably on no swarm.
 - One hand-over after a restore of every node brought 6 of 8 texts. That member may have been killed before it had the others.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
-- A clean PDF with 5,000 zeros after it was refused. `contact block` exited with 2 after a mere rename on another device.
+- A clean PDF with 5,000 zeros after it was refused.
 
 ## Read in the code
 
-- Names' flags are never renewed, and nothing raises one again if its swarm is lost and the list's is not ([N2840](bug-N2840-lost-flag-is-never-raised-again.md)).
 - A restarted hand-over may discard posts, and a quota may stall one. One in 64 of 0.5.0's tags may pass for handed over.
 - Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
 - An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.

@@ -29,8 +29,8 @@ pub(crate) struct Word {
     /// The epoch that the request named.
     named: Option<EpochName>,
     pub extras: Extras,
-    /// On a page: the shard's.
-    epoch: Option<EpochName>,
+    /// On a page or a record: the shard's.
+    pub epoch: Option<EpochName>,
     /// That of the member's map, or 0 if the reply does not say.
     map_version: u64,
 }

@@ -17,7 +17,7 @@ use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::reader::Reader;
-use crate::requests::{Owner, Report};
+use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry};
 
 /// Few enough that a person's mail never finds much ahead of it on the link.
@@ -266,6 +266,11 @@ impl Keeper {
             return Ok(());
         }
         let receipt = report.word().and_then(|word| word.extras.get(RECEIPT));
+        if let (TaskName::ReadFlag(_), News::Reply { reply: Reply::Record(_), word, .. }, Some(map)) =
+            (name, &report.news, network.map().map())
+        {
+            tx.hear_epoch_of_flag(map, &mailbox, word.epoch.unwrap_or_default())?;
+        }
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Record(page) if !tx.groups().afford(task, &page)? => {
                 answered = Some(Answered::Done);
@@ -382,6 +387,9 @@ impl Job {
         let is_read = request.op.is_read();
         if is_read {
             ask_for_read_link(network, &mut self.has_asked_for_link);
+        }
+        if let (TaskName::List, Op::GetRecord(_), Some(map)) = (name, &request.op, network.map().map()) {
+            tx.note_list_asked(map)?;
         }
         let is_list = matches!(name, TaskName::List | TaskName::Names | TaskName::ReadFlag(_));
         // A large group's tree goes behind a person's mail, as files do.

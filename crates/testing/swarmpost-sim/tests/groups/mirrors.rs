@@ -8,7 +8,7 @@ use swarmpost_wire::record::{Known, Shelves};
 
 use super::*;
 
-fn network(seed: u64, swarms: usize) -> World {
+pub(super) fn network(seed: u64, swarms: usize) -> World {
     let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..World::layout_for_groups() };
     let mut world = World::new(shifted(seed), layout);
     world.allow_groups();
@@ -23,7 +23,7 @@ fn mailbox_of_group(world: &World, member: Worker) -> MailboxId {
     all.into_iter().find(|one| one.record.is_some()).unwrap().mailbox
 }
 
-fn swarm_of(world: &World, mailbox: MailboxId) -> SwarmId {
+pub(super) fn swarm_of(world: &World, mailbox: MailboxId) -> SwarmId {
     let map = &world.network().map;
     map.placement(map.shard_of(&mailbox)).swarm
 }
@@ -32,7 +32,7 @@ fn other_swarms(world: &World, mailbox: MailboxId) -> Vec<SwarmId> {
     world.network().map.swarms.keys().copied().filter(|&swarm| swarm != swarm_of(world, mailbox)).collect()
 }
 
-fn nodes_of(world: &World, swarms: &[SwarmId]) -> Vec<NodeId> {
+pub(super) fn nodes_of(world: &World, swarms: &[SwarmId]) -> Vec<NodeId> {
     swarms.iter().flat_map(|swarm| world.network().map.swarms[swarm].clone()).collect()
 }
 

@@ -94,6 +94,11 @@ queries!(
         Ok(!tx.awaits_name_check(Addressed::Command(key))?)
     }
 
+    /// Whether the worker's other devices have yet to be told that a name has left its owner.
+    fn HasUnlistedMove(tx: &Tx) -> Result<bool> {
+        tx.groups().has_unlisted_move()
+    }
+
     /// The person that a name or an address stands for. An address of another network is refused.
     fn FindPerson(tx: &Tx, person: String) -> Result<Person> {
         Person::of(tx, tx.resolve_person(&person)?)

@@ -23,7 +23,7 @@ pub(super) struct ListState {
     pub doubts_answered: u32,
     /// Whether the device may know something of a group that the list does not.
     pub is_behind: bool,
-    /// The same for contacts, names and blocks, which are never owed.
+    /// The same for contacts, names and blocks. Of those, a sync waits only for a name's move.
     pub has_news: bool,
     /// Absent while the worker is known to have no list.
     pub renewed_at: Option<WallTime>,
@@ -144,10 +144,22 @@ impl Groups<'_> {
             || state.is_in_doubt() && !self.0.group_conversations()?.is_empty())
     }
 
-    /// A worker who has only contacts never waits for another swarm than their mail's.
+    /// Whether the worker's other devices have yet to be told that a name has left its owner.
+    pub fn has_unlisted_move(self) -> Result<bool> {
+        if !self.list_state()?.has_news || !self.0.has_other_devices()? {
+            return Ok(false);
+        }
+        let (listed, account) = (self.list()?.state(&self.list_record()?), self.0.account()?);
+        let unlisted = account.facts().filter(|fact| listed.get(&fact.subject()) != Some(fact));
+        Ok(!self.0.flags_of(&unlisted.cloned().collect())?.is_empty())
+    }
+
+    /// A worker who has only contacts waits for another swarm than their mail's only once they have moved a name.
     pub(super) fn list_urgency(self, task: &Task) -> Result<Urgency> {
+        if !self.is_list_owed()? {
+            return Ok(if self.has_unlisted_move()? { Urgency::Plain } else { Urgency::Optional });
+        }
         Ok(match task.request.op.is_read() {
-            _ if !self.is_list_owed()? => Urgency::Optional,
             // It may name groups that this device has never heard of.
             true => Urgency::Reading,
             false => Urgency::Plain,
@@ -215,7 +227,9 @@ impl Groups<'_> {
             return self.read_list_again();
         }
         self.0.db.set_setting(RECORD, &next)?;
-        self.0.merge_facts(self.facts_in(put)?.facts().cloned())?;
+        let facts = self.facts_in(put)?;
+        self.0.merge_facts(facts.facts().cloned())?;
+        self.0.raise_flags_again(&facts)?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
     }
 

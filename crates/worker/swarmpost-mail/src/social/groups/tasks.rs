@@ -258,6 +258,7 @@ impl Groups<'_> {
             (TaskName::ReadFlag(flag), Some((_, pages))) => {
                 match pages.iter().any(|it| it.record.is_some()) {
                     true => self.0.note_raised(flag)?,
+                    false if self.is_list_in_doubt()? => {}
                     false => self.0.end_name_checks(task.name_check, Some(flag))?,
                 }
             }
