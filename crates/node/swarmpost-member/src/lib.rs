@@ -14,6 +14,7 @@
 //!                   └─ keeper ── index       which are saved in batches, and rebuilt if in doubt
 //! ```
 
+mod awaited;
 mod checked;
 mod checkpoints;
 mod circuit;

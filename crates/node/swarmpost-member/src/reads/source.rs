@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
+use swarmpost_map::Roster;
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
 use swarmpost_wire::record::{TURNS_MAX, Turn};
@@ -10,6 +11,7 @@ use swarmpost_wire::record::{TURNS_MAX, Turn};
 use super::cache::{Body, Cache, Key};
 use super::jobs::{Want, item_in};
 use super::task::{Failure, Next};
+use crate::awaited::oldest_awaited_record;
 use crate::clock::ShardTime;
 use crate::command::{Command, topic};
 use crate::ledger::{Fault, Ledger, Place, Slot};
@@ -22,6 +24,7 @@ const DATE_ERRORS: [Duration; 2] = [Duration::from_hours(14 * 24), Duration::fro
 pub struct Source<'a> {
     pub now: Now,
     pub time: ShardTime,
+    pub roster: &'a Roster,
     /// When the request came.
     pub asked_at: Moment,
     /// Whether the reader has waited as long as it should for a read index.
@@ -155,14 +158,16 @@ impl Source<'_> {
                 && self.slot(lane, number, number)?.tag == tag))
     }
 
-    /// The number of the record under which the oldest head was stored, or of the one in force.
+    /// The number of the oldest record whose posts the mailbox holds, or may yet be handed.
     pub fn oldest_record(&self) -> Result<u32, Failure> {
-        let in_force = self.ledger.held(self.mailbox).id().number;
+        let loss = self.ledger.custody().and_then(|custody| custody.epochs.last_loss());
+        let since_loss = loss.map(|loss| self.roster.time().since(loss.began));
+        let awaited = oldest_awaited_record(self.ledger.held(self.mailbox), since_loss);
         let oldest = self.ledger.gone(self.mailbox, Lane::Main) + 1;
         if oldest > self.ledger.last(self.mailbox, Lane::Main) {
-            return Ok(in_force);
+            return Ok(awaited);
         }
-        Ok(in_force.min(self.slot(Lane::Main, oldest, oldest)?.record))
+        Ok(awaited.min(self.slot(Lane::Main, oldest, oldest)?.record))
     }
 
     /// Where records came into force, from `latest` back to `since`.

@@ -259,6 +259,56 @@ fn a_post_that_is_handed_over_is_shown_though_its_author_has_since_been_removed(
 }
 
 #[test]
+fn a_post_is_handed_over_though_its_group_has_a_new_key_and_has_changed_seventy_times_since() {
+    let mut world = super::losses::network(236);
+    let (group, [admin, author]) = team(&mut world, 0);
+    world.disconnect_workers();
+    post(&mut world, author, group, "post");
+    world.sync(&[author]);
+    world.disconnect_workers();
+    let away = lose_but_for_one(&mut world);
+    super::losses::attend(&mut world, &[admin]);
+    remove(&mut world, admin, group, author);
+    for newcomer in strangers(70) {
+        world.command(admin, |tx| tx.add_members(&group, &[newcomer])).unwrap();
+        world.sync(&[admin]);
+    }
+    world.start(away);
+    world.run(Duration::from_secs(60));
+    world.sync(&[admin]);
+    assert_eq!(texts(&world, admin, group), ["post"]);
+}
+
+#[test]
+fn a_hand_over_that_keeps_losing_power_brings_every_post_once_and_in_order() {
+    let mut world = super::losses::network(237);
+    let (group, [admin, author]) = team(&mut world, 0);
+    world.disconnect_workers();
+    // They do not compress, and so take several parcels.
+    let noise = String::from_iter(strangers(100).map(|address| address.to_string()));
+    let posts = Vec::from_iter((0..90).map(|number| format!("{number} {noise}")));
+    posts.iter().for_each(|text| _ = post(&mut world, author, group, text));
+    world.sync(&[author]);
+    world.disconnect_workers();
+    let away = lose_but_for_one(&mut world);
+    let stutter = |world: &mut World| {
+        for step in 0..36 {
+            world.start(away);
+            world.run(Duration::from_millis(1).mul_f64(1.3_f64.powi(step)));
+            world.power_cut(away);
+        }
+    };
+    stutter(&mut world);
+    assert!(world.disk(away).files().iter().any(|(path, _)| path.ends_with("handed-over-in-part")));
+    super::losses::attend(&mut world, &[admin]);
+    stutter(&mut world);
+    world.start(away);
+    world.run(Duration::from_secs(30));
+    world.sync(&[admin]);
+    assert!(texts(&world, admin, group) == posts);
+}
+
+#[test]
 fn a_post_whose_record_stays_away_is_left_for_its_author_to_send_again() {
     let mut world = super::losses::network(234);
     world.insist(world.setting(swarmpost_facts::Setting::Retention(Duration::from_secs(400))));
