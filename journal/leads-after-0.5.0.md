@@ -14,7 +14,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A colleague's private group keeps its name when a team of that name comes later, and so gets the mail that is typed for the team.
 - One hand-over after a restore of every node brought 6 of 8 texts. That member may have been killed before it had the others.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
-- A clean PDF with 5,000 zeros after it was refused.
 
 ## Read in the code
 

@@ -5,7 +5,8 @@
 
 use std::io::{Cursor, Write};
 
-use flate2::{Compression, write::ZlibEncoder};
+use flate2::Compression;
+use flate2::write::{GzEncoder, ZlibEncoder};
 use memchr::memmem;
 use swarmpost_pack::Location::{Absent, Present, Unknown};
 use swarmpost_pack::testing::{from_phone, gunzipped, picture};
@@ -207,4 +208,68 @@ fn a_picture_is_found_beside_a_pdf_in_its_strings_after_a_zip_and_as_a_cover() {
         ];
         assert_eq!(files.map(|file| location(&file)), [verdict; 7]);
     }
+}
+
+#[test]
+fn nothing_in_a_hand_made_pdf_or_zip_goes_unread() {
+    let (located, pdf, zip) = (stored("located.png"), sample("plain.pdf"), zipped(b"notes", 1));
+    let base64 = |bytes: &[u8]| data_encoding::BASE64.encode(bytes).into_bytes();
+    let with_object = |object: &[u8]| [&pdf[..], b"99 0 obj\n", object, b"\nendobj\n%%EOF\n"].concat();
+    let between = |bytes: &[u8]| [&pdf[..], bytes, &pdf].concat();
+    for (png, verdict) in [(without_metadata(&located).unwrap(), Absent), (located, Present)] {
+        let escaped = |&byte: &u8| match byte {
+            b'(' | b')' | b'\\' => vec![b'\\', byte],
+            b'\r' => b"\\r".into(),
+            _ => vec![byte],
+        };
+        let string = [b"(", &Vec::from_iter(png.iter().flat_map(escaped))[..], b")"].concat();
+        let octal = format!("({})", String::from_iter(png.iter().map(|byte| format!("\\{byte:o}\\\r\n"))));
+        // The zeros keep the picture from being stored as it is.
+        let padded = [&png[..], &[0; 9999]].concat();
+        let mut gzip = GzEncoder::new(Vec::new(), Compression::default());
+        gzip.write_all(&padded).unwrap();
+        let (gzip, zlib) = (gzip.finish().unwrap(), deflated(&padded));
+        let mut unlisted = zip.clone();
+        let (list, end) = (memmem::find(&zip, b"PK\x01\x02").unwrap(), zip.len());
+        unlisted[end - 6..end - 2].copy_from_slice(&((list + zlib.len()) as u32).to_le_bytes());
+        unlisted.splice(list..list, zlib.clone());
+        let files = [
+            with_object(&string),
+            with_object(octal.as_bytes()),
+            with_object(format!("<{}>", data_encoding::HEXUPPER.encode(&zlib)).as_bytes()),
+            pdf_with("/Type/ObjStm/Filter/FlateDecode", &deflated(&string), 1),
+            pdf_with("/Filter/FlateDecode", &deflated(&string), 1),
+            pdf_with("/Filter/FlateDecode", &deflated(&base64(&zlib)), 1),
+            pdf_with("/Filter/FlateDecode", &[deflated(b"q"), zlib.clone()].concat(), 1),
+            pdf_with("", &gzip, 1),
+            between(&base64(&png)),
+            between(&base64(&zlib)),
+            between(&gzip),
+            [&zip[..], &png, b"PK\x05\x06"].concat(),
+            [&zip[..], &gzip, &zip[end - 22..]].concat(),
+            unlisted,
+        ];
+        assert_eq!(files.map(|file| location(&file)), [verdict; 14]);
+    }
+}
+
+#[test]
+fn dense_data_between_a_pdfs_objects_is_not_clean() {
+    let packed = deflated(&sample("located.rtf.gz"));
+    let file = [&sample("plain.pdf")[..], b"99 0 obj\n", &packed[9..], b"\nendobj\n%%EOF\n"].concat();
+    assert_eq!(location(&file), Unknown);
+}
+
+#[test]
+fn zeros_after_a_document_are_no_cause_for_a_question() {
+    for file in [sample("plain.pdf"), sample("plain.docx"), Vec::new()] {
+        let verdicts = [1, 512, 5000, 60_000].map(|zeros| location(&[file.clone(), vec![0; zeros]].concat()));
+        assert_eq!(verdicts, [Absent; 4]);
+    }
+}
+
+#[test]
+fn a_pdfs_index_is_not_taken_for_a_dump_of_a_file() {
+    let index = b"xref\n98 2\n0000000760 00000 n \n0000001000 00000 n \n%%EOF\n";
+    assert_eq!(location(&[&sample("plain.pdf")[..], b"99 0 obj\n1\nendobj\n", index].concat()), Absent);
 }

@@ -3,6 +3,7 @@
 mod compound;
 mod embedded;
 mod pdf;
+mod pdf_strings;
 mod runs;
 mod text;
 mod unknown;
@@ -142,16 +143,30 @@ fn walk_zip(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
     budget.spend(count(b"PK\x05\x06").saturating_mul((file.len() + listing) / 64))?;
     let mut archive = ZipArchive::new(Cursor::new(file)).ok()?;
     let mut is_whole = archive.offset() == 0 && !archive.is_empty() && !archive.has_duplicate_names();
+    let mut read = Vec::new();
     for index in 0..archive.len() {
         is_whole &= archive.by_index(index).is_ok_and(|entry| visit_file(entry, budget, visit).is_some());
+        let entry = archive.by_index_raw(index).ok()?;
+        let [header, start, bytes] = [entry.header_start(), entry.data_start()?, entry.compressed_size()]
+            .map(|it| usize::try_from(it).ok());
         // Entries may share their packed bytes.
-        budget.spend(archive.by_index_raw(index).ok()?.compressed_size().try_into().ok()?)?;
+        budget.spend(bytes?)?;
+        // Without its entries' marks, the zip is not found again inside itself.
+        read.extend([(header?, header? + b"PK".len()), (start?, start?.checked_add(bytes?)?)]);
     }
     let end = memmem::rfind(file, b"PK\x05\x06")? + embedded::ZIP_END_BYTES;
     if let Some(appended @ [_, ..]) = file.get(end..) {
         visit(Part::File(appended), budget);
     }
-    is_whole.then_some(())
+    // Headers, comments, and whatever the list of entries leaves out.
+    let (mut frame, mut from) = (Vec::new(), 0);
+    read.push((end.min(file.len()), file.len()));
+    read.sort_unstable();
+    for (start, end) in read {
+        frame.extend(file.get(from..start).unwrap_or_default());
+        from = from.max(end);
+    }
+    unknown::walk_frame(&frame, budget, visit).filter(|()| is_whole)
 }
 
 /// How many more bytes may be unpacked, or searched again.

@@ -9,7 +9,8 @@ use memchr::memmem;
 use regex::bytes::Regex;
 use weezl::{BitOrder, LzwStatus, decode::Decoder};
 
-use super::{Budget, PART_BYTES, Part, Visit, text};
+use super::runs::BYTES_MIN;
+use super::{Budget, PART_BYTES, Part, Visit, fixed, pdf_strings, unknown};
 use crate::formats::is_markup;
 use crate::metadata::Metadata;
 
@@ -41,6 +42,9 @@ static WRAPPED_INLINE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?-u)\bBI\s[^>]{0,200}?/F(?:ilter)?\s*\[\s*(?:/\w+\s*)+/DCT").expect("it is fixed")
 });
 
+/// Two of these lines could pass for part of a dump of a file.
+static INDEX: LazyLock<Regex> = LazyLock::new(|| fixed(r"(?:\d{10} \d{5} [fn]\s+)+"));
+
 pub(super) fn is_pdf(file: &[u8]) -> bool {
     // A text may speak of PDFs.
     memmem::find(&file[..file.len().min(PROLOGUE_BYTES_MAX)], MARK)
@@ -51,6 +55,12 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
     let (mut at, mut object, mut is_whole, mut has_ended) = (0, None, true, false);
     let (mut outside, mut outside_from) = (Vec::new(), 0);
     while let Some(keyword) = KEYWORD.find_at(file, at) {
+        // One PDF has ended, and another follows.
+        if let Some(mark) = memmem::find(&file[at..keyword.start()], MARK).filter(|_| has_ended) {
+            outside.extend(&file[outside_from..at]);
+            outside_from = at + mark;
+            visit_beside(&file[at..outside_from], budget, visit);
+        }
         (at, has_ended) = (keyword.end(), false);
         match keyword.as_bytes() {
             b"%%EOF" => has_ended = true,
@@ -70,20 +80,43 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
     outside.extend(&file[outside_from..at]);
     // The PDF may be one part of an email, say.
     for beside in [&file[..memmem::find(file, MARK)?], &file[at..]] {
-        if has_ended && !beside.trim_ascii().is_empty() {
-            visit(Part::File(beside), budget);
+        if has_ended {
+            visit_beside(beside, budget, visit);
         }
     }
     // It is not to be found again inside itself.
     for mark in Vec::from_iter(memmem::find_iter(&outside, MARK)) {
         outside[mark] = b' ';
     }
-    visit_records(&outside, budget, visit).filter(|()| is_whole && has_ended)
+    visit_objects(&INDEX.replace_all(&outside, b""), budget, visit).filter(|()| is_whole && has_ended)
 }
 
+/// The line's end before it is no part of it. With zeros after that, it would pass for a picture.
+fn visit_beside(beside: &[u8], budget: &mut Budget, visit: Visit) {
+    if let file @ [_, ..] = beside.trim_ascii_start() {
+        visit(Part::File(file), budget);
+    }
+}
+
+/// Only their strings may be dense, as palettes and signatures are. Each of those is judged by itself.
+fn visit_objects(objects: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    unknown::search(objects, budget, visit)?;
+    let frame = pdf_strings::take_out(objects, |string| {
+        if string.len() >= BYTES_MIN {
+            visit(Part::File(string), budget);
+        }
+    });
+    unknown::is_plain(&frame).then_some(())
+}
+
+/// Drawing commands, a font or a table. A bracket in those may be any byte, so few of their strings count.
 fn visit_records(records: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    visit(Part::Records(records), budget);
-    text::walk_marked(records, budget, visit)
+    pdf_strings::take_out(records, |string| {
+        if string.len() >= BYTES_MIN && Metadata::is_known(string) {
+            visit(Part::File(string), budget);
+        }
+    });
+    unknown::search(records, budget, visit).map(drop)
 }
 
 /// A dictionary and the word `stream` have the form of a drawing command, which the library parses by itself.
@@ -124,13 +157,15 @@ fn visit_stream(dictionary: &Dictionary, packed: &[u8], budget: &mut Budget, vis
     }
     let mut bytes = budget.read(packed).ok()?;
     for (index, filter) in filters.into_iter().enumerate() {
-        bytes = unfiltered(bytes, filter, list(b"DecodeParms").get(index), budget)?;
+        bytes = unfiltered(bytes, filter, list(b"DecodeParms").get(index), budget, visit)?;
     }
     if is_jpeg {
         visit(Part::File(bytes.trim_ascii()), budget);
         Metadata::is_known(bytes.trim_ascii()).then_some(())?;
     } else if dictionary.has_type(b"EmbeddedFile") || dictionary.has(b"Params") || is_form(&bytes) {
         visit(Part::File(&bytes), budget);
+    } else if dictionary.has_type(b"ObjStm") {
+        visit_objects(&bytes, budget, visit)?;
     } else {
         visit_records(&bytes, budget, visit)?;
         (!WRAPPED_INLINE.is_match(&bytes)).then_some(())?;
@@ -148,6 +183,7 @@ fn unfiltered(
     filter: &[u8],
     settings: Option<&Object>,
     budget: &mut Budget,
+    visit: Visit,
 ) -> Option<Vec<u8>> {
     let mut dictionary = Dictionary::from_iter([("Filter", Object::Name(filter.into()))]);
     let settings = settings.filter(|settings| !settings.is_null());
@@ -156,7 +192,11 @@ fn unfiltered(
     }
     if matches!(filter, b"FlateDecode" | b"Fl") {
         // The library takes the start of a damaged stream for all of it.
-        let inflated = budget.read(ZlibDecoder::new(&bytes[..])).ok()?;
+        let mut rest = &bytes[..];
+        let inflated = budget.read(ZlibDecoder::new(&mut rest)).ok()?;
+        if rest.len() >= BYTES_MIN {
+            visit_beside(rest, budget, visit);
+        }
         if settings.is_none() {
             return Some(inflated);
         }

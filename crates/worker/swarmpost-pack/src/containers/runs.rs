@@ -10,7 +10,7 @@ use super::text::DECODING_COST;
 use super::{Budget, Part, Visit, fixed};
 
 /// Fewer bytes hold no picture with a position.
-const BYTES_MIN: usize = 200;
+pub(super) const BYTES_MIN: usize = 200;
 /// What may stand between two lines of one run: quotes, indentation, or the marks of a reply.
 const GAP_BYTES_MAX: usize = 64;
 

@@ -54,15 +54,6 @@ static UNREAD: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    walk_spellings(file, true, budget, visit)
-}
-
-/// Visits only what starts as a known file does, or is an email's part. A PDF's own signatures and fonts are runs too.
-pub(super) fn walk_marked(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    walk_spellings(file, false, budget, visit)
-}
-
-fn walk_spellings(file: &[u8], with_runs: bool, budget: &mut Budget, visit: Visit) -> Option<()> {
     let mut letters = Cow::Borrowed(file);
     if file.contains(&0) {
         // Without its zeros, UTF-16 reads as ASCII.
@@ -90,11 +81,9 @@ fn walk_spellings(file: &[u8], with_runs: bool, budget: &mut Budget, visit: Visi
         let whole_groups = |_| BASE64_NOPAD.decode(&letters[..letters.len() & !3]);
         visit(Part::File(&BASE64_NOPAD.decode(&letters).or_else(whole_groups).ok()?), budget);
     }
-    if with_runs {
-        let mut rest = text.into_owned();
-        read.into_iter().for_each(|at| rest[at].fill(b'.'));
-        runs::walk(&rest, budget, visit)?;
-    }
+    let mut rest = text.into_owned();
+    read.into_iter().for_each(|at| rest[at].fill(b'.'));
+    runs::walk(&rest, budget, visit)?;
     runs::walk_escaped(&letters, budget, visit);
     // A photo's metadata may be kept in a file of its own.
     for xmp in XMP.find_iter(&letters) {

@@ -52,6 +52,23 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
         .filter(|()| dense < DENSE_BLOCKS_MIN || !has_files && is_noise(file) || is_dense_by_nature(file))
 }
 
+/// The same for what a zip holds outside its entries, which has no reason to be dense.
+pub(super) fn walk_frame(frame: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
+    (search(frame, budget, visit)? < DENSE_BLOCKS_MIN).then_some(())
+}
+
+/// Whether too little of `bytes` is dense to be a picture.
+pub(super) fn is_plain(bytes: &[u8]) -> bool {
+    dense_blocks(bytes) < DENSE_BLOCKS_MIN
+}
+
+/// Visits the files among `records`, whether plain, compressed or spelt out, and counts the dense blocks beside them.
+pub(super) fn search(records: &[u8], budget: &mut Budget, visit: Visit) -> Option<usize> {
+    let between = embedded::walk(records, budget, visit);
+    let dense = between.into_iter().map(|bytes| walk_streams(bytes, budget, visit)).sum();
+    text::walk(records, budget, visit).and(dense)
+}
+
 /// Brotli and bare Deflate have no mark. They show themselves by ending just where the file does.
 fn unpacked_without_header(file: &[u8], budget: &mut Budget) -> Option<Vec<u8>> {
     if file.is_ascii() {
@@ -83,7 +100,12 @@ fn walk_streams(bytes: &[u8], budget: &mut Budget, visit: Visit) -> Option<usize
         budget.spend(PART_BYTES.max(end - start))?;
         at = start + 1;
         if let Some(unpacked) = unpacked {
-            visit(Part::File(&unpacked), budget);
+            // That word stands before bare pixels among a PDF's drawing commands.
+            let is_pixels = matches!(
+                bytes[..start].trim_ascii_end(),
+                [.., b' ' | b'\n' | b'\r' | b'>' | b']', b'I', b'D']
+            );
+            visit(if is_pixels { Part::Records(&unpacked) } else { Part::File(&unpacked) }, budget);
             dense += dense_blocks(&bytes[unread_from..start]);
             (at, unread_from) = (end, end);
         }
