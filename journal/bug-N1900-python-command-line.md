@@ -1,6 +1,6 @@
 # N1900: Python puts an invite and recipients on the command line
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the promises (a model).
 
@@ -13,8 +13,10 @@ Status: partly fixed
 **Cost.** `program=` must name 0.6.0 or later.
 
 **On Windows,** a home that is made in a new or empty folder now gets an access list of its own: its user, the system and the administrators, with nothing inherited. It is set through Microsoft's `windows-sys`.
-That function was run once, by itself, in Wine 8. Wine then gave the folder the mode 770, where a plain one got 755, and a file in it could still be written and read. CI only compiles it, and no real Windows has run it.
 
-**Left.** A home from before, or one in a folder that holds other files, keeps its folder's list. Changing that could shut others out of their own files. No test shows it, since CI has no Windows.
+That left older homes, and those in a folder with other files, whose list cannot be changed without shutting others out of their own. So whenever a store opens, each of the home's files now gets that list, by its name. The folder gets it only if it holds nothing else. A new key's file gets it before the key is written.
+Nothing is changed unless the key belongs to the user who runs the program, since a service or an administrator would otherwise shut its owner out. That costs one call for each file, downloads too.
 
-**Test.** `test_no_invite_or_name_is_on_a_command_line` in `python/tests`.
+**Tests.** `test_no_invite_or_name_is_on_a_command_line` in `python/tests`, and `only_the_homes_files_are_closed_to_others_…`.
+`dist/check_access.py` runs the Windows program in Wine, which shows a list as a mode. Before the fix the key and the store were open to others in both kinds of home, and after it in neither. That was Debian's Wine 8, with a three-line `bcryptprimitives.dll` for the one call that it lacks.
+CI has no Wine, so it only compiles those calls. No real Windows has run them, and nothing has run them as a second user.

@@ -8,7 +8,7 @@ pub mod text;
 mod this;
 
 #[cfg(windows)]
-pub use access_list::make_private;
+pub use access_list::{is_own, make_private};
 pub use this::*;
 
 /// A file's device and its number there.

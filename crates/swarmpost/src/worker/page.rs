@@ -54,6 +54,7 @@ pub async fn serve(session: &Session, port: u16, opens: bool) -> anyhow::Result<
 fn show(session: &Session, url: &str) -> io::Result<()> {
     let path = std::path::absolute(session.folder.join(SIGNPOST_FILE))?;
     let mut file = swarmpost_system::private().truncate(true).open(&path)?;
+    swarmpost_client::Home::shut_others_out(&session.folder);
     writeln!(file, r#"<!doctype html><meta http-equiv="refresh" content="0;url={url}">"#)?;
     open::that_detached(path)
 }

@@ -120,6 +120,12 @@ impl Home {
         stores
     }
 
+    /// On Windows, takes the folder's access list off the files of the home at `path`. Elsewhere each is made private.
+    pub fn shut_others_out(#[cfg_attr(unix, expect(unused_variables))] path: &Path) {
+        #[cfg(windows)]
+        crate::access::shut_others_out(path);
+    }
+
     /// Whether the home at `path` has a passphrase.
     pub fn has_passphrase(path: impl AsRef<Path>) -> bool {
         let copies = Vec::from_iter(key_files(path.as_ref()));
@@ -286,6 +292,7 @@ impl Home {
             StoreMode::Scratch => folder_lock(&self.path).map_err(at(&self.path))?,
         };
         database::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, folder)
+            .inspect(|_| Self::shut_others_out(&self.path))
     }
 
     /// Takes a shared lock on the folder. Whoever is first sees that SQLite is not about to drop commits from the log.
@@ -413,6 +420,10 @@ impl Home {
         let path = self.path.join(name);
         let write = || {
             let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+            #[cfg(windows)]
+            if crate::access::is_own_home(&self.path) {
+                swarmpost_system::make_private(file.path())?;
+            }
             file.write_all(bytes)?;
             file.as_file().sync_all()?;
             file.persist(&path)?;

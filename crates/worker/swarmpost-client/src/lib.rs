@@ -25,6 +25,8 @@
 //! # Ok(()) }
 //! ```
 
+#[cfg(any(windows, test))]
+mod access;
 mod client;
 mod database;
 mod downloads;
