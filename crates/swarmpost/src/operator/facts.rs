@@ -62,7 +62,17 @@ impl Session {
 
     /// Has the directory carry out all of `decisions`, or none.
     pub async fn decide(&mut self, decisions: impl IntoIterator<Item = Decision>) -> anyhow::Result<()> {
-        let facts = self.sign(&self.operator.key, decisions);
+        self.decide_after(WallTime(0), decisions).await
+    }
+
+    /// The same, in place of a fact of the time `earlier`, which only another folder may have.
+    pub async fn decide_after(
+        &mut self,
+        earlier: WallTime,
+        decisions: impl IntoIterator<Item = Decision>,
+    ) -> anyhow::Result<()> {
+        let facts =
+            self.facts.sign(&self.operator.key, &self.operator.genesis.salt, now().max(earlier), decisions);
         self.ask(Request::Decide(facts.clone())).await?;
         self.facts.extend(facts);
         Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use swarmpost_directory::admin::{NodeStatus, SiteStatus, Status};
-use swarmpost_facts::Decision;
+use swarmpost_facts::{Decision, site_decided_at};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
@@ -26,8 +26,10 @@ pub async fn set(site: String, selection: &Selection, output: Output) -> anyhow:
     for node in selected {
         hosts.insert(nodes::find(&status, node)?.host.clone());
     }
+    let moved = roster.hosts.iter().filter(|(_, host)| hosts.contains(&host.name));
+    let earlier = moved.filter_map(|(&id, _)| site_decided_at(&roster, id)).max().unwrap_or_default();
     // Even if they are there already: another folder may hold an earlier decision that the directory has lost.
-    session.decide([Decision::SetSite { site: site.clone(), hosts: hosts.clone() }]).await?;
+    session.decide_after(earlier, [Decision::SetSite { site: site.clone(), hosts: hosts.clone() }]).await?;
     session.try_to_remember().await?;
     let text = format!(
         "In site {site}: {}. Swarms mend a few at a time; see `swarmpost network status`.",
