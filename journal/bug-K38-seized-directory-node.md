@@ -42,10 +42,30 @@ The leader now [collects those words](../docs/protocol/facts.md#what-signers-che
 **Its cost.** It needs feature level 7. `declare-lost` takes up to 2 s longer. A node that only the leader cannot hear must be stopped before it can be declared lost. A signer on 0.5.0 gives no such word.
 A seized leader can still keep the words from a node's reboot, and use them within the next five versions.
 
-**Left.** The time, the epochs, the sites and what the workers' map leaves out are not checked, and no check of those has been tried. So a seized leader can hide relays and members from workers, crowd a shard into one site, and invent or hide a loss.
+**Fifth fix.** A seized leader could take relays off the workers' map, and so send everybody through those that were left. Signers now let a relay go only once it is retiring, lost or gone, and an onion key only once its node is lost or gone.
+Every release's leader already keeps to that, so it needs no new feature level, and costs nothing.
+
+**Tried, and not kept.** Eight more checks were put beside that one, each comparing a draft with the last signed map. They ran in the 506 of the simulator's tests that drafted at feature level 6 or above. The kept check never objected.
+Each of the others objected to honest leaders, and an objection undoes that version every time it is drafted.
+
+| Against | The check | Tests with an objection | An honest cause |
+|---|---|---|---|
+| Hidden members | No living holder leaves the list | 56 | Holders without a vote are left out, and the roster does not say who votes |
+| | Three living holders are listed | 56 | The same, as when a new history has one voter |
+| | Three are, if three were | 39 | The same |
+| Moves | A member gives way only in a version that changes the storage nodes | 20 | Moves are paced, and follow load |
+| | No move puts a third member in a site, or a further one | 8 | A site has burnt |
+| An invented loss | Each needs `accept-loss` or `new-history` | 15 | A sender has proved one, with a key that only its shard has |
+| A hidden loss | A listed loss stays listed | 2 | A second restore from one backup forks a shard's epochs |
+| | Epochs only go on | 2 | The same |
+
+Members could sign their voters and epochs, as they do their holders. That needs a new feature level, and was not built. It would stop invention, but not silence: a leader that never publishes a loss, a new member or a new relay gives the signers nothing to refuse.
+
+**Left.** The time, the epochs, the sites, the targets and the swarms' lists are not checked. So a seized leader can hide members and new relays from workers, crowd a shard into one site, and invent or hide a loss.
 That stops mail, or leaves it less safe from real faults. The operator's command also cannot check the status that advises `accept-loss`.
 By reasoning, it can also stop the directory through Raft or with an unreadable entry, or have two maps signed under one number.
 
 **Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix. In the simulator, `seized::a_directory_leader_that_is_shunned_…`, and `seized::a_seized_directory_leader_that_names_another_operator_…`, which was the open test.
 `seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `tests::warrants` there has twelve more, and `seized::a_seized_directory_leader_admits_…` was the open test.
-`nobody_signs_that_a_running_node_is_lost`, `a_node_is_called_lost_only_on_…` and `seized::a_node_that_only_the_leader_cannot_hear_…` failed without the fourth fix. `open_k38_…` in `tests::warrants` hides members, and is expected to fail.
+`nobody_signs_that_a_running_node_is_lost`, `a_node_is_called_lost_only_on_…` and `seized::a_node_that_only_the_leader_cannot_hear_…` failed without the fourth fix. `no_signer_takes_the_leaders_word_…` has three forgeries for the fifth.
+Four `open_k38_…` in `tests::warrants` are expected to fail: they hide members, move a shard, invent a loss and hide one.

@@ -17,8 +17,11 @@ A node with no map now trusts the network file's operator's key for that, as an 
 
 **Left.** It takes a command. No rule can go on by itself after both the loss of the three-node site and the loss of the other two nodes: the two sets of survivors share no node, so a cut between them would fork the map.
 That proves it for the two lone nodes, whatever the rule. With equal votes it holds for any two signers: the lone two must be a majority to outlive the fire, so at most three can vote.
-Weighted votes would save the two other pairs, and have not been tried.
 The manual now counts signers for what recovers by itself.
+
+**Tried, and not kept: weighted votes.** A key that is listed twice signs twice, so the map's format has room for weights. All 1,023 ways to give five nodes 0 to 3 votes were run through its check of a handover.
+Of those that outlive any site, every one stops when the two lone nodes go, as the proof says. That is the pair which the open test destroys, so no weights can close this bug.
+The best, 1, 1, 1, 2 and 2, would narrow it from three of the ten pairs to that one. The log would need the same weights, and the Raft library's voters are a plain set. That half was not built: it means changing how the library that keeps all mail counts a majority, to spare the operator one command.
 
 **Cost.** It needs feature level 6, and the network's first operator's key, as does every later `new-history`. Workers see a new history, and download the map whole.
 A thief with that first key, even a replaced one, could give a false map to a node that has none, or to the operator's commands, if they also hold a node that is asked for it.

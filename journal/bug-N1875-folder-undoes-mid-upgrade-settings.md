@@ -1,6 +1,6 @@
 # A second folder undid settings made in mid-upgrade
 
-Status: fixed
+Status: partly fixed
 
 **Found** by the tester of the operator's tools (a model), on real processes. When an upgrade from 0.4.0 ended, the retention went back, and a replaced monitor's key worked again.
 
@@ -8,7 +8,9 @@ Status: fixed
 
 **Fix.** A setting becomes a `SawSetting` only once the directory keeps facts. The folder keeps its old files until then.
 
-**Left,** by reasoning. Two folders that each *decide* the same setting in the middle of an upgrade from 0.4.0 are [rivals](../docs/protocol/facts.md#rivals), so the longer retention wins.
+**Left.** Two folders that each *decide* the same setting in the middle of an upgrade from 0.4.0 are [rivals](../docs/protocol/facts.md#rivals), so the longer retention wins.
+Any other setting goes back to the earlier value, until the later folder's next command. `open_n1875_…` in `swarmpost-directory` is expected to fail.
+No fix was tried. Nodes of 0.4.0 can read no record of either decision, so the directory cannot tell this from a restore to before the first, which that folder must put right.
 
 **Cost.** None seen.
 

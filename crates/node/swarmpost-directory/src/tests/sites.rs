@@ -74,6 +74,25 @@ fn a_restored_directory_keeps_a_corrected_site_until_a_new_decision() {
 }
 
 #[test]
+#[should_panic(expected = "the earlier decision came back")]
+fn open_n1875_a_second_folder_undoes_no_later_setting_in_mid_upgrade_from_0_4() {
+    let mut bench = Bench::new(5, 1);
+    let set = |at| {
+        facts(at, &Decision::Set { setting: Setting::ReplaceAfter(SECOND * at as u32), replaces: Vec::new() })
+    };
+    bench.decide(Some(Request::Decide(set(100)))).unwrap();
+    bench.decide(Some(Request::Decide(set(200)))).unwrap();
+    bench.feature_level = |_| 2;
+    bench.run(1);
+    bench.decide(Some(Request::Merge(set(100)))).unwrap();
+    assert_eq!(
+        bench.state.network.roster.policy.replace_after,
+        SECOND * 200,
+        "the earlier decision came back"
+    );
+}
+
+#[test]
 fn a_renamed_host_keeps_its_site() {
     let mut bench = upgraded();
     bench.carry_out([set_site("b")]).unwrap();

@@ -1,6 +1,6 @@
 //! What a signer makes of a leader's changes to relays, storage nodes and shards.
 
-use swarmpost_map::{Departure, Duty, Founder, Host};
+use swarmpost_map::{Departure, Duty, Epoch, EpochName, Epochs, Founder, Host, Kept, LossKind, ServedTime};
 use swarmpost_wire::report::FEATURE_LEVEL;
 
 use super::*;
@@ -19,7 +19,7 @@ fn upgraded() -> Bench {
 #[test]
 fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
     type Forgery = fn(&mut Draft);
-    let forgeries: [(&str, Forgery); 13] = [
+    let forgeries: [(&str, Forgery); 16] = [
         ("the nodes", |draft| draft.record(MEMBER).unwrap().contact.key = node_key(NodeId(99)).public()),
         ("the nodes", |draft| draft.record(RELAY).unwrap().contact.address.set_port(1)),
         ("the nodes", |draft| draft.record(MEMBER).unwrap().state = NodeState::Retiring),
@@ -28,6 +28,9 @@ fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
         ("the hosts", |draft| draft.roster.hosts.values_mut().for_each(|it| it.duty = Some(Duty::Read))),
         ("the hosts", |draft| _ = draft.roster.hosts.insert(draft.roster.next_host_id(), Host::named("H4"))),
         ("the relays", |draft| draft.map.relays.get_mut(&RELAY).unwrap().contact.address.set_port(1)),
+        ("the relays", |draft| _ = draft.map.relays.remove(&RELAY)),
+        ("the onion keys", |draft| _ = draft.map.onion_keys.remove(&RELAY)),
+        ("the onion keys", |draft| _ = draft.map.onion_keys.remove(&MEMBER)),
         ("the onion keys", |draft| {
             draft.map.onion_keys.get_mut(&MEMBER).unwrap()[0].key = onion_key(NodeId(99)).public()
         }),
@@ -102,6 +105,63 @@ fn open_k38_no_signer_lets_the_leader_hide_members_from_workers() {
     draft.map.swarms.values_mut().for_each(|members| members.truncate(1));
     let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
     assert!(lacking.is_some(), "a swarm's members are hidden");
+}
+
+#[test]
+#[should_panic(expected = "a shard is moved for no reason")]
+fn open_k38_no_signer_lets_the_leader_move_a_shard_at_will() {
+    let bench = upgraded();
+    let mut draft = bench.state.draft(WallTime(0));
+    draft.roster.shards[0].target.remove(0);
+    let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
+    assert!(lacking.is_some(), "a shard is moved for no reason");
+}
+
+fn a_proven_loss() -> Epochs {
+    let (mut epochs, loss) = (Epochs::default(), Some(LossKind::Proven));
+    epochs
+        .begin(Epoch { name: EpochName([1; 4]), kept: Kept::default(), began: ServedTime(0), loss }, SECOND);
+    epochs
+}
+
+#[test]
+#[should_panic(expected = "a loss is invented")]
+fn open_k38_no_signer_lets_the_leader_invent_a_loss() {
+    let bench = upgraded();
+    let mut draft = bench.state.draft(WallTime(0));
+    draft.map.set_epochs(ShardId(0), &a_proven_loss());
+    assert!(warrant::lacking_in_draft(&draft, &bench.state.network).is_some(), "a loss is invented");
+}
+
+#[test]
+#[should_panic(expected = "a loss is hidden")]
+fn open_k38_no_signer_lets_the_leader_hide_a_loss() {
+    let mut state = upgraded().state;
+    let mut draft = state.draft(WallTime(0));
+    draft.map.set_epochs(ShardId(0), &a_proven_loss());
+    state.apply(&state.entry_for(draft).unwrap()).unwrap();
+    let mut draft = state.draft(WallTime(0));
+    draft.map.set_epochs(ShardId(0), &Epochs::default());
+    assert!(warrant::lacking_in_draft(&draft, &state.network).is_some(), "a loss is hidden");
+}
+
+#[test]
+fn a_relay_that_is_lost_and_returns_is_warranted_from_every_earlier_map() {
+    let mut bench = Bench::new(6, 2);
+    bench.decide(Some(Request::Admit((16..19).map(|it| card(it, NodeRole::Relay)).collect()))).unwrap();
+    bench.feature_level = |_| FEATURE_LEVEL;
+    bench.run(1);
+    bench.replace_after(5);
+    let mut signed = vec![bench.state.network.clone()];
+    for is_away in [true, false] {
+        bench.silent = is_away.then_some(RELAY).into_iter().collect();
+        for _ in 0..10 {
+            bench.run(1);
+            assert_eq!(signed.iter().find_map(|it| warrant::lacking_in(&bench.state, it)), None);
+            signed.push(bench.state.network.clone());
+        }
+        assert_eq!(bench.state.network.map.relays.contains_key(&RELAY), !is_away);
+    }
 }
 
 #[test]

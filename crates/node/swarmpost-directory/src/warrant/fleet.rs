@@ -104,11 +104,16 @@ fn keeps_nodes(signed: &Network, new: &Roster, rulings: &Rulings) -> bool {
     })
 }
 
+/// By hiding the others, a leader could send every worker through relays of its choice.
 fn shows_true_relays(old: &Map, new: &Map, roster: &Roster) -> bool {
-    new.relays.iter().all(|(node, relay)| {
-        old.relays.get(node) == Some(relay)
-            || roster.relay(*node).is_some_and(|it| *relay == Relay { extras: relay.extras.clone(), ..it })
-    })
+    let may_go = |node| roster.nodes.get(node).is_none_or(|it| it.state != NodeState::Active);
+    old.relays.keys().all(|node| new.relays.contains_key(node) || may_go(node))
+        && new.relays.iter().all(|(node, relay)| {
+            old.relays.get(node) == Some(relay)
+                || roster
+                    .relay(*node)
+                    .is_some_and(|it| *relay == Relay { extras: relay.extras.clone(), ..it })
+        })
 }
 
 fn shows_true_keys(old: &Map, new: &Map, roster: &Roster, testimonies: &Testimonies) -> bool {
@@ -122,7 +127,8 @@ fn shows_true_keys(old: &Map, new: &Map, roster: &Roster, testimonies: &Testimon
             unproven.remove(&sworn.node);
         }
     }
-    unproven.is_empty()
+    let may_go = |node| roster.nodes.get(node).is_none_or(|it| it.state == NodeState::Lost);
+    unproven.is_empty() && old.onion_keys.keys().all(|node| new.onion_keys.contains_key(node) || may_go(node))
 }
 
 /// The leader may aim a shard anywhere, since its members let go only once the new ones have it. It may not say where it is.
