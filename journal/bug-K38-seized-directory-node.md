@@ -43,12 +43,12 @@ The leader now [collects those words](../docs/protocol/facts.md#what-signers-che
 A seized leader can still keep the words from a node's reboot, and use them within the next five versions.
 
 **Fifth fix.** A seized leader could take relays off the workers' map, and so send everybody through those that were left. Signers now let a relay go only once it is retiring, lost or gone, and an onion key only once its node is lost or gone.
-Every release's leader already keeps to that, so it needs no new feature level, and costs nothing.
+Leaders of 0.5.0 already keep to that, so it needs no new feature level, and costs nothing.
 
 **Tried, and not kept.** Eight more checks were put beside that one, each comparing a draft with the last signed map. They ran in the 506 of the simulator's tests that drafted at feature level 6 or above. The kept check never objected.
 Each of the others objected to honest leaders, and an objection undoes that version every time it is drafted.
 
-| Against | The check | Tests with an objection | An honest cause |
+| Against | The check | Tests with an objection | An honest cause, by reading |
 |---|---|---|---|
 | Hidden members | No living holder leaves the list | 56 | Holders without a vote are left out, and the roster does not say who votes |
 | | Three living holders are listed | 56 | The same, as when a new history has one voter |
