@@ -63,7 +63,8 @@ test("with no network and no host it starts, warns, and keeps a text, a photo an
     await screenshot("app-offline");
     await page.waitForFunction(async () => {
       const { call } = await import(new URL("api.js", location.href).href);
-      while (Object.keys(await call("GetPageNotes")).length === 0);
+      // The last text may still be stored as the draft.
+      while (!Object.values(await call("GetPageNotes")).includes("And the filter"));
       return true;
     });
     await phone.kill();

@@ -113,3 +113,25 @@ test("a browser that a full disk keeps from its files is not called unfit", asyn
     await page.getByText(words).waitFor();
   }
 });
+
+test("going back during a slow restore does not open the store twice", async (context) => {
+  const phone = await Phone.of(context, world);
+  const slowly = "files.found(founding, passphrase).then((ticket) => pause(2000).then(() => ticket))";
+  phone.host.publish("app/worker.js", (text) =>
+    text
+      .replace("files.found(founding, passphrase)", slowly)
+      .replace("open(ticket, rtcPort) {", "opens: () => opens, open(ticket, rtcPort) { opens++;")
+      .replace("let revision", "let opens = 0; let revision"),
+  );
+  const { page } = await phone.open(phone.link);
+  await page.locator("#to-restore").click();
+  await page.locator("#restore-phrase").fill(`${"abandon ".repeat(23)}art`);
+  await page.evaluate(async () => {
+    Object(document.getElementById("restoring")).requestSubmit();
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    document.getElementById("from-restore")?.click();
+  });
+  await page.locator("#entrance[hidden] #restoring:not([aria-busy])").waitFor({ state: "attached" });
+  const opens = page.evaluate(async () => (await import(new URL("app/owner.js", location.href).href)).call("opens"));
+  assert.equal(await opens, 1);
+});

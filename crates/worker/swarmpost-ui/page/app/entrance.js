@@ -190,7 +190,8 @@ find("button", "mend").onclick = async () => {
   invites[1].value ||= known;
 };
 find("button", "from-link").onclick = leave;
-find("button", "from-restore").onclick = () => (isMending ? lock() : start());
+// A restore that is under way opens the store itself, which must not be open twice.
+find("button", "from-restore").onclick = () => find("form", "restoring").ariaBusy || (isMending ? lock() : start());
 find("button", "opening-retry").onclick = () => location.reload();
 
 /** The invite of the link that opened the app, if any. */

@@ -6,6 +6,11 @@ const PROBE_BYTES_MIN = 8 << 20;
 const WRITE_BYTES = 4 << 20;
 /** Files cannot use up the room that is kept for texts so soon. */
 const PROOF_MILLISECONDS = 3000;
+/** Texts have room proved each time the site has grown by a step, and now and then while it is short. */
+const STEP_BYTES = 4 << 20;
+const SHORT_MILLISECONDS = 60_000;
+/** More than the core wants before it takes strangers' texts freely. */
+const TEXTS_PROOF_BYTES = 48 << 20;
 
 /** @typedef {{truncate(bytes: number): void, write(bytes: Uint8Array, place: {at: number}): number, close(): void}} Probe */
 
@@ -15,6 +20,7 @@ const PROOF_MILLISECONDS = 3000;
  */
 let next;
 let allowed = Infinity;
+let [steps, hasGrown] = [Infinity, false];
 let proof = { at: -Infinity, needed: 0, bytes: 0 };
 
 /**
@@ -35,6 +41,7 @@ export async function prepareProof() {
 /** Chromium's estimate is a constant, so that it tells sites nothing. A file's length counts, though nothing is written. */
 export async function measureQuota() {
   const { quota = Infinity, usage = 0 } = await navigator.storage.estimate();
+  if (steps < (steps = Math.floor(usage / STEP_BYTES))) hasGrown = true;
   const probe = await openProbe("probe");
   let bytes = PROBE_BYTES_MAX;
   while (bytes >= PROBE_BYTES_MIN && !works(() => (probe.truncate(bytes), true))) bytes /= 2;
@@ -46,10 +53,16 @@ export async function measureQuota() {
 
 /**
  * The disk may have less than the quota allows, which only writing shows.
- * @param {number} needed How much is to be shown so.
+ * @param {number} needed How much is to be shown so. For texts it is none.
  */
 export function freeBytes(needed) {
-  if (needed === 0 || needed > allowed) return allowed;
+  if (needed === 0) {
+    const isShort = proof.bytes < proof.needed;
+    const isDue = hasGrown || (isShort && Math.abs(Date.now() - proof.at) > SHORT_MILLISECONDS);
+    if (!isDue || !next) return isShort ? Math.min(proof.bytes, allowed) : allowed;
+    [needed, hasGrown] = [TEXTS_PROOF_BYTES, false];
+  }
+  if (needed > allowed) return allowed;
   const [probe, isSettled] = [next, needed <= proof.bytes || proof.bytes < proof.needed];
   if (probe && (!isSettled || Math.abs(Date.now() - proof.at) > PROOF_MILLISECONDS)) {
     const zeros = new Uint8Array(WRITE_BYTES);
