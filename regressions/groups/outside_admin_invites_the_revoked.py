@@ -1,5 +1,5 @@
 """An admin from outside adds a worker who is revoked, and is then reinstated. Exit 0 with nobody `uninvited` means that the invitation
-is saved (G3), so he must get the group.
+is saved (G3), so he must get the group. If the admin is told, adding him again must bring it.
 
 --control: he is reinstated before he is added.
 """
@@ -19,9 +19,10 @@ if CONTROL:
 added = admin("group", "add", "convoy", xavier.address, "--wait", "--timeout", 10)
 if not CONTROL:
     registrar("staff", "reinstate", "E1", "--wait").must()
+if added.code != 0 or added.lines("group_changed")[0]["uninvited"]:
+    admin("group", "add", "convoy", xavier.address, "--wait").must()
 settle(admin, xavier)
 need(admin.send("convoy", "back"), "the post was not saved")
-is_told = added.code != 0 or bool(added.lines("group_changed")[0]["uninvited"])
 verdict(
-    "back" in xavier.fetch() or is_told, f"`add` exits {added.code} with {added.out.strip()}; he has {xavier.shown}"
+    "back" in xavier.fetch(), f"`add` exits {added.code} with {added.out.strip() or added.err}; he has {xavier.shown}"
 )

@@ -9,12 +9,13 @@ use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use swarmpost_base::NetworkId;
 use swarmpost_client::requests as ask;
-use swarmpost_client::{Error, Founder, Home, Identity, Invite, Options};
+use swarmpost_client::social::{InputError, StaffError};
+use swarmpost_client::{Error, Founder, Home, Identity, Invite, Options, Receive};
 use swarmpost_staff::Code;
 use tokio::time::Instant;
 
 use super::secrets::{Secrets, first_passphrase};
-use super::{backup, files, session::Session};
+use super::{backup, files, session::Session, staff};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -231,7 +232,19 @@ pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
     if !is_own {
         return Err(foreign());
     }
-    client.call(ask::SetInvite { invite: invite.to_string() })?;
+    let set = |invite: &Invite| client.call(ask::SetInvite { invite: invite.to_string() });
+    match set(&invite) {
+        Err(Error::Input(InputError::Staff(StaffError::RoleUnread))) => {
+            // The old invite may no longer reach the network.
+            set(&Code::taken_from(&invite))?;
+            client.set_receive(Receive::Manual);
+            let silent =
+                |_| Exit::Unreachable.because("your swarm did not answer, so you have not asked to enrol");
+            tokio::time::timeout(REJOIN_WAIT, staff::check(&client)).await.map_err(silent)??;
+            set(&invite)?
+        }
+        done => done?,
+    }
     session.output.result("rejoined", &json!({}), "The new invite works, and replaces the old one.")
 }
 

@@ -204,18 +204,27 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
             changed.iter().map(|call| client.call(ask::GetSafetyCall { number: call.number })),
         )
     };
-    let any_is =
-        |calls: &[SafetyCall], state| calls.iter().flat_map(|call| &call.answer).any(|it| it.state == state);
+    let states = |calls: &[SafetyCall]| {
+        let mut states = client.call(ask::ListHiddenAnswers {})?;
+        states.retain(|state| *state != AnswerState::Withheld);
+        states.extend(calls.iter().flat_map(|call| &call.answer).map(|it| it.state));
+        Ok::<_, Error>(states)
+    };
     let wait = async |limit| {
         client.call(ask::SendReplies { unless_staying: !delivery.wait })?;
-        let tried = client.until(|| Ok((!any_is(&answered()?, AnswerState::Queued)).then_some(())));
+        let tried =
+            client.until(|| Ok((!states(&answered()?)?.contains(&AnswerState::Queued)).then_some(())));
         Ok(tokio::time::timeout(limit, tried).await.unwrap_or(Ok(()))?)
     };
     delivery.attempt(client, wait).await?;
     let calls = answered()?;
     calls.iter().try_for_each(|call| output.result("roll_call", call, describe(call)))?;
-    let is_saved = calls.iter().flat_map(|call| &call.answer).all(|it| it.state == AnswerState::Saved);
-    verdict(delivery, is_saved, any_is(&calls, AnswerState::Refused))
+    let states = states(&calls)?;
+    verdict(
+        delivery,
+        states.iter().all(|it| *it == AnswerState::Saved),
+        states.contains(&AnswerState::Refused),
+    )
 }
 
 fn verdict(delivery: Delivery, is_saved: bool, is_refused: bool) -> anyhow::Result<()> {

@@ -126,7 +126,7 @@ pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<(
 }
 
 /// Reads the staff from the network. Another of the registrar's devices may have changed it, or this home may be an old copy.
-async fn check(client: &Handle) -> anyhow::Result<()> {
+pub async fn check(client: &Handle) -> anyhow::Result<()> {
     client.call(ask::CheckStaff {})?;
     client.set_online(true);
     Ok(client.until(|| Ok(client.call(ask::IsStaffChecked {})?.then_some(()))).await?)

@@ -109,7 +109,7 @@ impl Reader {
         reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
     }
 
-    /// Has one mailbox read to its end from now, unless its mail is pushed.
+    /// Has one mailbox read to its end from now.
     pub(crate) fn want(&mut self, now: Moment, mailbox: &MailboxId) {
         self.readings.get_mut(mailbox).into_iter().for_each(|reading| reading.want(now));
     }

@@ -98,14 +98,9 @@ impl Reading {
         self.retries().for_each(|retry| *retry = Retry::default());
     }
 
-    /// Has it read to its end, with no retry hurried.
+    /// Has it read to its end, with no retry hurried. A subscription is opened again, since it may have died unnoticed.
     pub(crate) fn want(&mut self, now: Moment) {
-        let since = match &self.front.open {
-            // A subscription need not be opened again for that.
-            Some(open) if open.fetch.follow => open.resting_since.is_none().then_some(open.started),
-            _ => Some(now),
-        };
-        self.wanted_since = self.wanted_since.max(since);
+        self.wanted_since = Some(now);
     }
 
     pub(crate) fn is_wanted(&self) -> bool {

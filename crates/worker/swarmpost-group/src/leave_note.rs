@@ -7,7 +7,7 @@
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, Signature, codec};
+use swarmpost_base::{MailboxId, PublicKey, Signature, codec};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, TAKES_LEAVE_NOTES};
@@ -34,6 +34,8 @@ pub(crate) struct Noted {
     pub key: Secret,
     /// See [`Group::sign_outs`].
     pub sign_out: Option<(Address, PublicKey)>,
+    /// See [`Group::with_book`].
+    pub book: Option<MailboxId>,
 }
 
 impl Group {
@@ -113,8 +115,8 @@ impl Group {
             (step.by, self.state.count, self.state.listed) =
                 (leaver, self.state.count.saturating_sub(1), staying);
         }
-        let sign_out = self.open_sign_out(parent, note);
-        self.notes.push(Noted { parent, step, key: self.key.1.clone(), sign_out });
+        let (sign_out, book) = (self.open_sign_out(parent, note), self.open_book(parent, note));
+        self.notes.push(Noted { parent, step, key: self.key.1.clone(), sign_out, book });
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! `docs/protocol/groups.md` has the formats.
 
 pub mod account;
+mod book_note;
 mod bridge;
 mod change;
 mod charter;

@@ -2,7 +2,7 @@
 
 use swarmpost_base::MailboxId;
 use swarmpost_base::Now;
-use swarmpost_mail::social::{Addressed, Answer, Board, SafetyCall};
+use swarmpost_mail::social::{Addressed, Answer, AnswerState, Board, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -28,6 +28,11 @@ queries!(
     /// The whole board, as CSV.
     fn ExportBoard(tx: &Tx, number: u32) -> Result<String> {
         tx.safety_calls().export(number)
+    }
+
+    /// How far the answers have come that have spread to deleted calls, and are not saved.
+    fn ListHiddenAnswers(tx: &Tx) -> Result<Vec<AnswerState>> {
+        tx.safety_calls().hidden_answers()
     }
 
     /// Whether any answer or receipt has been neither saved nor refused.

@@ -4,15 +4,15 @@ use super::{Chore, Context, Effect, Tracker, Upload};
 use crate::Group;
 
 impl Tracker {
-    /// Has a member who has signed devices out say so on the record. After a loss that would stand in the way of records
-    /// which others have yet to put back, and posts wait for the admins anyway.
-    pub(super) fn plan_sign_out_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
+    /// Has a member who has signed devices out, or enrolled, say so on the record. After a loss that would stand in the way
+    /// of records which others have yet to put back, and posts wait for the admins anyway.
+    pub(super) fn plan_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
         if !self.can_get_keys() || cx.hides_sign_out || self.upload.is_some() || !self.is_sound() {
             return;
         }
         let moved_to = group.own_unfollowed_move(cx.me, cx.keys).map(|(_, key)| key);
         cx.effects.extend(moved_to.and_then(|key| group.note_to_post(Some(key))).map(Effect::PostNote));
-        if let Some(next) = group.with_sign_out(cx.me, cx.keys) {
+        if let Some(next) = group.with_sign_out(cx.me, cx.keys).or_else(|| group.with_book(cx.own_book?)) {
             self.attempt(cx.archive, group, next, &group.read_key(), Vec::new());
         }
     }

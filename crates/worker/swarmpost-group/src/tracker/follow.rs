@@ -156,6 +156,9 @@ impl Tracker {
         }
         let named = group.books();
         *cx.books = cx.books.iter().chain(named.difference(cx.books)).take(BOOKS_MAX).copied().collect();
+        for book in group.noted_books() {
+            cx.books.extend((cx.books.len() < BOOKS_MAX).then_some(book));
+        }
         let exposure = judge_exposure(cx, &group);
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
@@ -217,7 +220,7 @@ impl Tracker {
         self.review_questions(cx, Some(&group));
         self.vouch(cx, &group);
         self.plan_leave_note(cx, &group);
-        self.plan_sign_out_note(cx, &group);
+        self.plan_note(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.fetch.whole) = (Some(Trouble::Lost), Some(group.shelves()));

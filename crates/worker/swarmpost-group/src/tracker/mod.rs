@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{SigningKey, WallTime};
+use swarmpost_base::{MailboxId, SigningKey, WallTime};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Receipt;
@@ -273,6 +273,8 @@ pub struct Context<'a, R> {
     pub now: WallTime,
     /// Whether the group is not to be told of the worker's sign-out.
     pub hides_sign_out: bool,
+    /// The book of the worker's organisation, if the group is to be told of it.
+    pub own_book: Option<MailboxId>,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// The intents that were waiting when the device's store was last copied.

@@ -62,6 +62,16 @@ pub enum InputError {
         "a colleague and a group are both called \"{0}\". Write \"{0} (group)\", or the colleague's ID; `swarmpost staff list` shows it"
     )]
     NameShared(String),
+    /// A team has come by the name that somebody else gave to a group.
+    #[error(
+        "a team and another group are both called \"{name}\". Write \"{team}\" for the team, or \"{name} (group)\" for the other"
+    )]
+    TeamShared {
+        /// As it was typed.
+        name: String,
+        /// The team's name on this device.
+        team: String,
+    },
     /// This device has numbered one group, and that is another's real name.
     #[error(
         "two groups are called \"{name}\". Write \"{other}\" for the one that its admins call so, or \"{name} (group)\" for the one that this device has numbered"

@@ -107,6 +107,8 @@ impl Tx<'_> {
             None
         } else if self.staff().uses_name(name)? {
             Some(InputError::NameShared(tidy(name)))
+        } else if let Some(team) = self.groups().team_called(name, &key)? {
+            Some(InputError::TeamShared { name: tidy(name), team })
         } else {
             let other = self.groups().really_called(name, &key)?;
             other.map(|other| InputError::NumberShared { name: tidy(name), other })

@@ -302,7 +302,7 @@ impl Devices<'_> {
         self.0.set_setting(STATE, &State { key, cursor: page.cursor(), ..state })?;
         batches.iter().try_for_each(|batch| self.take_batch(batch))?;
         if page.end && !is_read_out {
-            self.0.safety_calls().end_ended_needs()?;
+            self.0.safety_calls().align_answers()?;
         }
         if unmet > 0 { self.mend_loss() } else { self.owe((page.gone() > 0).then_some(Owed::Missed)) }
     }

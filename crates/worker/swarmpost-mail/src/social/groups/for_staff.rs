@@ -181,7 +181,12 @@ impl Groups<'_> {
         let (tx, me) = (self.0, self.0.identity().address());
         let key = GroupId::new(&me, &nonce).conversation();
         if self.get(&key)?.is_none() {
-            let is_free = tx.rivals_for(name, &key).is_ok() && !tx.staff().uses_name(name)?;
+            let rivals = tx.rivals_for(name, &key).ok().map(|(_, rivals)| rivals);
+            let mut is_free = rivals.is_some() && !tx.staff().uses_name(name)?;
+            // Nobody has just typed the name, so no group that is in use steps aside.
+            for (rival, _) in rivals.iter().flatten() {
+                is_free &= !self.is_member(rival)? || is_request(tx, rival)?;
+            }
             tx.unless_rejected(|| match is_free {
                 true => tx.found_group_with(name, nonce, announce),
                 false => tx.found_named(name, tx.name_like(name, &key, &me)?, nonce, announce),

@@ -163,7 +163,8 @@ impl Groups<'_> {
         let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
         let books_before = self.books(&key)?;
         let mut books = books_before.clone();
-        books.extend(revoked.own_book(kept)?);
+        let own_book = revoked.own_book(kept)?;
+        books.extend(own_book);
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
@@ -173,6 +174,7 @@ impl Groups<'_> {
                 waived: &mut waived,
                 books: &mut books,
                 hides_sign_out,
+                own_book: own_book.filter(|_| !is_strangers),
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,

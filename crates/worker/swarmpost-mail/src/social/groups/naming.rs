@@ -273,6 +273,17 @@ impl Groups<'_> {
         Ok(None)
     }
 
+    /// If `holder` is no team: what this device calls the worker's team of that name.
+    pub(in crate::social) fn team_called(self, name: &str, holder: &PublicKey) -> Result<Option<String>> {
+        let team = self.0.staff().team_named(name)?.filter(|team| team != holder);
+        match team.map_or(Ok(None), |team| self.get(&team))? {
+            Some(kept) if kept.tracker.is_in() && fold(&kept.named_after) == fold(name) => {
+                Ok(self.0.about(&kept.key())?.and_then(|about| about.name))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Frees the name that a group has just taken, if that was among the worker's wishes before.
     pub(super) fn settle_rename(self, kept: &Kept, archive: &Archive, decisions: &Decisions) -> Result<()> {
         let name = &kept.tracker.entry.name;

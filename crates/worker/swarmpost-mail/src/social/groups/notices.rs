@@ -14,7 +14,7 @@ use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
 use super::claims::{Letter, Mark};
-use super::{Groups, Kept, Task, TaskName};
+use super::{GroupEventKind, Groups, Kept, Task, TaskName};
 use crate::Result;
 use crate::social::safety_calls::Reply;
 use crate::social::{Grant, Membership, is_request, staff};
@@ -271,6 +271,26 @@ impl Groups<'_> {
             }
             _ => groups.remove_notice(place),
         }?)
+    }
+
+    /// Nobody is left there to tell. They may be reinstated, so an invitation goes again as unanswered ones do. That takes
+    /// a week, so its admin is told.
+    pub(super) fn notice_met_revocation(self, place: i64) -> Result<()> {
+        let (tx, groups) = (self.0, self.0.db.groups());
+        let invitee = self.invitee(place)?.filter(|to| *to != tx.identity().address());
+        let Some((person, (key, _))) = invitee.zip(groups.notice::<Outgoing>(place)?) else {
+            return Ok(groups.remove_notice(place)?);
+        };
+        groups.notice_sent(place, tx.wall())?;
+        let is_own_ruling = tx.staff().is_registrar()? && tx.colleague(&person)?.is_some();
+        if is_own_ruling || !self.with_any(&BTreeSet::from([person]))?.contains(&key) {
+            return Ok(());
+        }
+        let name = tx.name_or_address(&person)?;
+        let why = format!(
+            "{name} is revoked, and got no invitation. Remove them, or add them again once they are reinstated"
+        );
+        self.log(&key, GroupEventKind::Rejected, Some(why))
     }
 
     /// Makes every unanswered invitation due to be sent again.

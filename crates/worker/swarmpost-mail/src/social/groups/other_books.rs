@@ -56,7 +56,12 @@ impl Groups<'_> {
         Ok(books)
     }
 
-    /// Has them fetched.
+    /// Hears that the worker has asked to enrol. Each of their groups' records must come to name the book.
+    pub(in crate::social) fn name_own_book(self) -> Result<()> {
+        self.all()?.iter().try_for_each(|kept| self.doubt(&kept.key()).map(drop))
+    }
+
+    /// Has a group's other books fetched.
     pub(super) fn ask_other_books(self, key: &PublicKey) -> Result<()> {
         for book in self.other_books(key)? {
             let mut asked = self.0.setting(ASKED)?.unwrap_or_default();

@@ -345,13 +345,8 @@ impl Groups<'_> {
             (TaskName::Book, Op::PutRecord(put), _) if is_done || is_outdated => {
                 self.0.staff().book_put_answered(put, is_done)?
             }
-            // Nobody is left there to tell. They may be reinstated, so an invitation goes again as unanswered ones do.
             (TaskName::Notice(place), ..) if refusal == Some(&Refusal::Revoked) => {
-                match self.invitee(place)?.filter(|to| *to != self.0.identity().address()) {
-                    Some(_) => self.0.db.groups().notice_sent(place, self.0.wall())?,
-                    None => self.0.db.groups().remove_notice(place)?,
-                }
-                return Ok(Answered::Done);
+                return self.notice_met_revocation(place).map(|()| Answered::Done);
             }
             (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
                 if is_done && !put.last =>

@@ -35,8 +35,8 @@ impl SafetyCalls<'_> {
     /// A call, less any answer that has yet to be saved, which the other device would take for saved.
     pub(in crate::social) fn share(self, key: CallKey) -> Result<Option<Shared>> {
         let Some(mut call) = self.get(key)? else { return Ok(None) };
-        let unsent = self.unsent(&call)?.and_then(|unsent| unsent.reply.given);
-        call.answers.0.retain(|given| Some(given) != unsent.as_ref());
+        let unsent = self.unsent(&call)?.and_then(|unsent| Some(unsent.reply.given?.without_details()));
+        call.answers.0.retain(|given| Some(given.without_details()) != unsent);
         Ok(Some(Shared::Call(call.into())))
     }
 
@@ -86,7 +86,6 @@ impl SafetyCalls<'_> {
     pub(in crate::social) fn take(self, shared: Shared) -> Result<()> {
         match shared {
             Shared::Call(theirs) => match self.get(theirs.key())? {
-                Some(own) if own.is_deleted => Ok(()),
                 Some(mut own) => {
                     let before = own.answers.clone();
                     theirs.answers.0.into_iter().for_each(|given| own.answers.add(given));

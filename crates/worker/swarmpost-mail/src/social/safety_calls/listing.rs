@@ -4,7 +4,7 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 
-use super::{Answer, Call, HEADING, SafetyCalls};
+use super::{Answer, CALLS, Call, HEADING, SafetyCalls};
 use crate::social::{Line, LineState};
 use crate::{Result, Row};
 
@@ -89,6 +89,17 @@ impl SafetyCalls<'_> {
         self.describe(&self.numbered(number)?)
     }
 
+    /// How far the answers to deleted calls have come, unless they are saved or their callers revoked.
+    pub fn hidden_answers(self) -> Result<Vec<AnswerState>> {
+        let mut states = Vec::new();
+        for call in CALLS.all(self.0)?.iter().filter(|call| call.is_deleted) {
+            if self.unsent(call)?.is_some() && !self.0.staff().has_revoked(&call.caller)? {
+                states.extend(self.describe(call)?.answer.map(|answer| answer.state));
+            }
+        }
+        Ok(states)
+    }
+
     /// The last that was not cancelled, or else the first.
     fn post_in_force(self, call: &Call) -> Result<Option<Line>> {
         let mut found = None;
@@ -103,7 +114,10 @@ impl SafetyCalls<'_> {
     pub(super) fn describe(self, call: &Call) -> Result<SafetyCall> {
         let (tx, yours) = (self.0, call.caller == self.0.identity().address());
         let line = self.post_in_force(call)?;
-        let is_doubted = line.as_ref().is_some_and(|line| line.doubt.is_some());
+        let is_doubted = match &line {
+            Some(line) => line.doubt.is_some(),
+            None => tx.staff().has_revoked(&call.caller)?,
+        };
         let unsent =
             self.unsent(call)?.filter(|unsent| unsent.reply.given.as_ref() == call.answers.in_force());
         let leaves_at = unsent.as_ref().and_then(|unsent| unsent.waits_until(tx.wall()));

@@ -29,7 +29,7 @@ pub(super) use replies::Reply;
 pub use replies::{Answer, Position};
 
 use super::table::{Kind, Table};
-use super::{InputError, LineState, is_request};
+use super::{Doubt, InputError, LineState, is_request};
 use crate::{Draft, Error, MessageRef, Result, Row, Tx};
 
 /// By [`Call::key`].
@@ -89,7 +89,7 @@ pub(super) struct Call {
     is_deleted: bool,
     /// Whether replies have been deleted, so that nobody can be called silent.
     is_partial: bool,
-    /// The worker's own.
+    /// The worker's own. A deleted call keeps them without notes or positions, since its caller's board still shows one.
     answers: Answers,
 }
 
@@ -226,7 +226,12 @@ impl SafetyCalls<'_> {
         let ends_at = tx.timers().countdown(row, record.id)?.and_then(|(_, at)| at);
         let is_asked = ends_at.is_none_or(|at| at > tx.wall());
         let is_cancelled = record.to.is_some() && tx.line(tx.entry(row)?)?.state == LineState::Cancelled;
-        if !is_asked && !is_cancelled {
+        // Only the post shows that a call is a signed-out device's.
+        let doubt = tx.staff().doubt(&call.caller, record.id, record.saved_at.unwrap_or(record.stored_at))?;
+        let is_thiefs = doubt == Some(Doubt::SignedOut)
+            && call.caller != tx.identity().address()
+            && call.answers.in_force().is_none();
+        if !is_asked && !is_cancelled && !is_thiefs {
             return Ok(());
         }
         call.posts.iter_mut().filter(|(_, id)| *id == record.id).for_each(|(_, id)| *id = WITHDRAWN);
@@ -243,12 +248,10 @@ impl SafetyCalls<'_> {
     }
 
     fn forget(self, call: Call) -> Result<()> {
-        self.pass_on_end_of_need(&call)?;
         if call.caller == self.0.identity().address() {
             self.forget_replies(call.id)?;
         }
-        let (posts, answers) = Default::default();
-        self.put(&Call { posts, answers, is_deleted: true, is_partial: true, ..call })
+        self.put(&Call { posts: Vec::new(), is_deleted: true, is_partial: true, ..call })
     }
 
     fn new_call(self, (caller, id): CallKey, group: PublicKey, called_at: WallTime) -> Result<Call> {
@@ -336,6 +339,7 @@ impl SafetyCalls<'_> {
     }
 
     fn put(self, call: &Call) -> Result<()> {
-        CALLS.put(self.0, &subject(call.key()), call)
+        let answers = if call.is_deleted { call.answers.without_details() } else { call.answers.clone() };
+        CALLS.put(self.0, &subject(call.key()), &Call { answers, ..call.clone() })
     }
 }

@@ -88,7 +88,11 @@ impl Given {
         !self.note.is_empty() || self.position.is_some()
     }
 
-    fn turn_and_name(&self) -> Option<(u64, u32)> {
+    pub fn without_details(&self) -> Self {
+        Self { note: String::new(), position: None, ..self.clone() }
+    }
+
+    pub fn turn_and_name(&self) -> Option<(u64, u32)> {
         self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
     }
 
@@ -142,6 +146,18 @@ impl Answers {
             self.0.insert(self.0.partition_point(|old| *old < new), new);
             self.0.drain(..self.0.len().saturating_sub(STANDING_MAX));
         }
+    }
+
+    pub fn without_details(&self) -> Self {
+        Self::from_iter(&Vec::from_iter(self.0.iter().map(Given::without_details)))
+    }
+
+    /// A bare call for help that stands just behind the one in force. So it hides no note, and outlasts a "safe" that
+    /// knows only of that one.
+    pub fn seconded(&self, name: u32) -> Option<Given> {
+        let (need, others) = self.0.split_last().filter(|(last, _)| last.needs_help)?;
+        let bare = Answer { needs_help: true, ..Answer::default() };
+        Self(others.into()).next(&bare, name, WallTime(need.at.0.saturating_sub(1))).ok()
     }
 
     /// What replaces them all.

@@ -93,8 +93,8 @@ impl SafetyCalls<'_> {
         Ok(numbers)
     }
 
-    /// No board may call them safe while they need help. So that goes to every open or recent call, and is taken back
-    /// from those together. A note or position goes only to the caller whom it was meant for.
+    /// No board may call them safe while they need help. So that goes to every open or recent call, even a deleted one,
+    /// and any "safe" takes it back from all. A note or position goes only to the caller whom it was meant for.
     fn spread(self, number: u32, answer: &Answer, stamp: Stamp) -> Result<()> {
         let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
@@ -103,23 +103,27 @@ impl SafetyCalls<'_> {
         tx.check_access()?;
         let asked_at = |call: &Call| call.answers.in_force().filter(|it| it.needs_help).map(|it| it.at);
         let bare = Answer { needs_help: answer.needs_help, ..Answer::default() };
-        for other in self.all()? {
+        let deleted =
+            CALLS.all(tx)?.into_iter().filter(|it| it.is_deleted && it.answers.in_force().is_some());
+        for other in self.all()?.into_iter().chain(deleted) {
             let is_meant = match other.answers.in_force() {
                 _ if other.number == number => true,
-                Some(given) if given.needs_help && !answer.needs_help => call.answers.needs_help(),
+                Some(given) if given.needs_help && !answer.needs_help => true,
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
-                Some(given) => {
-                    tx.wall() < given.at + RECENT
-                        && (tx.staff().has_revoked(&other.caller)?
-                            || !self.is_strangers(&other.group, &other.caller)?)
-                }
+                Some(_) => self.is_lately_safe(&other)?,
                 None => self.describe(&other)?.open,
             };
             let told =
                 other.answers.in_force().filter(|given| given.needs_help && answer.needs_help).cloned();
-            if is_meant && other.caller == call.caller {
+            if is_meant && other.caller == call.caller && !other.is_deleted {
                 self.give(answer, stamp, other)?;
+            } else if other.is_deleted
+                && answer.needs_help
+                && let Some(given) = other.answers.seconded(stamp.name)
+            {
+                self.add_answer(given, other.clone())?;
+                self.withhold_if_revoked(&other)?;
             } else if let Some(told) = told.filter(|told| told.has_details() || !is_meant) {
                 // It stays under its own time, but is said again, to outrank a "safe" from a device that is behind.
                 self.give_unasked(&told.answer(), Stamp { at: told.at, ..stamp }, other)?;
@@ -132,10 +136,13 @@ impl SafetyCalls<'_> {
 
     /// Whoever has a revoked caller's device is not told. But if that was a mistake, their board must be right.
     fn give_unasked(self, answer: &Answer, stamp: Stamp, call: Call) -> Result<()> {
-        self.give(answer, stamp, call.clone())?;
+        self.give(answer, stamp, call.clone()).and_then(|()| self.withhold_if_revoked(&call))
+    }
+
+    fn withhold_if_revoked(self, call: &Call) -> Result<()> {
         let staff = self.0.staff();
         let is_revoked = staff.has_revoked(&call.caller)? || staff.is_revoked_unlisted(&call.caller)?;
-        if is_revoked { self.withhold(&call) } else { Ok(()) }
+        if is_revoked { self.withhold(call) } else { Ok(()) }
     }
 
     pub(super) fn withhold(self, call: &Call) -> Result<()> {
@@ -152,17 +159,24 @@ impl SafetyCalls<'_> {
 
     /// Whether any call for help stands that the worker has not ended, in its own call or another that it went to.
     pub(super) fn is_in_need(self) -> Result<bool> {
+        Ok(self.standing_need()?.is_some())
+    }
+
+    /// The latest of those.
+    fn standing_need(self) -> Result<Option<Stamp>> {
         let calls = CALLS.all(self.0)?;
         let in_force = calls.iter().filter_map(|call| call.answers.in_force());
         let (needs, safe): (Vec<_>, Vec<_>) = in_force.partition(|given| given.needs_help);
-        Ok(needs.iter().any(|need| !safe.iter().any(|safe| safe.knows_of(need))))
+        let standing = needs.iter().filter(|need| !safe.iter().any(|safe| safe.knows_of(need)));
+        let latest = standing.max_by_key(|need| need.at);
+        Ok(latest.map(|need| Stamp { name: need.turn_and_name().unwrap_or_default().1, at: need.at }))
     }
 
     /// Hears that this device has read all that the others have told it. One of them may have said "safe" before it
-    /// knew of every call that the call for help went to.
-    pub(in crate::social) fn end_ended_needs(self) -> Result<()> {
-        if self.is_in_need()? {
-            return Ok(());
+    /// knew of every call that the call for help went to, or have asked for help before it knew of every "safe".
+    pub(in crate::social) fn align_answers(self) -> Result<()> {
+        if let Some(need) = self.standing_need()? {
+            return self.spread_late(need);
         }
         for call in CALLS.all(self.0)?.into_iter().filter(|call| call.answers.needs_help()) {
             // A "safe" that waited for a reinstatement could leave during the next need.
@@ -175,20 +189,25 @@ impl SafetyCalls<'_> {
         Ok(())
     }
 
-    fn stamp(self) -> Stamp {
-        Stamp { name: self.0.random(|random| random.random()), at: self.0.wall() }
+    /// It keeps its name, so a "safe" that ends it anywhere ends it here too.
+    fn spread_late(self, need: Stamp) -> Result<()> {
+        for call in if self.0.wall() < need.at + RECENT { CALLS.all(self.0)? } else { Vec::new() } {
+            if self.is_lately_safe(&call)? {
+                self.give_unasked(&Answer { needs_help: true, ..Answer::default() }, need, call)?;
+            }
+        }
+        Ok(())
     }
 
-    /// Hears that a call is about to be deleted. Its "safe" may be all that shows that a withheld need has ended.
-    pub(super) fn pass_on_end_of_need(self, deleted: &Call) -> Result<()> {
-        let Some(safe) = deleted.answers.in_force() else { return Ok(()) };
-        if self.is_in_need()? || safe.needs_help {
-            return Ok(());
-        }
-        let is_ended =
-            |call: &Call| call.answers.in_force().is_some_and(|it| it.needs_help && safe.knows_of(it));
-        let mut ended = CALLS.all(self.0)?.into_iter().filter(is_ended);
-        ended.try_for_each(|call| self.give_unasked(&Answer::default(), self.stamp(), call))
+    /// Whether a board that is no stranger's has a recent "safe".
+    fn is_lately_safe(self, call: &Call) -> Result<bool> {
+        let tx = self.0;
+        Ok(call.answers.in_force().is_some_and(|given| !given.needs_help && tx.wall() < given.at + RECENT)
+            && (tx.staff().has_revoked(&call.caller)? || !self.is_strangers(&call.group, &call.caller)?))
+    }
+
+    fn stamp(self) -> Stamp {
+        Stamp { name: self.0.random(|random| random.random()), at: self.0.wall() }
     }
 
     fn on_their_way(self) -> Result<Vec<Unsent>> {
@@ -201,9 +220,12 @@ impl SafetyCalls<'_> {
         Ok(all)
     }
 
-    fn give(self, answer: &Answer, stamp: Stamp, mut call: Call) -> Result<()> {
+    fn give(self, answer: &Answer, stamp: Stamp, call: Call) -> Result<()> {
+        self.add_answer(call.answers.next(answer, stamp.name, stamp.at)?, call)
+    }
+
+    fn add_answer(self, given: Given, mut call: Call) -> Result<()> {
         let tx = self.0;
-        let given = call.answers.next(answer, stamp.name, stamp.at)?;
         call.answers.add(given.clone());
         self.put(&call)?;
         self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;

@@ -75,6 +75,9 @@ impl Tx<'_> {
         if self.staff().is_registrar()? {
             return Err(InputError::from(StaffError::OtherOrganisation).into());
         }
+        if self.groups().is_list_unread()? || self.staff().is_role_unread()? {
+            return Err(InputError::from(StaffError::RoleUnread).into());
+        }
         let by = code.organisation;
         self.staff().ask_to_enrol(code).and_then(|()| self.staff().take_role(Role::Worker(by)))
     }

@@ -84,4 +84,7 @@ pub enum StaffError {
     /// A registrar cannot be one of its own staff.
     #[error("this home is the registrar, and that invite is a worker's. Use the shared invite")]
     OwnInvite,
+    /// Enrolling cannot be undone, and the address may be a registrar's.
+    #[error("this device has yet to learn whether its address belongs to an organisation; sync first")]
+    RoleUnread,
 }

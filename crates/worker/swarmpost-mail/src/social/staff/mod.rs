@@ -203,6 +203,7 @@ impl Staff<'_> {
         self.0.set_setting(ROLE, &role)?;
         if let Role::Worker(by) = role {
             self.0.groups().trust(&Address(by.registrar))?;
+            self.0.groups().name_own_book()?;
         }
         self.read_book_again()
     }

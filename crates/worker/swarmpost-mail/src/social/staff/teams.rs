@@ -82,6 +82,11 @@ impl Staff<'_> {
         Ok(self.organisation()?.is_some_and(|by| all_staff(&by) == *group))
     }
 
+    /// The conversation that a team of the worker's organisation has, or would have.
+    pub(in crate::social) fn team_named(self, name: &str) -> Result<Option<PublicKey>> {
+        Ok(self.organisation()?.map(|by| GroupId::new(&Address(by.registrar), &nonce(name)).conversation()))
+    }
+
     /// The all-staff list that this address has if it is a registrar's.
     pub(super) fn own_list(self) -> PublicKey {
         self.team(ALL_STAFF)
