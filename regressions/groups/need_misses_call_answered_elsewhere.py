@@ -28,4 +28,7 @@ states = [
     who("roll-call", "board", "--find", "Worker").must().lines("board_entry")[0]["state"] for who in (lead, registrar)
 ]
 asked = [len(device("needs").must().lines("need")) for device in (phone, laptop)]
-verdict(states == ["needs_help"] * 2, f"the lead's and registrar's boards say {states}; the worker's devices list {asked} needs")
+verdict(
+    states == ["needs_help"] * 2,
+    f"the lead's and registrar's boards say {states}; the worker's devices list {asked} needs",
+)

@@ -119,7 +119,11 @@ impl Tx<'_> {
 impl Staff<'_> {
     /// Whether the device has yet to hear its list of groups, which shows a registrar that it is one, or the book.
     fn is_in_doubt(self) -> Result<bool> {
-        Ok(self.0.groups().is_list_in_doubt()? || self.is_role_unread()? || self.is_book_in_doubt()?)
+        let groups = self.0.groups();
+        Ok(groups.is_list_in_doubt()?
+            || groups.is_list_unread()?
+            || self.is_role_unread()?
+            || self.is_book_in_doubt()?)
     }
 
     pub(super) fn organisation(self) -> Result<Option<Organisation>> {
