@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** An invite names its registrar, so a device refuses one that names itself, with no need of the network. A registrar also turns down a request from its own address, which an earlier release may still send.
 
-**Left.** Another organisation's personal invite, on the same network, is not refused before that first sync. That was read, not run.
+Another organisation's invite is [N2943](bug-N2943-restored-registrar-joins-another-organisation.md).
 
 **Cost.** None.
 

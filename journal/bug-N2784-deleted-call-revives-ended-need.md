@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** That "safe" is withheld too. It is held back during any need that its device has heard of.
 
+[N2940](bug-N2940-need-misses-a-deleted-call.md) has replaced that fix: a deleted call now keeps its bare answer.
+
 **Test.** `regressions/groups/deleted_call_revives_ended_need`.

@@ -8,6 +8,12 @@ Status: partly fixed
 
 **Fix.** They ask as soon as their lock names the organisation. **Cost:** admins who turn out to be colleagues get that notice too.
 
-**Left.** An admin who connects only to post does not read the notice. No fix was tried. The one to try is a note on the record, as for a sign-out, which names the book.
+## An admin who only posts
+They do not read the notice. So the member now puts a **book note** on the record as they ask to enrol. The swarm refuses a post whose author has not seen it, and that author then reads the book.
+Using a sign-out note would have needed no new code in readers, but would hold every member's posts until an admin connects.
 
-**Tests.** `outsiders::so_it_is_for_a_member_who_enrols_after_joining` now has no sync after the admission. `groups/outside_admin_never_hears_of_late_enrolment` showed both ways, and is expected to fail on the second.
+**Cost.** Each reader fetches one more record. As with a sign-out note, a node that holds both mailboxes can guess from the time that this person is in that group. If one admin is upgraded and another, on 0.5.0, takes the note away, posts wait as in [N2640](bug-N2640-old-admin-takes-sign-out-note-away.md).
+
+**Left.** No note goes to a group that the member has not accepted, or on a record that 0.5.0 made, that has no room, or that awaits its admins after a loss. Nor does one go to a group of over 200 that names no book, since nothing shows which release made that record. There it still takes an admin's sync. Those cases have no test.
+
+**Tests.** `outsiders::so_it_is_for_a_member_who_enrols_after_joining` has no sync after the admission. `groups/outside_admin_never_hears_of_late_enrolment` shows both ways, and had been expected to fail on the second.

@@ -11,14 +11,10 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
 - `regressions/record/check` passed seven runs in a row. The run before had no verdict: for three minutes, the web app did not offer to join.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
-- A colleague's private group keeps its name when a team of that name comes later, and so gets the mail that is typed for the team.
 - One hand-over after a restore of every node brought 6 of 8 texts. That member may have been killed before it had the others.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
 
 ## Read in the code
 
 - A restarted hand-over may discard posts, and a quota may stall one. One in 64 of 0.5.0's tags may pass for handed over.
-- Before its first sync, a restored registrar would take another organisation's personal invite ([N2730](bug-N2730-restored-registrar-enrols-as-a-worker.md)).
-- An outsider who has read a member's revocation hears of a reinstatement only at a sync. Until then their posts to that group wait.
-- A follower of a group whose record takes no notes trusts its subscription before a post, even after a sleep.
-- After `delete --conversation`, "need help" may not spread to that call. "Safe" to a new call may leave an older call for help with the same caller.
+- An outsider who has read a member's revocation and then only follows their mail may not hear of a reinstatement, so their refused post waits. [Their next `send` frees it](other-places-groups.md).
