@@ -28,18 +28,27 @@ impl Draft {
 
     /// Comes when the directory may have been restored from `last`. A member that is away then may have later mail.
     pub(crate) fn doubt_absentees(&mut self, last: &Network, fleet: &Fleet) {
-        for (node, record) in last.roster.with_role(NodeRole::Storage) {
+        for (node, was) in last.roster.with_role(NodeRole::Storage) {
+            let Some(record) = self.roster.nodes.get(&node) else { continue };
+            let is_leaving = self.roster.owes_mail(node).is_some();
             if last.roster.policy.feature_level >= ANNEX_LEVEL
-                && record.state != NodeState::Lost
+                && was.state != NodeState::Lost
+                && (record.state != NodeState::Lost || is_leaving)
                 && last.map.onion_keys.contains_key(&node)
-                && self.roster.nodes.contains_key(&node)
                 && fleet.fresh_report(node).is_none()
             {
                 self.roster.set_handing_over(node, true);
-                if self.roster.owes_mail(node).is_some() {
+                if is_leaving {
                     self.roster.set_owes_mail(node, true);
                 }
             }
+        }
+    }
+
+    /// A lost node that returns may have been off ever since a restore.
+    pub(crate) fn doubt_returner(&mut self, node: NodeId) {
+        if self.map.about.last_restore() > 0 && self.roster.policy.feature_level >= ANNEX_LEVEL {
+            self.roster.set_handing_over(node, true);
         }
     }
 
@@ -162,8 +171,9 @@ pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &F
         let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
             continue;
         };
-        // To retire a node that is lost is to give it up.
-        if fleet.is_up(node) || roster.owes_mail(node).is_none() && record.state != NodeState::Lost {
+        // To retire a node that is lost is to give it up, unless it is known to have gone with mail to offer.
+        let is_given_up = record.state == NodeState::Lost && !roster.is_handing_over(node);
+        if fleet.is_up(node) || roster.owes_mail(node).is_none() && !is_given_up {
             roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet));
         }
     }

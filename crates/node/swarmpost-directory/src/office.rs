@@ -471,11 +471,11 @@ impl Office {
             }
             true
         });
+        draft.handover = self.signatures.handover(cx.now.moment, state);
+        self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         if !is_sure || draft.map.about.last_restore() != state.network.map.about.last_restore() {
             draft.doubt_absentees(&state.network, &self.fleet);
         }
-        draft.handover = self.signatures.handover(cx.now.moment, state);
-        self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         draft.outrun_lost_maps(&state.network);
         self.epochs.publish(cx.now, &mut draft, &self.fleet);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);

@@ -226,7 +226,12 @@ impl State {
 
     fn entry_to_take_over(&self, signed: &Network, now: WallTime, what: String, extras: Extras) -> Bytes {
         let (nodes, mut ledger) = (&signed.roster.nodes, self.ledger.clone());
-        ledger.leaving.retain(|node| nodes.get(node).is_some_and(|record| record.state != NodeState::Active));
+        // A lost node's retirement may have been cancelled since, unless the roster still notes it.
+        let unsigned = signed.roster.unsigned_leavers();
+        ledger.leaving.retain(|node| {
+            nodes.get(node).is_some_and(|record| record.state == NodeState::Lost)
+                && (signed.roster.owes_mail(*node).is_some() || unsigned.contains(node))
+        });
         ledger.leaving.extend(nodes.keys().filter(|node| nodes[node].state == NodeState::Retiring));
         ledger.layout = Layout::nearest(signed, ledger.layout.swarms_formed);
         ledger.directory = signed.signing_nodes().collect();

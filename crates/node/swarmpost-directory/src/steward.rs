@@ -125,6 +125,7 @@ impl Steward {
             let roster = &draft.roster;
             let lost = roster.nodes[&node].state == NodeState::Lost;
             let state = if lost && fleet.has_returned(node) {
+                draft.doubt_returner(node);
                 if draft.ledger.leaving.contains(&node) { NodeState::Retiring } else { NodeState::Active }
             } else if !lost
                 && fleet.absence(node) >= roster.policy.replace_after

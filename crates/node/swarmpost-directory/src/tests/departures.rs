@@ -381,3 +381,40 @@ fn a_leaver_that_is_away_at_a_restore_stays_until_its_logs_have_been_compared() 
         assert!(!bench.state.network.roster.nodes.contains_key(&leaver));
     }
 }
+
+#[test]
+fn a_lost_node_is_kept_from_retiring_only_if_it_went_in_mid_hand_over() {
+    for was_handing_over in [false, true] {
+        let mut bench = Bench::new(8, 1);
+        let spare = a_spare(&bench);
+        (bench.handing_over, bench.feature_level) = (was_handing_over.then_some(spare), |_| 4);
+        bench.run(2);
+        let before = bench.state.network.clone();
+        lose(&mut bench, &[spare]);
+        // As when it died in a power cut of every node.
+        let mut draft = bench.state.draft(WallTime(0));
+        draft.doubt_absentees(&before, &bench.fleet);
+        bench.state.entry_for(draft).into_iter().for_each(|entry| bench.state.apply(&entry).unwrap());
+        bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+        bench.run(10);
+        assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), was_handing_over);
+    }
+}
+
+#[test]
+fn a_restored_directory_ends_no_lost_nodes_retirement_that_was_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut bench = Bench::new(8, 1);
+        bench.feature_level = |_| 4;
+        bench.run(1);
+        let spare = a_spare(&bench);
+        bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+        let mut backup = bench.state.clone();
+        bench.decide(is_cancelled.then(|| Request::CancelRetire(vec![spare]))).unwrap();
+        lose(&mut bench, &[spare]);
+        backup.apply(&backup.entry_to_catch_up(&bench.state.network, WallTime(0)).unwrap()).unwrap();
+        bench.state = backup;
+        bench.run(10);
+        assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), is_cancelled);
+    }
+}
