@@ -48,4 +48,8 @@ Coarser times would bring the wrong answer back for as long as their step.
 - Between reading the book and reading the lock, a device cannot know which side a message is on. It used to say `revoked`, or `signed_out`, and now says `unchecked`. Keeping the name meanwhile would lend it to a thief for as long as the lock's swarm is down.
 - Notices still go by claims, so a lost device's invitation is a request.
 
+**Tried for mail that is stored again.** A reader whose mailbox has had a loss believed a letter's own time, if that was the earlier. The case of `open_k51_…` then came right.
+But a revoked device with its clock set back an hour got new words shown under the name too. That is worse, so it was undone.
+With no receipts, no rule can do better. Once the swarm is gone, only the sender's device shows that the letter was ever saved, and a thief has that device.
+
 **Tests.** `swarmpost-sim/tests/staff/earlier.rs`, and `regressions/groups/earlier_mail_loses_its_name.py`.
