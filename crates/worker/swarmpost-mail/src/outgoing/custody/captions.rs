@@ -41,19 +41,25 @@ impl Tx<'_> {
         Ok(self.db.seen().contains(&mark(conversation, id))?)
     }
 
-    /// A file that a member hands over after its text has come alone is no repeat. It is shown under an ID of its own.
+    /// A file that a member hands over after its text has come alone is no repeat. Nor is a text that comes alone to a
+    /// reader who lacks the parts that held it. Each is shown under an ID of its own.
     pub(crate) fn rename_if_caption_came_alone(&self, arrival: &Arrival, opened: &mut Opened) -> Result<()> {
         let id = opened.message.unwrap_or(arrival.id);
-        let is_file = matches!(&opened.content, Content::Chat { message, .. } if message.file_name.is_some());
-        if !is_file || self.first_sight(&arrival.mailbox, id)? {
+        let Content::Chat { message, .. } = &opened.content else { return Ok(()) };
+        if self.first_sight(&arrival.mailbox, id)? {
             return Ok(());
         }
         for row in self.db.messages().received_among(None, id..=id)? {
-            if let Some(Record { mailbox, from, body: Body::Chat { file_name: None, .. }, .. }) =
-                self.intact(row)?
-                && (mailbox, from) == (arrival.mailbox, opened.from.0)
-            {
-                opened.message = Some(MessageId(mark(&from, id)));
+            let Some(old) = self.intact(row)? else { continue };
+            let brings_more = match (&message.file_name, &old.body) {
+                (Some(_), Body::Chat { file_name: None, .. }) => true,
+                (None, Body::Chat { file_name: Some(_), parts: Some(parts), .. }) => {
+                    parts.text_bytes > 0 && self.lacks_parts(row, &old)?
+                }
+                _ => false,
+            };
+            if brings_more && (old.mailbox, old.from) == (arrival.mailbox, opened.from.0) {
+                opened.message = Some(MessageId(mark(&old.from, id)));
             }
         }
         Ok(())
