@@ -28,8 +28,6 @@ const EPOCHS_MAX: usize = 768;
 const PUBLISHED_MAX: usize = 32;
 const LIVES_MAX: usize = 32;
 const SKIPS_MAX: usize = 16;
-/// How long an epoch is listed after the next has begun.
-const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
 /// Shards that start within this time of each other have been restored together.
 const RESTORE_TIME: Duration = Duration::from_hours(1);
 
@@ -154,6 +152,9 @@ pub struct Epochs {
 }
 
 impl Epochs {
+    /// How long an epoch is listed after the next has begun.
+    pub const LISTED_FOR: Duration = Duration::from_hours(90 * 24);
+
     /// The name of the latest.
     pub fn current(&self) -> EpochName {
         self.listed.last().map_or(self.before, |epoch| epoch.name)
@@ -226,6 +227,7 @@ impl Epochs {
         let cut = match self.after(saved.epoch) {
             Some(later) => cut(later, saved),
             None if Some(saved.time) <= self.forgotten => None,
+            None if self.may_have_another_clock(saved) => return true,
             // Its whole epoch was given up, and no sooner than this.
             None => match self.listed.first() {
                 None => return true,
@@ -233,6 +235,12 @@ impl Epochs {
             },
         };
         cut.is_some_and(|cut| self.was_waiting(saved, cut, lives))
+    }
+
+    /// Whether that mail may have been saved on older disks than these. Its time then says nothing of its age.
+    pub fn may_have_another_clock(&self, saved: SavedAt) -> bool {
+        self.after(saved.epoch).is_none()
+            && self.listed.iter().any(|epoch| epoch.loss == Some(LossKind::Restored))
     }
 
     /// Whether that mail may have been unexpired when `epoch` began.
@@ -270,7 +278,7 @@ impl Epochs {
         let life = Duration::from_secs(self.life_seconds.into());
         self.listed.push(epoch);
         while let [first, second, ..] = self.listed[..] {
-            if epoch.began.since(second.began) > LISTED_FOR.max(life) {
+            if epoch.began.since(second.began) > Self::LISTED_FOR.max(life) {
                 self.forgotten = Some(first.began);
             } else if self.listed.len() <= EPOCHS_MAX {
                 break;

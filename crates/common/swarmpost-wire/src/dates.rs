@@ -123,6 +123,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for handed over")]
+    fn open_n2921_no_tag_of_the_last_release_passes_for_handed_over() {
+        assert!(!Tag([7, 7, 0x70, 7, 7, 7, 7, 7]).is_handed_over(), "it passes for handed over");
+    }
+
+    #[test]
     fn no_number_of_moves_makes_the_first_seem_later() {
         let key = |seed| SigningKey::from_seed([seed; 32]);
         let (mailbox, mut lock) = (MailboxId(key(0).public()), Lock::pinned(&key(0), key(1).public()));

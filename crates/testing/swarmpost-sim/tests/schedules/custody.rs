@@ -318,3 +318,37 @@ fn a_repeat_gets_a_stub_as_old_as_its_mail() {
     });
     assert!(first.0.abs_diff(repeat.0) <= 35, "{first:?} and {repeat:?} are more than a step apart");
 }
+
+/// Whether a text comes back that was saved just before a power cut, after which every node but one member was restored.
+fn last_text_is_handed_over(is_declared: bool) -> bool {
+    let (mut world, mailbox, [leader, .., late]) = swarm::<5>();
+    let others = Vec::from_iter(world.all_nodes().into_iter().filter(|node| *node != late));
+    let backups = Vec::from_iter(others.iter().map(|node| world.backup(*node)));
+    let last = world.save_many(&mailbox, 1)[0];
+    world.run(Duration::from_millis(50));
+    each(&mut world, &[&others[..], &[late]].concat(), World::power_cut);
+    others.iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+    world.give_up(&[SHARD], &[leader]);
+    each(&mut world, &others, World::start);
+    world.insist(Order::DeclareLost(vec![late]));
+    if is_declared {
+        world.start_new_history();
+    }
+    world.run(seconds(10));
+    world.save_many(&mailbox, 3);
+    world.start(late);
+    world.run(seconds(10));
+    world.read(leader, &mailbox).ids.contains(&last)
+}
+
+#[test]
+#[should_panic(expected = "its last copy is overwritten")]
+fn open_n2920_after_a_restore_a_member_hands_over_mail_whose_commit_it_had_not_recorded() {
+    assert!(last_text_is_handed_over(true), "its last copy is overwritten");
+}
+
+#[test]
+#[should_panic(expected = "its last copy is overwritten")]
+fn open_n2920_so_it_does_before_the_restore_is_declared() {
+    assert!(last_text_is_handed_over(false), "its last copy is overwritten");
+}

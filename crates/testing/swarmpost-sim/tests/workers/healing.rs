@@ -628,6 +628,24 @@ fn pair_with_short_retention(seed: u64) -> (World, Worker, Worker) {
 }
 
 #[test]
+fn mail_that_was_saved_on_an_old_backup_goes_again_once_the_later_disks_are_back() {
+    let (mut world, sender, reader) = pair_with_short_retention(36);
+    let old = world.backup_everything();
+    world.run(400 * SECOND);
+    let later = world.backup_everything();
+    let mut id = None;
+    for backup in [old, later] {
+        restore(&mut world, &backup);
+        world.start_new_history();
+        world.run(10 * SECOND);
+        id.get_or_insert_with(|| text(&mut world, sender, reader));
+        finish(&mut world, sender);
+    }
+    finish(&mut world, sender);
+    assert_eq!(times_saved(&world, sender, id.unwrap()), 2);
+}
+
+#[test]
 #[should_panic(expected = "it is not counted")]
 fn open_n2101_mail_that_expires_unread_after_a_loss_is_counted() {
     let (mut world, gone, reader) = pair_with_short_retention(32);

@@ -134,3 +134,29 @@ fn a_loss_that_the_shard_lists_does_not_explain_lost_mail_to_a_group_that_has_no
     device.with(|tx| tx.groups().hear_of_lost_mail(&map, swarmpost_base::ShardId(0), &epochs, &[stub]));
     assert!(device.holds_posts());
 }
+
+#[test]
+fn new_mail_is_not_taken_for_forgotten_by_disks_that_are_months_later_than_those_which_saved_it() {
+    for loss in [None, Some(LossKind::Restored)] {
+        let (device, mailbox, mut stub) = (Device::new(), peer().mailbox(), Stub::default());
+        let (mut map, mut epochs) =
+            (swarmpost_map::Map::clone(&TestNetwork::new(4, 1, 5, 1).network.map), Epochs::default());
+        for day in [1, 2, 200] {
+            let (name, began) = (EpochName([day; 4]), ServedTime(u32::from(day) * 86_400));
+            epochs.begin(
+                Epoch { name, kept: Kept::new(1, None), began, loss },
+                std::time::Duration::from_hours(24),
+            );
+        }
+        map.set_epochs(map.shard_of(&mailbox), &epochs);
+        stub.saved.epoch = EpochName([7; 4]);
+        let row = device.queue(Message::text("1"));
+        device.send_all();
+        device.with(|tx| {
+            let item = Item { id: tx.entry(row)?.id, kind: ItemKind::Head { parts: 0 }, body: Bytes::new() };
+            let head = Parcel { place: 1, row, item, tried: true, is_labelled: false, is_question: false };
+            tx.custody(&map).keep(mailbox, mailbox, &head, stub)
+        });
+        assert_eq!(device.heal(), Vec::from_iter(loss.map(|_| row)));
+    }
+}

@@ -22,7 +22,7 @@ use swarmpost_wire::mail::{Item, ItemKind};
 
 pub(crate) use self::carried::{Checked, Kept};
 use self::requeue::Repeats;
-use crate::{Parcel, Result, Tx, stored};
+use crate::{Parcel, Result, Row, Tx, stored};
 
 /// The setting that holds the last epoch of the worker's own shard that put the map in doubt.
 const DOUBTED_FOR: Setting<EpochName> = Setting::new("map doubted for");
@@ -276,12 +276,20 @@ impl Custody<'_> {
         self.requeue(repeats)
     }
 
+    /// Whether a message is too young, by this device's clock, for its shard to have forgotten its epoch.
+    fn is_recent(self, row: Option<Row>) -> Result<bool> {
+        let record = row.map(|row| self.tx.intact(row)).transpose()?.flatten();
+        Ok(record.is_some_and(|record| self.tx.wall() - record.stored_at < Epochs::LISTED_FOR))
+    }
+
     /// Stores what is now `known` of a shard, and finds what it has lost. Returns whether the shard is unaware of that.
     fn check(self, shard: ShardId, mut known: Known, repeats: &mut Repeats) -> Result<bool> {
         let (stubs, mut is_news, mut lost) = (self.tx.db.stubs(), false, Vec::new());
         let lives = self.map.lives();
         for (id, row, saved) in stubs.in_shard::<Saved>(shard)? {
-            if known.epochs.has_lost(saved.stub.saved, &lives) {
+            if known.epochs.has_lost(saved.stub.saved, &lives)
+                || known.epochs.may_have_another_clock(saved.stub.saved) && self.is_recent(row)?
+            {
                 if known.epochs.is_news_of_loss(saved.stub.saved) {
                     (known.proof, is_news) = (Some(saved.stub), true);
                 }
