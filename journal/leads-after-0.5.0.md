@@ -11,11 +11,10 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
 - `regressions/record/check` passed seven runs in a row. The run before had no verdict: for three minutes, the web app did not offer to join.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
-- One hand-over after a restore of every node brought 6 of 8 texts. That member may have been killed before it had the others.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
 
 ## Read in the code
 
-- A restarted hand-over may discard posts, and a quota may stall one. One in 64 of 0.5.0's tags may pass for handed over.
+- A nearly full mailbox may refuse a file's dummy, which has no line in the outbox to cancel.
 - An outsider who has read a member's revocation and then only follows their mail may not hear of a reinstatement, so their refused post waits. [Their next `send` frees it](other-places-groups.md).
 - A note that is posted to an old group is discarded if its author's lock is being read just then, so a later post could reach a signed-out device. Six contacts who heard of a sign-out both ways in one sync all kept the note.
