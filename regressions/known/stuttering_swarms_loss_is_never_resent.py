@@ -17,9 +17,12 @@ witnesses = each(Worker.restored, readers, 3)
 need(all(sender.send(reader.address, "text") for reader in readers), "a send was not saved")
 ends = time.monotonic() + 220
 while time.monotonic() < ends:
-    each(lambda member: member.tell(signal.SIGSTOP), members)
+    # Not by `each`: a busy machine starts threads slowly, and the mail ages for as long as the members run.
+    for member in members:
+        member.tell(signal.SIGSTOP)
     time.sleep(4)
-    each(lambda member: member.tell(signal.SIGCONT), [] if CONTROL else members)
+    for member in [] if CONTROL else members:
+        member.tell(signal.SIGCONT)
     time.sleep(0.4)
 each(lambda member: member.tell(signal.SIGCONT), members)
 is_waiting = within(20, lambda: all("text" in texts for texts in each(Worker.fetch, witnesses)))
