@@ -340,6 +340,21 @@ fn open_n1835_deleted_mail_stays_in_no_store_that_a_repair_has_set_aside() {
 }
 
 #[test]
+#[should_panic(expected = "N1835")]
+fn open_n1835_a_backups_older_mail_takes_earlier_rows_on_a_device_in_use() {
+    let world = World::running();
+    let ([laptop, bob], new, backup) = (pair(&world), world.newcomer("new"), world.path("mail.backup"));
+    laptop.ok(&["drop"]);
+    laptop.ok(&["backup", &backup]);
+    bob.send(&laptop.address, "three");
+    new.run_with_input(&["restore", "--invite", &world.invite_file()], laptop.ok(&["phrase"]));
+    new.ok(&["sync"]);
+    new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"]));
+    assert_eq!(history(&new, "Bob"), ["one", "two", "three"]);
+    assert!(new.json(&["history", "Bob"]).iter().map(|line| line["row"].as_i64()).is_sorted(), "N1835");
+}
+
+#[test]
 #[should_panic(expected = "K47")]
 fn open_k47_no_notice_counts_as_a_dropped_message() {
     let world = World::running();

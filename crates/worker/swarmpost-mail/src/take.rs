@@ -77,7 +77,7 @@ impl Tx<'_> {
         self.staff().note_endorser(row, &record, endorser)?;
         self.staff().note_endorser(row, &record, former)?;
         self.staff().note_letter(&record, endorser)?;
-        self.timers().note_received(row, &conversation, &record, timer, endorser)?;
+        self.timers().note_received(row, &conversation, (&record, arrival.number), timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
@@ -106,7 +106,7 @@ impl Tx<'_> {
         self.staff().note_endorser(row, &record, endorser)?;
         self.staff().note_endorser(row, &record, former)?;
         self.staff().note_letter(&record, endorser)?;
-        self.timers().note_received(row, &conversation, &record, timer, endorser)?;
+        self.timers().note_received(row, &conversation, (&record, arrival.number), timer, endorser)?;
         self.safety_calls().note_post(&conversation, &record, Some(arrival.number))?;
         if arrival.awaited.is_crowded {
             self.meet_ahead(arrival)?;

@@ -144,3 +144,31 @@ fn open_n2901_a_move_that_every_node_has_lost_leads_no_mail_astray() {
     });
     assert!(!devices.send(world).0, "N2901");
 }
+
+/// The timer in force once a laptop with a fast clock has set one, and the phone has then turned it off.
+fn timer_after_a_fast_one(is_online: bool) -> Option<u32> {
+    let world = &mut world(904);
+    let Devices { laptop, phone, former: Address(key), .. } = Devices::new(world);
+    let now = world.command(laptop, |tx| Ok(tx.wall())).unwrap();
+    world.set_device_clock(laptop, now + 3 * DAY);
+    world.command(laptop, |tx| tx.set_timer(&key, 60)).unwrap();
+    visit(world, laptop);
+    let check = Addressed::Command(key);
+    world.command(phone, |tx| tx.check_names(check, vec![("Driver".into(), key)])).unwrap();
+    world.set_online(phone, is_online);
+    world.run(Duration::from_secs(4));
+    world.command(phone, |tx| tx.set_timer(&key, 0)).unwrap();
+    visit(world, phone);
+    world.command(phone, |tx| tx.timer(&key)).unwrap()
+}
+
+#[test]
+fn a_command_that_has_checked_its_name_outranks_a_fast_clock() {
+    assert_eq!(timer_after_a_fast_one(true), None);
+}
+
+#[test]
+#[should_panic(expected = "N2903")]
+fn open_n2903_so_does_one_with_no_link() {
+    assert_eq!(timer_after_a_fast_one(false), None, "N2903");
+}

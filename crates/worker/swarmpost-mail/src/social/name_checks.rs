@@ -121,7 +121,9 @@ impl Tx<'_> {
     }
 
     fn flag_for(&self, check: &Check) -> Option<Flag> {
-        let is_simple = check.names.len() == 1 && !matches!(check.subject, Addressed::Changes(_));
+        // A command goes on to write the list, and must outrank what is there, whichever clock dated that.
+        let is_simple =
+            check.names.len() == 1 && matches!(check.subject, Addressed::Message(_) | Addressed::Unqueued(_));
         check.names.first().filter(|_| is_simple).map(|(name, owner)| self.flag(self.name_hash(name), *owner))
     }
 

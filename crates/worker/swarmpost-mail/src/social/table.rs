@@ -58,6 +58,7 @@ pub(super) enum Kind {
     RepliesUnchecked,
     TurnedDown,
     AwaitedDate,
+    Endorsers,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -100,7 +100,7 @@ fn many_texts_disappear_at_once_on_a_tight_disk() {
         let text = Message::text(data_encoding::BASE64.encode(&noise(number, 5000)));
         device.receive(device.cursor(), &device.letter(number, &text));
         device.with(|tx| {
-            tx.timers().note_received(row, &peer().address().0, &tx.listed(row)?.record, timer, None)?;
+            tx.timers().note_received(row, &peer().address().0, (&tx.listed(row)?.record, 1), timer, None)?;
             tx.mark_one_read(row)
         });
     }

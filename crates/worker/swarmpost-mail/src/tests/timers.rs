@@ -14,7 +14,13 @@ impl Device {
         self.receive(0, &[items.pop().unwrap()]);
         let timer = Some(Timer { set_at: 0, seconds: 60 });
         self.with(|tx| {
-            tx.timers().note_received(Row(1), &peer().address().0, &tx.listed(Row(1))?.record, timer, None)
+            tx.timers().note_received(
+                Row(1),
+                &peer().address().0,
+                (&tx.listed(Row(1))?.record, 1),
+                timer,
+                None,
+            )
         });
         items
     }

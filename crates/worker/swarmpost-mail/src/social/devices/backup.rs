@@ -210,7 +210,7 @@ impl Devices<'_> {
         // Until it has left the store's log, it is on the disk twice.
         self.0.check_room(2 * window.len() as u64)?;
         let (mut rest, was_in_use) = (window, *place.was_in_use.get_or_insert(self.0.has_synced()?));
-        let is_taken = |change: &Change| !(was_in_use && change.is_deletion(self.0.wall()));
+        let taken = |it: Change| if was_in_use { it.without_deletion(self.0.wall()) } else { Some(it) };
         while !place.is_done
             && let Ok((sealed, after)) = codec::decode_prefix::<&[u8]>(rest)
         {
@@ -218,7 +218,7 @@ impl Devices<'_> {
             match cipher.open(nonce, &[], sealed) {
                 Some(plain) if plain.is_empty() => place.is_done = true,
                 Some(plain) => {
-                    self.apply_all(change::decode(&plain).into_iter().filter(is_taken), &mut place.tally)?
+                    self.apply_all(change::decode(&plain).into_iter().filter_map(taken), &mut place.tally)?
                 }
                 None => place.is_damaged = true,
             }

@@ -6,7 +6,7 @@ use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 use swarmpost_envelope::{Address, Timer};
 use swarmpost_group::account::Fact;
 use swarmpost_staff::Moves;
-use swarmpost_store::{Meaning, Record};
+use swarmpost_store::{Body, Meaning, Record};
 use swarmpost_wire::lock::Lock;
 
 use super::history::Stands;
@@ -62,12 +62,27 @@ pub(super) enum Change {
 }
 
 impl Change {
+    /// What a device that is in use takes of it from a backup. Another's deletion must keep nothing from that one.
+    pub fn without_deletion(self, now: WallTime) -> Option<Self> {
+        match self {
+            _ if self.is_deletion(now) => None,
+            // Its text stands in for it, unless its mailbox still brings the whole.
+            Self::Message(it)
+                if it.record.to.is_none() && matches!(it.record.body, Body::FileDeleted { .. }) =>
+            {
+                Some(Self::Ahead(it))
+            }
+            other => Some(other),
+        }
+    }
+
     /// Whether all that it would do `now` is to keep some mail away.
-    pub fn is_deletion(&self, now: WallTime) -> bool {
+    fn is_deletion(&self, now: WallTime) -> bool {
         match self {
             Self::Message(it) | Self::Ahead(it) => {
                 it.timer.is_some_and(|it| it.is_running && it.ends_at <= now)
             }
+            Self::SafetyCall(shared) => shared.is_deletion(),
             other => matches!(other, Self::Forgotten(_) | Self::Meant(..)),
         }
     }

@@ -74,7 +74,7 @@ impl Devices<'_> {
             is_unread: unread,
             is_new,
             timer: tx.timers().countdown(row, record.id)?.map(countdown),
-            endorser: if is_sent { None } else { tx.staff().endorser_of(record)? },
+            endorser: if is_sent { None } else { tx.staff().endorser_to_carry(record)? },
             record: listed.record,
         })));
         long_text.into_iter().for_each(|text| to.push(&Change::LongText(conversation, of, text)));

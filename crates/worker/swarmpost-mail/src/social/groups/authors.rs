@@ -76,6 +76,31 @@ impl Groups<'_> {
             && !theirs.iter().any(|kind| matches!(kind, EventKind::Removed | EventKind::Left)))
     }
 
+    /// The same, but they may also have left.
+    pub(crate) fn stepped_down_after(self, key: &PublicKey, person: &Address, number: u64) -> Result<bool> {
+        let Some((record, kept)) = self.record_at(key, number)?.zip(self.get(key)?) else { return Ok(false) };
+        let Some(group) = kept.tracker.group(&self.archive(key)?, &self.0.keys()?) else { return Ok(false) };
+        let (mut was_admin, mut is_known) = (false, false);
+        for step in group.steps() {
+            for event in &step.events {
+                let appoints =
+                    step.by == *person && matches!(event.kind, EventKind::Created | EventKind::Promoted);
+                let theirs = event.people.contains(person).then_some(event.kind);
+                if !appoints && theirs.is_none() {
+                    continue;
+                } else if step.number <= record {
+                    was_admin = appoints || theirs == Some(EventKind::Promoted);
+                } else if theirs == Some(EventKind::Removed) {
+                    return Ok(false);
+                } else if !std::mem::replace(&mut is_known, true) {
+                    // A member may not have the step that made them an admin.
+                    was_admin |= appoints || theirs == Some(EventKind::Demoted);
+                }
+            }
+        }
+        Ok(was_admin && is_known)
+    }
+
     /// Hears that a post is to be shown. The worker is told first if its author cannot be checked.
     pub(crate) fn note_author(self, key: &PublicKey, author: &Address) -> Result<()> {
         let Some(former) = self.0.setting(setting(FORMER, key))?.flatten().filter(|it| !it.can_judge(0))

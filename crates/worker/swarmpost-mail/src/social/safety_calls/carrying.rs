@@ -26,6 +26,13 @@ pub(in crate::social) enum Shared {
     Withheld(Address, Reply),
 }
 
+impl Shared {
+    /// Whether it says only that a call was deleted.
+    pub(in crate::social) fn is_deletion(&self) -> bool {
+        matches!(self, Self::Call(call) if call.is_deleted && call.answers.in_force().is_none())
+    }
+}
+
 impl SafetyCalls<'_> {
     /// The calls that the worker has answered.
     pub(in crate::social) fn answered(self) -> Result<Vec<CallKey>> {

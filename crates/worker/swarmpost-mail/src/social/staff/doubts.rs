@@ -21,6 +21,9 @@ const AWAITED: Table<(Address, u8)> = Table::new(Kind::AwaitedDate);
 const VAIN_LOOKS_MAX: u8 = 12;
 /// Within each sender: their letters under a key that is not known, each with whether their lock has been asked for since.
 const NEW_KEYS: Table<(MessageId, bool)> = Table::new(Kind::NewKeys);
+/// The latest keys that have endorsed a sender's messages, newest first. A message itself keeps only a hash.
+const ENDORSERS: Table<Vec<PublicKey>> = Table::new(Kind::Endorsers);
+const ENDORSERS_MAX: usize = 16;
 
 /// A lock's dates, and how far it had come.
 #[derive(Default, Serialize, Deserialize)]
@@ -51,7 +54,32 @@ pub enum Doubt {
 impl Staff<'_> {
     /// Notes which key has endorsed a message, for when its sender is heard to have moved.
     pub(crate) fn note_endorser(self, row: Row, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
+        if let Some(key) = endorser {
+            let mut keys = ENDORSERS.get(self.0, &record.from.0)?.unwrap_or_default();
+            if !keys.contains(&key) {
+                keys.insert(0, key);
+                keys.truncate(ENDORSERS_MAX);
+                ENDORSERS.put(self.0, &record.from.0, &keys)?;
+            }
+        }
         self.note_endorsed_letter(Address(record.from), record.id, Some(row), endorser)
+    }
+
+    /// That key for another device, even if its sender has yet to be heard to have moved.
+    pub(in crate::social) fn endorser_to_carry(self, record: &Record) -> Result<Option<PublicKey>> {
+        if let Some(key) = self.endorser_of(record)? {
+            return Ok(Some(key));
+        }
+        for key in ENDORSERS.get(self.0, &record.from.0)?.unwrap_or_default() {
+            if self.0.db.seen().contains(&endorsement(&Address(record.from), record.id, &key))? {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(in crate::social) fn forget_endorsers(self, sender: &PublicKey) -> Result<()> {
+        ENDORSERS.remove(self.0, &sender.0)
     }
 
     pub(in crate::social) fn note_endorsed_letter(

@@ -204,12 +204,12 @@ impl Timers<'_> {
         self,
         row: Row,
         conversation: &PublicKey,
-        record: &Record,
+        (record, number): (&Record, u64),
         brought: Option<Timer>,
         endorser: Option<PublicKey>,
     ) -> Result<()> {
         if let Some(timer) = brought {
-            self.adopt_setters(conversation).and_then(|()| self.hear(conversation, record, timer))?;
+            self.adopt_setters(conversation).and_then(|()| self.hear(conversation, record, number, timer))?;
             self.note_endorser(conversation, (Address(record.from), record.id), endorser)?;
         }
         self.note_announced(conversation, brought, record.saved_at)?;
@@ -241,7 +241,7 @@ impl Timers<'_> {
     }
 
     /// Takes a letter's timer for its conversation, if it is the latest.
-    fn hear(self, conversation: &PublicKey, record: &Record, timer: Timer) -> Result<()> {
+    fn hear(self, conversation: &PublicKey, record: &Record, number: u64, timer: Timer) -> Result<()> {
         let (tx, known) = (self.0, self.in_force(conversation)?);
         // The list may have had it first, from a device that has fetched this same letter.
         let before = if known == Some(timer) { TIMERS.get(tx, &conversation.0)? } else { known };
@@ -256,7 +256,10 @@ impl Timers<'_> {
             // Members who have yet to hear of the theft will write under it.
             return self.note_setter(conversation, record, before, timer);
         }
-        if tx.admin_of(conversation)?.is_none() || tx.admins(conversation)?.contains(&Address(record.from)) {
+        if tx.admin_of(conversation)?.is_none()
+            || tx.admins(conversation)?.contains(&Address(record.from))
+            || tx.groups().stepped_down_after(conversation, &Address(record.from), number)?
+        {
             self.put(conversation, timer)?;
             self.list_unless_request(conversation, timer)?;
             self.note_setter(conversation, record, before, timer)?;
