@@ -604,20 +604,31 @@ Each entry argues why the rest is a limit.
 
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| By the search of 0.5.0 | 54 | 11 | 0 |
-| Since | 178 | 9 | 7 |
+| By the search of 0.5.0 | 55 | 10 | 0 |
+| Since | 204 | 11 | 18 |
 
-The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824 and N2840. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md).
+The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824, N2840, N2900 and N2921. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md). The same mistakes were sought elsewhere in [swarms](other-places-swarms.md), [devices](other-places-devices.md), [groups](other-places-groups.md), [operations](other-places-operator.md) and [the web app and files](other-places-links.md).
 
 **Open**
 
 - [N2101: loss hides later expiry](bug-N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
 - [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
-- [N2706: a hand-over discards the posts of a group that has changed over 64 times](bug-N2706-busy-groups-posts.md)
 - [N2748: a second returning member revives mail that was handed over and has expired](bug-N2748-second-member-revives-mail.md)
-- [N2823: an admin from outside adds a revoked worker, and is not told](bug-N2823-outside-admin-invites-the-revoked.md)
 - [N2841: on a long round trip, a firewall that cuts UDP flows stops sending](bug-N2841-cut-udp-on-a-long-round-trip.md)
+- [N2901: a restore of every node loses a name's move](bug-N2901-restore-loses-a-names-move.md)
+- [N2904: on a linked device, `fetch --after start` leaves out dropped mail that had a file](bug-N2904-linked-reader-misses-a-dropped-caption.md)
+- [N2920: after a restore, a returning member does not hand over the mail of its last seconds](bug-N2920-last-seconds-are-not-handed-over.md)
+- [N2921: one post in 64 that 0.5.0 stored passes for handed over](bug-N2921-old-tag-passes-for-handed-over.md)
+- [N2944: the CSV of a board that was deleted does not say that it is partial](bug-N2944-partial-boards-file-passes-for-whole.md)
+- [N2945: a caller's other device omits somebody who said "safe" and was then removed](bug-N2945-second-board-drops-a-safe-leaver.md)
+- [N3001: a returning member does not hand over a file whose upload spanned the backup](bug-N3001-hand-over-omits-earlier-parts.md)
+- [N3002: a loss brings back mail that a briefly shorter retention deleted](bug-N3002-brief-retention-is-forgotten.md)
+- [N3003: an urgent message whose file was deleted goes again as an ordinary one](bug-N3003-text-alone-loses-urgency.md)
+- [N3004: a file is called saved when the swarm has only its caption](bug-N3004-caption-passes-for-anothers-file.md)
+- [N3021: after a drop, a call for help brings no deleted board back on another device](bug-N3021-deleted-board-stays-gone-after-drop.md)
+- [N3025: `group move-posts` gives a post the new group's timer](bug-N3025-moved-post-loses-its-timer.md)
+- [N3030: an admin who was demoted unawares calls the roll, and is not told that nobody can answer](bug-N3030-demoted-admins-roll-call-exits-0.md)
 
 **Partly fixed**
 
@@ -626,21 +637,22 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N1808: two full disks and a lost leader stop reads](bug-N1808-full-disks-stop-reads.md)
 - [N1820: a restored backup sent to a name's former address](bug-N1820-backup-sends-to-former-address.md)
 - [N1825: a seized device's timer erased other people's mail](bug-N1825-thiefs-timer-erases-answers.md)
-- [N1831: exits 2 and 3 followed partial work](bug-N1831-exit-codes-after-partial-work.md)
 - [N1832: mail that was sent during a sign-out was printed as a thief's](bug-N1832-own-mail-called-signed-out.md)
 - [N1835: small faults of backups and linked devices](bug-N1835-small-faults-of-backups-and-links.md)
 - [N1847: posts are sealed to a device that their author knows to be shut out](bug-N1847-posts-sealed-to-shut-out-device.md)
 - [N1874: with reserves, losing two of five nodes ended the directory](bug-N1874-two-of-five-end-the-directory.md)
-- [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
+- [N1875: a second folder undid settings made in mid-upgrade](bug-N1875-folder-undoes-mid-upgrade-settings.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](bug-N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 - [N2103: restore revives expired mail](bug-N2103-restore-revives-expired-mail.md)
 - [N2640: an admin on 0.5.0 takes a sign-out note away](bug-N2640-old-admin-takes-sign-out-note-away.md)
 - [N2661: a check of names showed a storage node who was sending](bug-N2661-check-of-names-shows-the-sender.md)
 - [N2704: a loss revives mail that expired during an outage, or that was repeated](bug-N2704-served-time-lags.md)
+- [N2706: a hand-over discarded the posts of a group that had changed over 64 times](bug-N2706-busy-groups-posts.md)
 - [N2729: no mail moved through a SOCKS proxy at the far end of a long link](bug-N2729-far-proxy-on-a-long-link.md)
 - [N2782: a name that a newly added device on 0.5.0 moved raised no flag](bug-N2782-old-device-moves-a-name-unflagged.md)
 - [N2821: outsiders post to a revoked member who enrolled after joining](bug-N2821-late-enrolment-goes-untold.md)
-- [N2825: a position left in a thumbnail or an MP4's artwork](bug-N2825-position-in-a-thumbnail.md)
+- [N2903: a timer or block from a fast clock beat a later one on another device](bug-N2903-fast-clock-beats-a-later-decision.md)
+- [N3029: a backup carried `roll-call delete` to a device in use](bug-N3029-backup-deletes-a-roll-call-elsewhere.md)
 
 **Fixed**
 
@@ -658,6 +670,7 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N1828: a backup left out mail that the device showed](bug-N1828-backup-lacks-mail.md)
 - [N1829: a device that was just linked said that nobody had a name](bug-N1829-new-device-knows-no-names.md)
 - [N1830: a `device link` that had failed handed the keys over later](bug-N1830-failed-link-hands-keys-over.md)
+- [N1831: exits 2 and 3 followed partial work](bug-N1831-exit-codes-after-partial-work.md)
 - [N1833: mail that was read by `history`, or as a caption, never disappeared](bug-N1833-history-starts-no-timer.md)
 - [N1834: a backup carried a deletion to a device in use](bug-N1834-backup-deletes-elsewhere.md)
 - [N1840: answering one caller erased another's note and position](bug-N1840-second-caller-loses-the-position.md)
@@ -679,7 +692,6 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N1871: in mid-upgrade the map took a format that 0.4.0 cannot read](bug-N1871-unreadable-map.md)
 - [N1872: a restored directory undid `set-site`](bug-N1872-restore-undoes-set-site.md)
 - [N1873: a new name for a host undid `set-site`](bug-N1873-rename-undoes-set-site.md)
-- [N1875: a second folder undid settings made in mid-upgrade](bug-N1875-folder-undoes-mid-upgrade-settings.md)
 - [N1876: an upgraded leader refused the old program](bug-N1876-old-program-refused-in-mid-upgrade.md)
 - [N1877: `new-history` was refused because of its own merge](bug-N1877-new-history-trips-on-its-merge.md)
 - [N1878: a former host's name could not move to another site](bug-N1878-former-hosts-name-cannot-move.md)
@@ -694,6 +706,7 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N1897: a message's `path` held another sender's file](bug-N1897-path-holds-anothers-file.md)
 - [N1898: a batch called saved mail unsaved once it had disappeared](bug-N1898-batch-calls-erased-mail-unsaved.md)
 - [N1899: Python's save of a long text raised KeyError](bug-N1899-python-save-of-long-text.md)
+- [N1900: Python puts an invite and recipients on the command line](bug-N1900-python-command-line.md)
 - [N1901: a second tab hid a stored draft, and then overwrote it](bug-N1901-second-tab-overwrites-a-draft.md)
 - [N1902: after `delete --file`, a second reader never got the caption](bug-N1902-second-reader-misses-caption.md)
 - [N1903: "Copy the invite" copied a colleague's personal invite](bug-N1903-wrong-invite-copied.md)
@@ -803,7 +816,7 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N2480: mail from before a revocation was called revoked for a while](bug-N2480-earlier-mail-called-revoked.md)
 - [N2481: an ended call for help came back after a loss](bug-N2481-ended-call-for-help-returns-after-a-loss.md)
 - [N2482: a fetch timed out when two of a worker's devices wrote the list at once](bug-N2482-list-race-times-a-fetch-out.md)
-- [N2483: TCP was timed with 9 kB of filler after an upload had ended](bug-N2483-filler-after-an-upload.md)
+- [N2483: tCP was timed with 9 kB of filler after an upload had ended](bug-N2483-filler-after-an-upload.md)
 - [N2484: a lost file's size grows when it is deleted](bug-N2484-deleted-lost-file-grows.md)
 - [N2500: an addition that was refused later undid a removal](bug-N2500-refused-addition-undoes-removal.md)
 - [N2501: posts reached the revoked if the registrar did not know that it was an admin](bug-N2501-unknowing-registrar-admin.md)
@@ -874,5 +887,31 @@ The older bugs above are not counted. Fixes caused 60 of the new ones: N2061, N2
 - [N2806: after a whole restore, a new leader retired a node in the middle of its hand-over](bug-N2806-hand-over-after-a-restore-is-cut.md)
 - [N2820: the registrar's number became a team's name for everybody](bug-N2820-registrars-number-renames-a-team.md)
 - [N2822: `delete` erased the last copy of mail that a second repair had lost](bug-N2822-delete-erases-a-last-copy.md)
+- [N2823: an admin from outside adds a revoked worker, and is not told](bug-N2823-outside-admin-invites-the-revoked.md)
 - [N2824: with 1 MB free, `delete` said that a file was erased and freed nothing](bug-N2824-deleted-file-frees-no-room.md)
+- [N2825: a position left in a thumbnail, an MP4's artwork, or a hand-made PDF or zip](bug-N2825-position-in-a-thumbnail.md)
 - [N2840: after a loss, a name's flag was never raised again](bug-N2840-lost-flag-is-never-raised-again.md)
+- [N2900: a flag that was lost, or had lapsed, sent mail to a name's former owner](bug-N2900-absent-flag-is-taken-for-proof.md)
+- [N2902: `sync` exited with 0 though a name's move was on no swarm](bug-N2902-sync-hides-a-names-unsaved-move.md)
+- [N2940: a call for help missed a call that its sender had deleted](bug-N2940-need-misses-a-deleted-call.md)
+- [N2941: a team's mail went to a colleague's older group of that name](bug-N2941-group-takes-a-later-teams-mail.md)
+- [N2942: a follower that had slept posted to a signed-out device](bug-N2942-woken-follower-posts-to-thief.md)
+- [N2943: a restored registrar enrolled in another organisation](bug-N2943-restored-registrar-joins-another-organisation.md)
+- [N2960: a log that could not be read for a moment let its node retire](bug-N2960-unreadable-log-ends-a-retirement.md)
+- [N2961: a retiring member that was off at a restore was barred with the later mail](bug-N2961-restore-bars-an-absent-leaver.md)
+- [N2962: a folder with a fast clock undid another's `set-site`](bug-N2962-fast-folder-undoes-set-site.md)
+- [N2980: a clean PDF was refused for zeros after it, or for two numbers in its index](bug-N2980-clean-pdf-is-refused.md)
+- [N2981: in the web app, strangers' texts could fill a nearly full disk](bug-N2981-strangers-texts-fill-a-phone.md)
+- [N2982: going back during a slow restore opened the web app's store twice](bug-N2982-back-opens-the-store-twice.md)
+- [N2983: a test of drafts killed the browser too soon](bug-N2983-draft-test-kills-too-soon.md)
+- [N3000: a long text that went again alone was hidden from a reader who had only its head](bug-N3000-long-text-alone-is-hidden.md)
+- [N3020: a call for help missed a call that another device had answered](bug-N3020-need-misses-call-answered-elsewhere.md)
+- [N3022: "safe" to a new call left an older call for help](bug-N3022-safe-leaves-an-older-need.md)
+- [N3023: a backup carried `delete --file` to a device in use](bug-N3023-backup-deletes-a-file-elsewhere.md)
+- [N3024: a group's timer was ignored once its setter had left](bug-N3024-timer-lost-in-a-hand-over.md)
+- [N3026: a new team took a name that the registrar used for another group](bug-N3026-new-team-takes-a-used-name.md)
+- [N3027: a backup made a true post a thief's](bug-N3027-backup-makes-a-true-post-a-thiefs.md)
+- [N3028: a timer opened a revoked device's roll call](bug-N3028-timer-opens-a-thiefs-roll-call.md)
+- [N3040: mail that was saved on old disks was not sent again once the later ones were back](bug-N3040-later-disks-cancel-the-resend.md)
+- [N3041: `retire` barred a node that was lost in the middle of its hand-over](bug-N3041-retire-bars-a-lost-node-in-mid-hand-over.md)
+- [N3042: a restored directory carried out a cancelled retirement](bug-N3042-restore-revives-a-cancelled-retirement.md)

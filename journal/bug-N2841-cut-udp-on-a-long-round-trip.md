@@ -14,3 +14,5 @@ In `running.rs`, a mute link on a trip of over 2.5 s was also counted while it w
 **Why it is open.** Those tests ended too late for a tester to try the change, so it was not landed.
 
 **Test.** `regressions/links/cut_udp_on_a_long_round_trip`, expected to fail.
+
+**A fix that is not applied.** With [this patch](bug-N2841-cut-udp.patch), mail left in 26 s and 33 s on round trips of 3 s and 4 s, in three runs of three, and 340 nearby tests passed. No tester has tried it, and it has had no full run of the timed scripts.

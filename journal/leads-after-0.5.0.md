@@ -9,7 +9,11 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
-- `regressions/record/check` passed seven runs in a row. The run before had no verdict: for three minutes, the web app did not offer to join.
+- Two of 15 runs of `regressions/record/check` had no verdict: for three minutes, the web app did not offer to join. So CI does not run it.
+- During a declared loss, a fetch called a long text lost and then printed it whole. The load's checker raises a false alarm for that.
+- Mail that was dropped, and sent again after a loss, filled the quota and kept unread and urgent mail out.
+- Just after `accept-loss`, `check` twice said that the swarm has no members.
+- A plain `remind` from a device that was behind posted superseded words.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
 
@@ -18,3 +22,8 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A nearly full mailbox may refuse a file's dummy, which has no line in the outbox to cancel.
 - An outsider who has read a member's revocation and then only follows their mail may not hear of a reinstatement, so their refused post waits. [Their next `send` frees it](other-places-groups.md).
 - A note that is posted to an old group is discarded if its author's lock is being read just then, so a later post could reach a signed-out device. Six contacts who heard of a sign-out both ways in one sync all kept the note.
+- A log that is marked as handed over is not offered again after a second loss. If the mark cannot be written, the hand-over repeats. An unreadable `-unchecked` log is deleted.
+- Deleting a lone caption may hide the file that is handed over later.
+- After any loss, retiring a running node on 0.5.0 may wait for good.
+- The check for locations may refuse signed PDFs, or zips with a signing block.
+- `sync` ignores an error when it asks whether a name's move is unsaved.

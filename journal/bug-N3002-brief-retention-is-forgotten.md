@@ -1,0 +1,13 @@
+# N3002: a loss brings back mail that a briefly shorter retention deleted
+
+Status: open
+
+**Found by** the tester of the core (a model), on real processes.
+
+**How it showed.** The operator shortened the retention, and set it back within one step of the directory's time. After a loss, senders stored the deleted mail again.
+
+**Cause.** `note_retention` lists only a life under which the time advanced, but shards apply the short one at once. N1807's fix missed this.
+
+**Fix.** None has been tried.
+
+**Test.** `regressions/known/brief_retention_is_forgotten`, which is expected to fail.
