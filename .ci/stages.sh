@@ -36,6 +36,8 @@ needed_by() {
 # Fails the stage if the command fails, but lets it go on.
 each() { "$@" || { echo "FAILED: $*"; failures=1; }; }
 
+gigabytes_left() { df --block-size=GB --output=avail . | tr --delete --complement 0-9; }
+
 has_passed() { grep --quiet --no-messages '^passed' "$logs/$1.result"; }
 
 run_stage() {
@@ -46,7 +48,8 @@ run_stage() {
     [ $? = 0 ] || verdict=FAILED
     set -e
     read -r took user system < <(tail -n 1 "$logs/$name.time")
-    printf '%s  %-9s %5d s, from %4d s, %6d s of CPU\n' $verdict "$name" "$took" $began $((user + system)) >"$logs/$name.result"
+    printf '%s  %-9s %5d s, from %4d s, %6d s of CPU, %3d GB of disk left\n' \
+        $verdict "$name" "$took" $began $((user + system)) "$(gigabytes_left)" >"$logs/$name.result"
     flock "$logs" cat "$logs/$name.log" "$logs/$name.result"
 }
 
