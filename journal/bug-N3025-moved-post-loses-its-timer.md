@@ -1,6 +1,6 @@
 # N3025: `group move-posts` gives a post the new group's timer
 
-Status: open
+Status: fixed
 
 **Found by** the tester of clients (a model), on real processes.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** The post is queued afresh.
 
-**Why it stays.** No fix was tried in code. A letter has one timer, which is both its own and its conversation's. An admin's moved post would therefore set the new group's timer, and erase other people's later posts. A fix needs a field for a message's own timer.
+**Fix.** A moved post keeps its timer, unless the new group's is shorter. A letter has one timer, which is also its conversation's, so an admin's moved post would have set the new group's timer and erased other people's later posts.
+This entry first said that a fix needs a new field. It does not: every release gives a message the timer that it brings, and lets no conversation take one that is dated too far ahead. So a moved post's timer has the last possible date.
 
-**Test**, expected to fail: `regressions/known/moved_post_loses_its_timer`.
+**Cost.** Five more bytes in that letter, which then tells nobody of the new group's timer. The next post does. A post that had no timer still gets the new group's, as any post that is written there.
+
+**Tests.** `known/moved_post_loses_its_timer`, and `groups/moved_posts_timer_stays_its_own`, which has a reader on 0.5.0. Both were wrong without the fix.

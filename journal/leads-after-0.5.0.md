@@ -27,4 +27,4 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - After any loss, retiring a running node on 0.5.0 may wait for good.
 - The check for locations may refuse signed PDFs, or zips with a signing block.
 - `sync` ignores an error when it asks whether a name's move is unsaved.
-- `rejoin` stores the new invite before it checks the role. Somebody who deletes their only roll call cannot answer it again, which was also seen once.
+- `rejoin` stores the new invite before it checks the role.

@@ -156,15 +156,21 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
     let wait = async |limit| {
         let deadline = tokio::time::sleep(limit);
         client.wait_saved(row, limit).await?;
+        // The swarm takes any member's post, and a demotion changes no key that would have it refused.
+        client.call(ask::CheckGroup { key: group })?;
+        let is_checked = || Ok(client.call(ask::GetGroupWork { key: group })?.is_checked.then_some(()));
         // An order reaches nobody who has not been invited.
+        let finish = async { owed::flush(client, &group).await.and(client.until(is_checked).await) };
         tokio::select! {
-            flushed = owed::flush(client, &group) => Ok(flushed?),
+            finished = finish => Ok(finished?),
             () = deadline => Ok(()),
         }
     };
     delivery.attempt(client, wait).await?;
     let (call, line) = (client.call(ask::GetSafetyCall { number })?, client.call(ask::GetLine { row })?);
+    let is_admin = client.call(ask::IsGroupAdmin { key: group })?;
     let next = match line.state {
+        LineState::Saved if !is_admin => "Do not count on answers",
         LineState::Saved => {
             "`swarmpost fetch` brings the answers, and `swarmpost roll-call board` shows them"
         }
@@ -176,6 +182,13 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
         format!("Roll call {number}: #{row} {}. {next}.", words::state(&line)),
     )?;
     owed::warn_of_invitations(output, &client.call(ask::ListOwed { group: Some(group) })?);
+    if !is_admin {
+        let why = "you are no longer an admin, so members may get this only as an urgent post, which they cannot answer. Have an admin call the roll";
+        if delivery.wait && line.state == LineState::Saved {
+            return Err(Exit::Failed.because(why));
+        }
+        output.note(format!("Warning: {why}."));
+    }
     verdict(delivery, line.state == LineState::Saved, line.state == LineState::Refused)
 }
 
@@ -267,7 +280,7 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
-        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin.");
+        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin, or somebody says \"safe\" whom it does not know as a member.");
     }
     if board.unknown_left_out > 0 {
         output.note(format!(

@@ -607,3 +607,24 @@ fn a_call_can_be_answered_after_its_callers_demotion_and_none_can_be_made() {
     [bosco, amina].into_iter().for_each(|worker| org.visit(worker));
     assert!(org.line(amina, team, "where?").is_some() && org.calls(amina).len() == 1);
 }
+
+#[test]
+fn a_copy_brings_a_deleted_board_back_only_by_a_call_for_help_that_was_not_deleted_with_it() {
+    let (mut org, [amina, bosco]) = Org::of(89, 1);
+    let laptop = org.registrar;
+    let phone = link(&mut org, laptop).unwrap();
+    org.call_roll();
+    org.answer(amina, true);
+    assert_eq!(org.board_on(phone).counts.needs_help, 1);
+    org.world.command(phone, |tx| tx.safety_calls().delete(1)).unwrap();
+    [laptop, phone].into_iter().for_each(|device| org.visit(device));
+    assert!(org.calls(phone).is_empty());
+
+    org.answer(bosco, true);
+    org.try_sync(laptop);
+    org.world.set_online(laptop, true);
+    org.world.with_engine(laptop, |engine, _| engine.drop_fetched());
+    org.world.wait_for("a drop", PATIENCE, |world| world.engine(laptop).is_dropped().unwrap());
+    [laptop, phone].into_iter().for_each(|device| org.visit(device));
+    assert!(initials(org.board_on(phone)).contains(&('B', NeedsHelp)));
+}

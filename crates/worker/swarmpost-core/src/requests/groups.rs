@@ -126,6 +126,11 @@ queries!(
         tx.group_events(&key, limit)
     }
 
+    /// Whether the worker is an admin of a group, by the record that this device has.
+    fn IsGroupAdmin(tx: &Tx, key: PublicKey) -> Result<bool> {
+        Ok(tx.admins(&key)?.contains(&tx.identity().address()))
+    }
+
     /// What this device has yet to do for a group.
     fn GetGroupWork(tx: &Tx, key: PublicKey) -> Result<GroupWork> {
         let [changes, notices, refused] = tx.unfinished_changes(&key)?;

@@ -101,6 +101,15 @@ impl Groups<'_> {
         Ok(was_admin && is_known)
     }
 
+    /// Those whom the record's steps name as having left or been removed.
+    pub(in crate::social) fn departed(self, key: &PublicKey) -> Result<BTreeSet<Address>> {
+        let Some(kept) = self.get(key)? else { return Ok(BTreeSet::new()) };
+        let group = kept.tracker.group(&self.archive(key)?, &self.0.keys()?);
+        let events = group.into_iter().flat_map(|group| group.steps()).flat_map(|step| step.events);
+        let ends = events.filter(|event| matches!(event.kind, EventKind::Removed | EventKind::Left));
+        Ok(ends.flat_map(|event| event.people).collect())
+    }
+
     /// Hears that a post is to be shown. The worker is told first if its author cannot be checked.
     pub(crate) fn note_author(self, key: &PublicKey, author: &Address) -> Result<()> {
         let Some(former) = self.0.setting(setting(FORMER, key))?.flatten().filter(|it| !it.can_judge(0))

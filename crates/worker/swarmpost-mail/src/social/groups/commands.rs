@@ -232,18 +232,22 @@ impl Tx<'_> {
     pub fn move_posts(&self, from: &PublicKey, to: &PublicKey) -> Result<Vec<Row>> {
         self.group(from)?.ok_or(InputError::NotAGroup)?;
         self.check_may_post(to)?;
+        // Nothing would undo a thief's timer once it had moved.
+        self.timers().undo_forged()?;
         let move_one = |row| {
-            let compress =
-                matches!(self.listed(row)?.record.body, swarmpost_store::Body::Chat { compress: true, .. });
+            let record = self.listed(row)?.record;
+            let compress = matches!(record.body, swarmpost_store::Body::Chat { compress: true, .. });
+            let timer = self.timers().of(row, record.id)?;
             let mut message = self.content(row)?;
             let packed = swarmpost_envelope::Packed::with_compression(&message, compress)?;
             self.cancel(row)?;
-            match self.post_packed(to, packed, message.label.take().as_deref()) {
+            let moved = match self.post_packed(to, packed, message.label.take().as_deref()) {
                 // There its label stands for another post.
                 Err(crate::Error::Input(InputError::IdReused(_) | InputError::IdRetired)) => self
                     .post_packed(to, swarmpost_envelope::Packed::with_compression(&message, compress)?, None),
                 moved => moved,
-            }
+            }?;
+            timer.map_or(Ok(()), |seconds| self.timers().limit(moved, seconds)).map(|()| moved)
         };
         self.db.outbox().never_saved_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
     }

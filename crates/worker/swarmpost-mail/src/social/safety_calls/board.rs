@@ -89,7 +89,7 @@ pub struct BoardEntry {
     pub note: String,
     /// If they gave one.
     pub position: Option<Position>,
-    /// Whether they are in the group. Anybody else is listed if they need help, or were called and have answered.
+    /// Whether they are in the group. Anybody else is listed if they need help, or were members and have answered.
     pub member: bool,
     /// Whether a device of theirs says that they are safe, but did not know of their call for help, or has been revoked.
     pub disputed: bool,
@@ -147,10 +147,17 @@ impl SafetyCalls<'_> {
         let mut all = all.into_iter().map(judge).collect::<Result<Vec<_>>>()?;
         let is_unchecked = all.iter().any(|(verdict, _)| verdict.is_unchecked);
         // A device may not know who was a member when they asked for help, so that is not required.
-        all.retain(|(verdict, heard)| {
-            members.contains(&heard.person)
-                || verdict.shown.as_ref().is_some_and(|given| given.needs_help || heard.was_called)
-        });
+        all.retain(|(verdict, heard)| members.contains(&heard.person) || verdict.shown.is_some());
+        let is_unplaced = |(verdict, heard): &(Verdict, Heard)| {
+            verdict.state() == Safety::Safe && !heard.was_called && !members.contains(&heard.person)
+        };
+        let mut may_omit_departed = false;
+        if all.iter().any(is_unplaced) {
+            // They may have gone before this device had the order. The record names only the latest to go.
+            let departed = tx.groups().departed(&call.group)?;
+            let omitted = all.extract_if(.., |it| is_unplaced(it) && !departed.contains(&it.1.person));
+            may_omit_departed = omitted.count() > 0 && !self.was_started_here(call.id)?;
+        }
         let surplus = self.surplus_unknowns(&call, &self.in_need(&call)?)?;
         all.retain(|(it, heard)| (it.has_it || !call.is_partial) && !surplus.contains(&heard.person));
 
@@ -216,7 +223,10 @@ impl SafetyCalls<'_> {
             counts,
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
-            incomplete: self.may_have_missed(call.id)? || is_unchecked || silent > 0 && !is_admin,
+            incomplete: self.may_have_missed(call.id)?
+                || is_unchecked
+                || may_omit_departed
+                || silent > 0 && !is_admin,
             people,
             left_out,
         })
@@ -228,6 +238,16 @@ impl SafetyCalls<'_> {
         let mut sheet = Sheet::default();
         sheet.add(headings.split(',').map(Cell::Text));
         let board = self.board(number, "", u32::MAX)?;
+        let gaps = [
+            (board.incomplete, "answers may be missing."),
+            (board.partial, "people are missing, since this roll call was deleted."),
+            (board.unknown_left_out > 0, "calls for help from unknown addresses are missing."),
+        ];
+        let gaps =
+            Vec::from_iter(gaps.into_iter().filter_map(|(holds, words)| holds.then_some(words))).join(" ");
+        if board.people.is_empty() && !gaps.is_empty() {
+            sheet.add(headings.split(',').map(|it| Cell::Text(if it == "remarks" { &gaps } else { "" })));
+        }
         for one in board.people {
             let [name, id, office] =
                 [&one.name, &one.staff_id, &one.office].map(|text| Cell::Text(text.as_deref().unwrap_or("")));
@@ -240,11 +260,7 @@ impl SafetyCalls<'_> {
                 Cell::Text(&one.note),
                 Cell::Number(one.position.map(|it| it.latitude)),
                 Cell::Number(one.position.map(|it| it.longitude)),
-                Cell::Text(
-                    [if board.incomplete { "answers may be missing." } else { "" }, &one.remarks()]
-                        .join(" ")
-                        .trim(),
-                ),
+                Cell::Text(format!("{gaps} {}", one.remarks()).trim()),
                 Cell::Text(&one.address),
             ]);
         }

@@ -113,10 +113,7 @@ impl SafetyCalls<'_> {
                 let all = all.into_iter().map(|it| it.upgraded(Origin::Counted, Some(self.0.wall())));
                 self.take(Shared::Heard(id, all.collect()))
             }
-            Shared::Heard(id, all) => match self.get((self.0.identity().address(), id))? {
-                Some(call) if call.is_deleted => Ok(()),
-                _ => all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop)),
-            },
+            Shared::Heard(id, all) => all.into_iter().try_for_each(|heard| self.take_heard(id, heard)),
             Shared::Unsent(caller, reply) => self.take_unsent(caller, reply).map(drop),
             Shared::Withheld(caller, reply) => {
                 self.take_unsent(caller, reply)?.map_or(Ok(()), |call| self.withhold(&call))

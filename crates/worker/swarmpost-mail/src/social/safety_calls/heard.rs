@@ -1,11 +1,11 @@
 //! What the caller has heard from each person. Replies are kept as they came, and [`super::judging`] weighs them when they are read.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_base::{PublicKey, WallTime, codec};
 use swarmpost_envelope::Address;
 
 use super::replies::Given;
-use super::{Call, CallId, Reply, SafetyCalls};
+use super::{Call, CallId, Reply, Safety, SafetyCalls};
 use crate::Result;
 use crate::social::table::{Kind, Table};
 
@@ -105,6 +105,30 @@ impl SafetyCalls<'_> {
         }
     }
 
+    /// Takes what another device has heard, which may be all that is left of it after a `drop`. It brings a deleted call
+    /// back only by a call for help that stands, and that was not deleted with it.
+    pub(super) fn take_heard(self, id: CallId, heard: Heard) -> Result<()> {
+        let is_deleted = self.get((self.0.identity().address(), id))?.is_some_and(|call| call.is_deleted);
+        let mut is_new_need = false;
+        if is_deleted && self.judge(&heard)?.state() == Safety::NeedsHelp {
+            for mark in self.marks_of_needs(id, &heard) {
+                is_new_need |= !self.0.db.seen().contains(&mark)?;
+            }
+        }
+        if self.admit(id, is_new_need)? { self.merge_heard(id, heard).map(drop) } else { Ok(()) }
+    }
+
+    /// What a person's calls for help are known by once they are deleted.
+    fn marks_of_needs(self, id: CallId, heard: &Heard) -> Vec<[u8; 16]> {
+        let needs = heard.replies.iter().filter_map(|said| said.given.as_ref()).filter(|it| it.needs_help);
+        let mark = |need: &Given| {
+            let what = codec::encode(&(id, heard.person, need.at, need.turn_and_name()));
+            let secret = self.0.identity().derive_secret("swarmpost 6 deleted need", &what);
+            *secret.first_chunk().expect("a secret has 32 bytes")
+        };
+        needs.map(mark).collect()
+    }
+
     pub(super) fn note_members(self, call: &Call) -> Result<()> {
         let called = |person| Heard { was_called: true, ..Heard::nothing_from(person) };
         self.members(call)?
@@ -160,6 +184,10 @@ impl SafetyCalls<'_> {
 
     pub(super) fn forget_replies(self, id: CallId) -> Result<()> {
         self.0.changes.borrow_mut().deleted = true;
+        for person in self.askers_in(id)? {
+            let marks = self.marks_of_needs(id, &self.heard_from(id, person)?);
+            marks.iter().try_for_each(|mark| self.0.db.seen().add(mark, None))?;
+        }
         ASKERS.within(self.0, &id.0).clear(self.0)?;
         HEARD.within(self.0, &id.0).clear(self.0)
     }

@@ -72,6 +72,9 @@ impl SafetyCalls<'_> {
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
             }
         }
+        if open.is_empty() && answered.is_empty() && self.bring_back_answered()? {
+            return self.answer_current(answer);
+        }
         let mut last = self.0.setting(LAST_ANSWERED)?.unwrap_or_default();
         last.retain(|number| answered.iter().any(|it| it.0 == *number));
         // An answer that only spread to a call has no details.
@@ -84,6 +87,20 @@ impl SafetyCalls<'_> {
             self.give_unasked(&Answer::default(), self.stamp(), call)?;
         }
         Ok(meant)
+    }
+
+    /// Lists the deleted call again that was last answered, if any. Otherwise its board would keep that answer for good.
+    fn bring_back_answered(self) -> Result<bool> {
+        let (last, mut deleted) = (self.0.setting(LAST_ANSWERED)?.unwrap_or_default(), Vec::new());
+        for call in CALLS.all(self.0)?.into_iter().filter(|call| call.is_deleted) {
+            if let Some(given) = call.answers.in_force()
+                && !self.0.staff().has_revoked(&call.caller)?
+            {
+                deleted.push(((last.contains(&call.number), given.at), call));
+            }
+        }
+        let Some((_, call)) = deleted.into_iter().max_by_key(|(rank, _)| *rank) else { return Ok(false) };
+        self.put(&Call { is_deleted: false, ..call }).map(|()| true)
     }
 
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {

@@ -41,6 +41,8 @@ const UNQUEUED: Table<Option<Timer>> = Table::new(Kind::UnqueuedTimer);
 /// Each change is dated after the one that it replaces, so one fast clock dates all later ones ahead, and they must count.
 /// The limit only leaves room for a next date.
 const AHEAD_SECONDS_MAX: u64 = 500 * 365 * 24 * 60 * 60;
+/// The date of a timer that is only its message's. It is past that limit in every release, so no conversation takes it.
+const OWN: u64 = u64::MAX;
 
 #[derive(Serialize, Deserialize)]
 struct Timed {
@@ -188,6 +190,15 @@ impl Timers<'_> {
             self.forget(row).and_then(|()| self.give(row, tx.listed(row)?.record.id, timer))?;
         }
         UNQUEUED.remove(tx, &subject)
+    }
+
+    /// Has a queued message last at most so many `seconds`, and leaves its conversation's timer alone.
+    pub(super) fn limit(self, row: Row, seconds: u32) -> Result<()> {
+        let id = self.0.listed(row)?.record.id;
+        if self.0.db.outbox().get(row)?.is_none() || self.of(row, id)?.is_some_and(|own| own <= seconds) {
+            return Ok(());
+        }
+        self.forget(row).and_then(|()| self.give(row, id, Some(Timer { set_at: OWN, seconds })))
     }
 
     fn give(self, row: Row, id: MessageId, timer: Option<Timer>) -> Result<()> {
