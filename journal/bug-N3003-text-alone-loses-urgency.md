@@ -1,6 +1,6 @@
 # N3003: an urgent message whose file was deleted goes again as an ordinary one
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the core (a model), on real processes.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Body::FileDeleted` stores no urgency.
 
-**Fix.** None has been tried.
+**Fix.** Deleting a sent file leaves a name among those that the device has seen, if its message was urgent. The text that goes alone takes its urgency from that. A field in the record would have needed a new format.
 
-**Test.** `regressions/known/text_alone_loses_urgency`, which is expected to fail.
+**Cost, and what is left.** The text's item has no urgent mark, so it does not pass its reader's backlog. The mark would be the end of the file's own item ID, which the text [must not take](bug-N2701-caption-blocks-its-file.md).
+
+**Test.** `regressions/known/text_alone_loses_urgency`, which failed before.

@@ -22,4 +22,4 @@ for _ in range(0 if CONTROL else 2):
 code = at(laptop, *words).code
 shown = [reader.fetch() for _ in range(2)][-1]
 has_file = any(path.read_bytes() == file.read_bytes() for path in reader.home.rglob("*.bin"))
-verdict(has_file or code == 1, f"`send --wait` exited with {code}; the reader got {shown}, and the file: {has_file}")
+verdict(has_file or code == 2, f"`send --wait` exited with {code}; the reader got {shown}, and the file: {has_file}")

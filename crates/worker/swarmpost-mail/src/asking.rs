@@ -54,10 +54,10 @@ impl Outgoing<'_> {
         let Some((found, (conversation, record))) = found.zip(self.message(row)?) else {
             return Ok(if outbox.uploads_left(row)? == 0 { outbox.upload_all(row, true) } else { Ok(()) }?);
         };
-        if tx.says_nothing(&conversation, &record, found.id)? {
+        if self.must_pass(&conversation, row, &record, found.id)? {
             return tx.take_next_item(row, &record, question.item.id);
         }
-        if tx.is_same_message(&conversation, row, &record, found.id)? {
+        if self.is_saved_as(&conversation, row, &record, found.id)? {
             tx.db.deliveries().note_saved(row)?;
             // Nobody has asked for a file that was only thought lost.
             if found.is_dropped && !is_lost_file && stored::manifest(&record).is_some() {
@@ -76,7 +76,7 @@ impl Outgoing<'_> {
         let Some((conversation, record)) = self.message(row)? else {
             return self.end(row, Phase::Failed, State::Failed);
         };
-        if tx.says_nothing(&conversation, &record, other)? {
+        if self.must_pass(&conversation, row, &record, other)? {
             // Only its reader can tell, and hides it if it is the same.
             return if self.is_waiting(head)? {
                 tx.take_next_item(row, &record, head.item.id)
@@ -84,7 +84,7 @@ impl Outgoing<'_> {
                 Ok(())
             };
         }
-        if tx.is_same_message(&conversation, row, &record, other)? {
+        if self.is_saved_as(&conversation, row, &record, other)? {
             return self.mark_saved(head);
         }
         if tx.db.outbox().get(row)?.is_some() {
@@ -92,6 +92,24 @@ impl Outgoing<'_> {
             tx.db.messages().lose(row, Loss::IdTaken)?;
         }
         tx.tie(&conversation, other)
+    }
+
+    /// Whether a message goes as a further item, though its swarm has `other` under its label.
+    ///
+    /// A file that was saved is owed to its reader. A new one fails, since an earlier release would take it for its text.
+    fn must_pass(&self, conversation: &PublicKey, row: Row, own: &Record, other: MessageId) -> Result<bool> {
+        Ok(self.0.says_nothing(conversation, own, other)?
+            || self.0.is_text_alone_of(own, other) && self.0.db.deliveries().was_saved(row)?)
+    }
+
+    fn is_saved_as(
+        &self,
+        conversation: &PublicKey,
+        row: Row,
+        own: &Record,
+        other: MessageId,
+    ) -> Result<bool> {
+        Ok(!self.0.is_text_alone_of(own, other) && self.0.is_same_message(conversation, row, own, other)?)
     }
 
     fn message(&self, row: Row) -> Result<Option<(PublicKey, Record)>> {

@@ -133,7 +133,9 @@ impl Tx<'_> {
         self.changes.borrow_mut().deleted = true;
         self.devices().forget_long_text(row)?;
         self.drop_parts(row)?;
-        if !entry.outgoing {
+        if entry.outgoing {
+            self.keep_urgency(&entry.conversation, &record)?;
+        } else {
             self.deliver_text_alone(row)?;
         }
         Ok(self.db.messages().put(row, &Record { body, ..record })?)

@@ -123,6 +123,11 @@ impl Tx<'_> {
         let subject = codec::encode(&(item, stored::manifest(record).map(|manifest| manifest.key)));
         let secret = self.identity().derive_secret("swarmpost 5 next item", &subject);
         item.0[MessageId::CONTENT_BYTES..].iter_mut().zip(secret).for_each(|(byte, next)| *byte = next);
+        self.take_item(row, record, item)
+    }
+
+    /// Has a delivery begin again as this `item`.
+    pub(crate) fn take_item(&self, row: Row, record: &Record, item: MessageId) -> Result<()> {
         self.db.deliveries().set_item(row, item)?;
         self.db.outbox().upload_none(row)?;
         self.db.outbox().upload_all(row, false)?;

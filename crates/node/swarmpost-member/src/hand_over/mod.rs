@@ -1,6 +1,7 @@
 //! Giving a shard's leader the mail that only a set-aside log still has. That needs no sender.
 //!
 //! One log and one parcel at a time. After any failure it starts again, and the leader passes over what it has.
+//! It also starts again if the shard loses what it took, which the leader's stub tells as it would tell a sender.
 
 mod old_log;
 
@@ -9,13 +10,14 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extra, Extras, MailboxId, Moment, NodeId, ShardId, WallTime};
-use swarmpost_map::{Epochs, Lives, ServedTime};
+use swarmpost_map::{EpochName, Epochs, Lives, Map, SavedAt, ServedTime};
 use swarmpost_replica::{Lead, SetAside};
 use swarmpost_service::{Context, Running};
-use swarmpost_wire::custody::EPOCHS;
+use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
 
 use self::old_log::OldLog;
+use crate::checkpoints::{seal, unseal};
 use crate::peer::{Message, Outcome, Ticket};
 use crate::shards::Shards;
 
@@ -27,6 +29,7 @@ const TRIES_MAX: u32 = 20;
 /// For a log that cannot be read or marked.
 const REST: Duration = Duration::from_secs(60);
 const NEVER: Moment = Moment(u64::MAX);
+const RECEIPT_VERSION: u8 = 1;
 
 /// Posts whose records are not back are offered again after an eighth of the time that they have waited, within these.
 const ROUND_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
@@ -66,12 +69,16 @@ pub struct HandOver {
     resting: BTreeMap<String, OldLog>,
     /// When each first rested.
     resting_since: BTreeMap<String, Moment>,
+    /// For each marked log, the map's epoch in which its receipt was last found good.
+    cleared: BTreeMap<String, EpochName>,
     pub items_total: u64,
 }
 
 struct Task {
     shard: ShardId,
     name: String,
+    /// For a marked log, the map's epoch that has put its receipt in doubt.
+    doubted_in: Option<EpochName>,
     /// Once the shard's epochs are known, and while no job has it.
     log: Option<OldLog>,
     mail: Vec<OldMail>,
@@ -94,7 +101,11 @@ impl HandOver {
         let now = cx.now.moment;
         if self.task.is_none() && now >= self.next_look {
             self.next_look = now + LOOK_GAP;
-            let logs = shards.replicas.set_aside_logs().unmarked();
+            let (folder, map) = (shards.replicas.set_aside_logs(), &cx.network.map);
+            let (mut logs, marked): (Vec<_>, Vec<_>) =
+                folder.all().partition(|(_, name)| folder.is_unmarked(name));
+            let doubted = self.doubt(&folder, map, &marked);
+            logs.extend(marked.into_iter().filter(|(_, name)| doubted.contains_key(name)));
             // Another network's log may be of a shard that this one lacks.
             let foreign = logs.iter().filter(|(shard, _)| shard.0 as usize >= cx.network.map.shards.len());
             self.tried.extend(foreign.map(|(_, name)| (name.clone(), NEVER)));
@@ -102,6 +113,7 @@ impl HandOver {
             let next = logs.into_iter().filter(|(_, name)| due(name) <= now);
             self.task = next.min_by_key(|(_, name)| due(name)).map(|(shard, name)| Task {
                 shard,
+                doubted_in: doubted.get(&name).copied(),
                 log: self.resting.remove(&name),
                 name,
                 mail: Vec::new(),
@@ -122,7 +134,13 @@ impl HandOver {
                     return task.send(cx, shards);
                 }
                 Some(Ok(None)) => {
-                    tracing::info!(name = task.name, "a set-aside log's mail has been handed over");
+                    if let Some(epoch) = task.doubted_in {
+                        self.cleared.insert(task.name.clone(), epoch);
+                    } else {
+                        tracing::info!(name = task.name, "a set-aside log's mail has been handed over");
+                        self.cleared.remove(&task.name);
+                    }
+                    self.resting_since.remove(&task.name);
                     self.next_look = now;
                     Duration::ZERO
                 }
@@ -134,6 +152,25 @@ impl HandOver {
         };
         self.tried.insert(mem::take(&mut task.name), now + rest);
         self.task = None;
+    }
+
+    /// Those of the `marked` logs whose mail the map says may be lost again. Only the leader's epochs can settle that.
+    fn doubt(
+        &mut self,
+        folder: &SetAside,
+        map: &Map,
+        marked: &[(ShardId, String)],
+    ) -> BTreeMap<String, EpochName> {
+        let mut doubted = BTreeMap::new();
+        for (shard, name) in marked {
+            let epochs = map.epochs(*shard);
+            if self.cleared.get(name) != Some(&epochs.current())
+                && let Ok(is_lost) = is_lost_again(folder, name, &epochs, &map.lives())
+            {
+                if is_lost { &mut doubted } else { &mut self.cleared }.insert(name.clone(), epochs.current());
+            }
+        }
+        doubted
     }
 
     /// Whether a log may be left. One that cannot be read now may be read later.
@@ -149,9 +186,9 @@ impl HandOver {
     pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, outcome: Outcome) {
         let Some(task) = &mut self.task else { return };
         task.step = Step::SendAt(cx.now.moment + RETRY_GAP);
-        let (saved, rest, epochs) = match outcome {
+        let (saved, rest, epochs, stub) = match outcome {
             Outcome::Done(Reply::Sent { saved, rest }, extras) => {
-                (usize::from(saved), rest, extras.get(EPOCHS))
+                (usize::from(saved), rest, extras.get(EPOCHS), extras.get(STUB))
             }
             Outcome::NotLeader(hint) => return task.hint = hint,
             _ => return,
@@ -168,8 +205,16 @@ impl HandOver {
             task.mail.retain(|mail| mail.mailbox != mailbox || mail.record.0 == 0);
             task.tries = 0;
         }
-        let Some(epochs) = epochs.filter(|_| task.mail.is_empty()) else { return };
-        let roster = &cx.network.roster;
+        let Some(epochs) = epochs else { return };
+        let (roster, lives) = (&cx.network.roster, cx.network.map.lives());
+        let is_lost = |log: &mut OldLog| log.receipt.is_some_and(|receipt| epochs.has_lost(receipt, &lives));
+        let starts_again = task.log.take_if(is_lost).is_some();
+        if let Some(log) = &mut task.log {
+            log.receipt = stub.map(|stub| stub.saved).or(log.receipt);
+        }
+        if !starts_again && !task.mail.is_empty() {
+            return;
+        }
         if let Some(log) = task.log.take_if(|log| log.start_round(roster.time(), roster.policy.retention)) {
             let (now, name) = (cx.now.moment, mem::take(&mut task.name));
             let waited = now - *self.resting_since.entry(name.clone()).or_insert(now);
@@ -179,10 +224,21 @@ impl HandOver {
         }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
-        let (lives, time) = (cx.network.map.lives(), roster.time());
-        let job = move || read_on(&folder, (shard, &name), log, (&epochs, &lives, time));
+        let (time, is_marked) = (roster.time(), task.doubted_in.is_some());
+        let job = move || {
+            if starts_again || is_marked && is_lost_again(&folder, &name, &epochs, &lives)? {
+                folder.unmark(&name)?;
+            }
+            if is_marked { Ok(None) } else { read_on(&folder, (shard, &name), log, (&epochs, &lives, time)) }
+        };
         task.step = Step::Reading(cx.start_job(job));
     }
+}
+
+/// Whether a shard with these `epochs` has lost what it took of a marked log.
+fn is_lost_again(folder: &SetAside, name: &str, epochs: &Epochs, lives: &Lives) -> std::io::Result<bool> {
+    let receipt = folder.receipt(name)?.and_then(|bytes| unseal::<SavedAt>(RECEIPT_VERSION, &bytes));
+    Ok(receipt.is_some_and(|receipt| epochs.has_lost(receipt, lives)))
 }
 
 /// Opens a log if need be, and takes its next step. Blocks.
@@ -196,7 +252,8 @@ fn read_on(
         None => match folder.open(shard, name) {
             Err(error @ swarmpost_log::Error::Unreadable(_)) => {
                 tracing::warn!(name, %error, "a set-aside log is too damaged to hand anything over");
-                None
+                // Even an unchecked one stays, since it may have the last copy of something.
+                return Ok(folder.mark(name, &[]).map(|()| None)?);
             }
             found => {
                 let left = folder.part_mark(name).ok().flatten().unwrap_or_default();
@@ -214,7 +271,10 @@ fn read_on(
         Some(log) if log.is_needless() => Ok(folder.delete(name).map(|()| None)?),
         None if SetAside::is_unchecked(name) => Ok(folder.delete(name).map(|()| None)?),
         Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
-        _ => Ok(folder.mark(name).map(|()| None)?),
+        spent => {
+            let receipt = spent.and_then(|log| log.receipt).map(|receipt| seal(RECEIPT_VERSION, &receipt));
+            Ok(folder.mark(name, &receipt.unwrap_or_default()).map(|()| None)?)
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, MessageId};
 use swarmpost_log::{Entry, Error, Log, Result};
 use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
@@ -30,11 +30,15 @@ struct Left {
 
 pub struct OldLog {
     log: Box<Log>,
+    /// Covers all that the shard has taken of it so far.
+    pub receipt: Option<SavedAt>,
     unscanned: RangeInclusive<u64>,
     /// The lost mail that has yet to be offered, by index.
     lost: BTreeMap<u64, MailboxId>,
     /// Those of them for which the log has named no time so far.
     undated: Vec<SavedAt>,
+    /// The indexes of the other parts, by message. The shard may have let them expire, if it lost their head.
+    other_parts: BTreeMap<(MailboxId, MessageId), Vec<u64>>,
     /// The mailboxes whose records are not back. Their posts wait for the next round.
     postponed: BTreeSet<MailboxId>,
     /// The posts that this round has come to, each with its ID if it has been offered.
@@ -56,12 +60,14 @@ pub struct OldLog {
 impl OldLog {
     pub fn new(log: Box<Log>, left: &[u8], is_unchecked: bool) -> Self {
         let (custody, expired) = ledger::custody_and_expiry(&log.snapshot().data);
-        let (lost, undated, postponed, posts, dropped, records) = Default::default();
+        let (lost, undated, other_parts, postponed, posts, dropped, records) = Default::default();
         Self {
             unscanned: log.first_index()..=log.last_index(),
             log,
+            receipt: None,
             lost,
             undated,
+            other_parts,
             postponed,
             posts,
             left: unseal(LEFT_VERSION, left),
@@ -166,6 +172,13 @@ impl OldLog {
                     self.seems_needless &= !may_be_saved || self.predates_epochs();
                     self.lost.insert(index, mail.mailbox);
                     self.undated.extend((time.is_none() && mail.kind.lane() == Lane::Main).then_some(saved));
+                    if let Some(parts) = mail.parts {
+                        let others = self.other_parts.remove(&(mail.mailbox, mail.id)).unwrap_or_default();
+                        let claimed = others.into_iter().filter(|&part| part >= parts.first_index);
+                        self.lost.extend(claimed.map(|part| (part, mail.mailbox)));
+                    }
+                } else if mail.kind.lane() == Lane::Bulk {
+                    self.other_parts.entry((mail.mailbox, mail.id)).or_default().push(index);
                 }
             }
             Ok(Command::Drop { mailbox, through }) => {

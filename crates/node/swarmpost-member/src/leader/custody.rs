@@ -109,7 +109,7 @@ impl Desk<'_> {
 
     fn kept(&self, last: &Custody) -> Kept {
         let blank = self.ledger.first_blank().filter(|_| self.age().history != last.age.history);
-        let last_mail = self.ledger.last_mail().max(self.leader.draft.last_mail);
+        let last_mail = self.last_mail();
         let indexes = (1..=self.replicas.last_index(self.shard).unwrap_or(0)).rev();
         let mut terms = indexes.map_while(|index| self.replicas.term(self.shard, index));
         Kept::new(
@@ -138,6 +138,22 @@ impl Desk<'_> {
         let began = custody.epochs.listed().last().map(|epoch| epoch.began).unwrap_or_default();
         let earliest = began.max(self.network.map.lives().changed_at()).0.saturating_add(1);
         ServedTime(now.0.saturating_sub(age).max(earliest)).min(now)
+    }
+
+    /// A stub for all the mail so far.
+    pub(super) fn last_stub(&self) -> Option<Stub> {
+        let custody = self.custody()?;
+        let saved = SavedAt {
+            epoch: custody.epochs.current(),
+            term: custody.term_in_epoch(self.leader.term)?,
+            index: self.last_mail(),
+            time: self.served_time(custody),
+        };
+        Some(Stub::new(&custody.stub_key, saved))
+    }
+
+    fn last_mail(&self) -> u64 {
+        self.ledger.last_mail().max(self.leader.draft.last_mail)
     }
 
     /// So that a member which is away for long can tell which of its mail has expired since.

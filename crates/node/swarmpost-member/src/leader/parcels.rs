@@ -1,7 +1,7 @@
 //! Taking the mail that a member hands over from a log which it has set aside.
 
 use swarmpost_base::{Extras, WallTime};
-use swarmpost_wire::custody::EPOCHS;
+use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::record::RecordId;
 
@@ -18,7 +18,7 @@ impl Desk<'_> {
         let is_ready =
             self.age().history >= parcel.history && self.begin_epoch().is_ok() && !self.is_epoch_due();
         let Some(custody) = self.custody().filter(|_| is_ready) else { return declined(Refusal::NoQuorum) };
-        let extras = Extras::default().with(EPOCHS, &custody.epochs);
+        let mut extras = Extras::default().with(EPOCHS, &custody.epochs);
         let (mut saved, mut rest) = (0, None);
         let mut dates = parcel.extras.get(DATES).unwrap_or_default().into_iter();
         for mail in &parcel.mail {
@@ -31,6 +31,9 @@ impl Desk<'_> {
                     break;
                 }
             }
+        }
+        if let Some(stub) = self.last_stub() {
+            extras.set(STUB, &stub);
         }
         match self.confirm_quorum() {
             Ok(index) => {

@@ -12,7 +12,7 @@ use super::lifecycle::{Found, look_in_folder};
 use crate::{GroupId, History, Settings};
 
 pub const SET_ASIDE: &str = "set-aside";
-/// An empty file in the folder of a log whose group has all that it wants of it.
+/// A file in the folder of a log whose group has all that it wants of it. It holds the owner's receipt, if there is one.
 pub const MARK: &str = "handed-over";
 /// The owner's note of what is left, while the group cannot take it all yet.
 pub const PART_MARK: &str = "handed-over-in-part";
@@ -34,7 +34,7 @@ impl SetAside {
     }
 
     /// The group and name of each log.
-    pub(super) fn all(&self) -> impl Iterator<Item = (GroupId, String)> + use<> {
+    pub fn all(&self) -> impl Iterator<Item = (GroupId, String)> + use<> {
         let names = self.disk.list(SET_ASIDE).unwrap_or_default().into_iter();
         names.filter_map(|name| Some((group_of(&name)?, name)))
     }
@@ -51,7 +51,7 @@ impl SetAside {
     }
 
     /// It may also have been deleted.
-    pub(super) fn is_unmarked(&self, name: &str) -> bool {
+    pub fn is_unmarked(&self, name: &str) -> bool {
         let files = self.disk.list(&format!("{SET_ASIDE}/{name}"));
         !files.is_ok_and(|files| files.is_empty() || files.iter().any(|file| file == MARK))
     }
@@ -89,8 +89,26 @@ impl SetAside {
     }
 
     /// Notes that the group has all that it wants of this log. Blocks.
-    pub fn mark(&self, name: &str) -> io::Result<()> {
-        self.disk.replace(&format!("{SET_ASIDE}/{name}/{MARK}"), &[])
+    pub fn mark(&self, name: &str, receipt: &[u8]) -> io::Result<()> {
+        let path = format!("{SET_ASIDE}/{name}/{MARK}");
+        // A full disk may still take an empty file.
+        self.disk.replace(&path, receipt).or_else(|_| self.disk.replace(&path, &[]))
+    }
+
+    /// The receipt in that mark. Blocks.
+    pub fn receipt(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.disk.read(&format!("{SET_ASIDE}/{name}/{MARK}"))
+    }
+
+    /// Takes both marks away, since the group has lost what it took. Blocks.
+    pub fn unmark(&self, name: &str) -> io::Result<()> {
+        let folder = format!("{SET_ASIDE}/{name}");
+        let files = self.disk.list(&folder)?;
+        for mark in [PART_MARK, MARK].into_iter().filter(|mark| files.iter().any(|file| file == mark)) {
+            self.disk.remove(&format!("{folder}/{mark}"))?;
+            self.disk.sync_folder(&folder)?;
+        }
+        Ok(())
     }
 }
 

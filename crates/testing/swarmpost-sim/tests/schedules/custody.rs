@@ -306,6 +306,77 @@ fn a_member_that_missed_a_cold_start_and_a_compaction_keeps_its_log_only_if_that
 }
 
 #[test]
+fn a_file_is_handed_over_whole_though_the_parts_that_a_backup_had_have_expired() {
+    let policy = Policy { retention: seconds(60), ..Policy::default() };
+    let (mut world, mailbox, [leader, .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let others = Vec::from_iter(world.all_nodes().into_iter().filter(|node| *node != late));
+    let head = Item { kind: ItemKind::Head { parts: 2 }, ..world.item(1000) };
+    let [first, second] = [0, 1].map(|index| Item { kind: ItemKind::Part { index }, ..head.clone() });
+    assert_eq!(world.send(leader, &mailbox, &[first]), Sent::Saved);
+    world.run(seconds(2));
+    let backups = Vec::from_iter(others.iter().map(|node| world.backup(*node)));
+    assert_eq!(world.send(leader, &mailbox, &[second, head.clone()]), Sent::Saved);
+    world.run(seconds(2));
+    each(&mut world, &[&others[..], &[late]].concat(), World::power_cut);
+    others.iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+    world.give_up(&[SHARD], &[leader]);
+    each(&mut world, &others, World::start);
+    world.insist(Order::DeclareLost(vec![late]));
+    world.save_many(&mailbox, 30);
+    world.run(seconds(100));
+    world.start(late);
+    world.run(seconds(10));
+    assert_eq!(world.read(leader, &mailbox).ids, [head.id]);
+}
+
+/// Whether a member gives a text again that it has handed over, if the swarm burns a second time so long after.
+fn is_handed_over_again(after: Duration) -> bool {
+    let policy = Policy { retention: seconds(300), ..Policy::default() };
+    let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let text = world.save_many(&mailbox, 1)[0];
+    world.run(seconds(2));
+    world.kill(late);
+    each(&mut world, &rest, World::destroy);
+    accept_loss(&mut world, &[&rest[..], &[late]].concat(), &[]);
+    world.wait_for("its epoch", seconds(60), |world| epochs(world).last_loss().is_some());
+    world.start(late);
+    world.run(seconds(10));
+    assert!(world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&text));
+    world.kill(late);
+    // As if it had joined another swarm, it has no later copy.
+    world.delete_files(late, "groups/");
+    world.run(after);
+
+    let (before, members) = (epochs(&world), world.members(&mailbox));
+    let others = Vec::from_iter(members.into_iter().filter(|node| *node != late));
+    each(&mut world, &others, World::destroy);
+    accept_loss(&mut world, &[&others[..], &[late]].concat(), &[]);
+    world.wait_for("its epoch", seconds(60), |world| epochs(world).is_later_than(&before));
+    world.start(late);
+    world.run(seconds(10));
+    world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&text)
+}
+
+#[test]
+fn a_log_is_handed_over_again_after_a_second_loss_unless_its_mail_had_expired() {
+    assert!(is_handed_over_again(seconds(1)), "the last copy stays in its folder");
+    assert!(!is_handed_over_again(seconds(500)), "expired mail is back");
+}
+
+#[test]
+fn an_unchecked_log_that_cannot_be_read_is_kept() {
+    let (mut world, _, [.., late]) = swarm::<5>();
+    world.kill(late);
+    let base = "set-aside/0-1-unchecked/base";
+    world.disk(late).shared().replace(base, &[7; 200]).unwrap();
+    world.start(late);
+    world.run(seconds(10));
+    let paths = Vec::from_iter(world.disk(late).files().into_iter().map(|(path, _)| path));
+    assert!(paths.iter().any(|path| path == base), "it was deleted unread");
+    assert!(paths.iter().any(|path| path.ends_with("handed-over")), "it holds up the node's retirement");
+}
+
+#[test]
 fn a_repeat_gets_a_stub_as_old_as_its_mail() {
     let policy = Policy { retention: seconds(420), ..Policy::default() };
     let (mut world, mailbox, [leader, ..]) = swarm_in::<5>(Layout { policy, ..Layout::default() });

@@ -646,6 +646,29 @@ fn mail_that_was_saved_on_an_old_backup_goes_again_once_the_later_disks_are_back
 }
 
 #[test]
+fn a_send_just_before_the_later_disks_are_declared_forgets_no_mail_of_the_old_ones() {
+    let (mut world, sender, reader) = pair_with_short_retention(36);
+    let old = world.backup_everything();
+    let other = writer(&mut world);
+    (0..40).for_each(|_| _ = text(&mut world, other, reader));
+    finish(&mut world, other);
+    world.run(400 * SECOND);
+    let later = world.backup_everything();
+    restore(&mut world, &old);
+    world.start_new_history();
+    world.run(10 * SECOND);
+    let first = text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    restore(&mut world, &later);
+    text(&mut world, sender, reader);
+    finish(&mut world, sender);
+    world.start_new_history();
+    world.run(10 * SECOND);
+    (0..2).for_each(|_| finish(&mut world, sender));
+    assert_eq!(times_saved(&world, sender, first), 2);
+}
+
+#[test]
 #[should_panic(expected = "it is not counted")]
 fn open_n2101_mail_that_expires_unread_after_a_loss_is_counted() {
     let (mut world, gone, reader) = pair_with_short_retention(32);

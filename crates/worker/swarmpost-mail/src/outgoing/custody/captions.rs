@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use swarmpost_base::{MessageId, PublicKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Content, Message, Opened, Packed};
 use swarmpost_store::{Body, Listed, Loss, Record, Setting};
 
@@ -24,9 +24,11 @@ impl Tx<'_> {
         if text.is_empty() {
             return Ok(false);
         }
+        let urgent = self.db.seen().contains(&urgency(&message.conversation, message.record.id))?;
         // Its sender may have turned compression off.
-        let alone = Packed::with_compression(&Message { label, ..Message::text(text) }, false)?;
-        let (content, parts) = alone.seal_parts(self.identity(), &message.conversation, message.record.id);
+        let alone = Packed::with_compression(&Message { label, urgent, ..Message::text(text) }, false)?;
+        let item = self.item_of_text_alone(message.record.id);
+        let (content, parts) = alone.seal_parts(self.identity(), &message.conversation, item);
         message.record.body = stored::body(content);
         self.db.messages().put(message.row, &message.record)?;
         self.add_parts(message.row, &parts)?;
@@ -34,6 +36,27 @@ impl Tx<'_> {
         let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
         all.insert(message.row, (file_name, bytes, packed));
         self.set_setting(TEXTS_ALONE, &all).map(|()| true)
+    }
+
+    /// Keeps the urgency of a sent message whose file is being deleted, since its record will have no place for that.
+    pub(crate) fn keep_urgency(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let (seen, name) = (self.db.seen(), urgency(conversation, record.id));
+        Ok(if record.is_urgent() { seen.add(&name, None) } else { seen.remove(&name) }?)
+    }
+
+    /// The item of a message's text alone. Each of its sender's devices knows it, however that has packed the file.
+    pub(super) fn item_of_text_alone(&self, mut id: MessageId) -> MessageId {
+        let (said, end) = id.0.split_at_mut(MessageId::CONTENT_BYTES);
+        let secret = self.identity().derive_secret("swarmpost 6 item of a text alone", said);
+        end.copy_from_slice(&secret[..end.len()]);
+        id
+    }
+
+    /// Whether `other` is only the text of this message, without its file.
+    pub(crate) fn is_text_alone_of(&self, own: &Record, other: MessageId) -> bool {
+        matches!(own.body, Body::Chat { file_name: Some(_), .. })
+            && own.id != other
+            && self.item_of_text_alone(own.id) == other
     }
 
     /// Whether readers know this ID as a plain text, and so would take its file for a repeat.
@@ -46,7 +69,17 @@ impl Tx<'_> {
     pub(crate) fn rename_if_caption_came_alone(&self, arrival: &Arrival, opened: &mut Opened) -> Result<()> {
         let id = opened.message.unwrap_or(arrival.id);
         let Content::Chat { message, .. } = &opened.content else { return Ok(()) };
+        // It outlasts the text, which its reader may delete.
+        let came_alone = arrival_alone(&arrival.mailbox, &opened.from.0, id);
         if self.first_sight(&arrival.mailbox, id)? {
+            let is_alone = opened.message.is_some() && message.file_name.is_none();
+            if is_alone && opened.from != self.identity().address() {
+                self.db.seen().add(&came_alone, None)?;
+            }
+            return Ok(());
+        }
+        if message.file_name.is_some() && self.db.seen().contains(&came_alone)? {
+            opened.message = Some(MessageId(mark(&opened.from.0, id)));
             return Ok(());
         }
         for row in self.db.messages().received_among(None, id..=id)? {
@@ -77,6 +110,14 @@ impl Tx<'_> {
         }
         Ok(self.db.messages().lose(row, Loss::GivenUp)?)
     }
+}
+
+fn urgency(conversation: &PublicKey, id: MessageId) -> [u8; 16] {
+    short_hash(&conversation.0, &[&b"was urgent"[..], &id.0].concat())
+}
+
+fn arrival_alone(mailbox: &MailboxId, from: &PublicKey, id: MessageId) -> [u8; 16] {
+    short_hash(mailbox.as_bytes(), &[&b"came alone"[..], &from.0, &id.0].concat())
 }
 
 fn mark(conversation: &PublicKey, id: MessageId) -> [u8; 16] {

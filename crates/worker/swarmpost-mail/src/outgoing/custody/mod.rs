@@ -201,7 +201,9 @@ impl Custody<'_> {
             return Ok(());
         }
         for (id, _, Saved { stub, .. }) in stubs.in_shard(shard)? {
-            if stub.saved.index <= through && !epochs.has_lost(stub.saved, &lives) {
+            // Otherwise its index may be of another log.
+            let is_in_this_log = epochs.after(stub.saved.epoch).is_some();
+            if is_in_this_log && stub.saved.index <= through && !epochs.has_lost(stub.saved, &lives) {
                 stubs.remove(id)?;
             }
         }

@@ -60,7 +60,7 @@ impl Custody<'_> {
             }
             // The swarm may still hold parts of the file, and a member may yet hand all of it over.
             if let Some(message) = message.as_ref().filter(|_| is_alone) {
-                tx.take_next_item(message.row, &message.record, message.record.id)?;
+                tx.take_item(message.row, &message.record, tx.item_of_text_alone(message.record.id))?;
             }
             // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
             if let Some((message, queued)) = message.zip(tx.db.outbox().at(place)?)
