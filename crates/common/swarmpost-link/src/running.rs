@@ -24,6 +24,8 @@ use crate::ways::{Connected, Dial, obstacle};
 
 /// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
 const CHANCE: Duration = Duration::from_millis(500);
+/// A mute link is kept until another is up. Beyond this round trip, no command can wait to judge it only then.
+const VERY_LONG_TRIP: Duration = Duration::from_millis(2500);
 /// One unanswered probe may only have been lost.
 const PROBES_BEFORE_KNOCK: u32 = 2;
 /// If the handshake was slow only for a lost packet, the rest of its repeat has come by then.
@@ -43,8 +45,13 @@ impl Running {
     pub async fn run(mut self, target: Target, mut hello: Hello, map_start: Bytes) {
         let (udp, meter, is_stranger) =
             (self.dial.udp.clone(), self.dial.meter.clone(), matches!(target, Target::Name(_)));
-        let mut trial =
-            Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()), asked_at: None };
+        let mut trial = Trial {
+            udp: udp.clone(),
+            meter: meter.clone(),
+            since: Some(Instant::now()),
+            asked_at: None,
+            is_counted: false,
+        };
         let was_capped = lock(&meter.device).caps.udp_bytes(Instant::now()).is_some();
         let leaving = lock(&udp).leaving.subscribe();
         let obstacle = match Box::pin(self.dial.clone().run(target)).await {
@@ -115,6 +122,9 @@ impl Running {
                 Some(command) = self.inbox.recv() => {
                     if matches!(command, Command::Probe) {
                         trial.asked_at.get_or_insert_with(Instant::now);
+                        if first_rtt > VERY_LONG_TRIP {
+                            trial.judge_quic();
+                        }
                         knocking = self.note_probe(by_quic).or(knocking);
                     }
                     session.obey(command);
@@ -191,21 +201,32 @@ struct Trial {
     since: Option<Instant>,
     /// When the hello or the first probe left, of those that the guard has not spoken since.
     asked_at: Option<Instant>,
+    is_counted: bool,
+}
+
+impl Trial {
+    /// Counts this dial against QUIC, once, if it has had its chance and the guard has not spoken.
+    fn judge_quic(&mut self) {
+        let rtt = lock(&self.meter.link).rtt;
+        let heard_at = lock(&self.meter.device).udp_heard_at;
+        let had_chance = |since: &Instant| since.elapsed() > CHANCE + 2 * rtt.unwrap_or(CHANCE);
+        // In an outage nothing else is heard either.
+        if self.since.filter(had_chance).is_some_and(|since| heard_at > Some(since + CHANCE / 2))
+            && !std::mem::replace(&mut self.is_counted, true)
+        {
+            let mut udp = lock(&self.udp);
+            if rtt.is_some() { udp.note_mute_link() } else { udp.note_vain_handshake() }
+        }
+    }
 }
 
 impl Drop for Trial {
     fn drop(&mut self) {
         let Readings { rtt, is_tcp, was_cut, .. } = *lock(&self.meter.link);
-        let heard_at = lock(&self.meter.device).udp_heard_at;
-        let had_chance = |since: &Instant| since.elapsed() > CHANCE + 2 * rtt.unwrap_or(CHANCE);
         let is_mute = self.asked_at.zip(rtt).is_some_and(|(at, rtt)| at.elapsed() > rtt);
         if is_tcp && is_mute && !was_cut {
             lock(&self.udp).note_mute_tcp();
         }
-        // In an outage nothing else is heard either.
-        if self.since.filter(had_chance).is_some_and(|since| heard_at > Some(since + CHANCE / 2)) {
-            let mut udp = lock(&self.udp);
-            if rtt.is_some() { udp.note_mute_link() } else { udp.note_vain_handshake() }
-        }
+        self.judge_quic();
     }
 }

@@ -93,6 +93,10 @@ impl Dial {
                 None if running.is_empty() => return Err(obstacle.unwrap_or(Obstacle::NoRoute)),
                 Some(_) if running.is_empty() => Duration::ZERO,
                 Some(_) if readings.received > 0 => stalled_after,
+                // QUIC's handshake is a round trip shorter, and must not overtake the one that was put first.
+                Some((gap, Way::Quic(_))) if tcp == Tcp::First => {
+                    lock(&self.meter.device).patience.stretch(*gap, 2)
+                }
                 Some((gap, _)) => *gap,
                 None if readings.received > 0 => dial_wait,
                 None => silence_max.saturating_sub(started - began).max(stalled_after).max(handshake_wait),
