@@ -8,6 +8,10 @@ const OTHER_STARTS: [&[u8]; 8] =
     [b"nut/multimedia", b"\x1f\x07\0", b"FOVb", b"\0MRM", b"IIRO", b"IIRS", b"MMOR", b"IIU\0"];
 
 const SVG_PROLOGUE_BYTES_MAX: usize = 4096;
+/// A signature with its certificates, and no more.
+pub(crate) const SIGNATURE_BYTES_MAX: usize = 32 << 10;
+/// Enough to say whether it has content, and too few to reach as far into a signature that is the content.
+const SIGNATURE_HEADER_BYTES_MAX: usize = 96;
 
 pub(crate) enum Family {
     /// It is one piece of Exif data, as many cameras' raw files are.
@@ -65,13 +69,26 @@ pub(crate) fn family(file: &[u8]) -> Family {
 
 /// Sound, a font, a signature or bare pixels, whose own data is as varied as a hidden picture's.
 pub(crate) fn is_dense_by_nature(file: &[u8]) -> bool {
-    const SIGNED_DATA: &[u8] = b"\x2a\x86\x48\x86\xf7\x0d\x01\x07\x02";
-    let is_signature = file.len() < 32 << 10 && memmem::find(file, SIGNED_DATA).is_some_and(|at| at < 8);
     let is_other_sound =
         [&b"ID3"[..], b"caff", b"#!SILK", b"\x02#!SILK"].iter().any(|start| file.starts_with(start));
-    is_signature
+    is_signature(file)
         || is_other_sound
         || matches!(FileFormat::from_bytes(file).kind(), Kind::Audio | Kind::Font | Kind::Image)
+}
+
+/// One that is small, or that does not enclose what it signs. Lists of revoked certificates can make that any size.
+fn is_signature(file: &[u8]) -> bool {
+    const SIGNED_DATA: &[u8] = b"\x2a\x86\x48\x86\xf7\x0d\x01\x07\x02";
+    // The content's type with nothing after it, in DER and in BER.
+    const NO_CONTENT: [&[u8]; 2] = [
+        b"\x30\x0b\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07\x01",
+        b"\x30\x80\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07\x01\0\0",
+    ];
+    let start = &file[..file.len().min(SIGNATURE_HEADER_BYTES_MAX)];
+    // A PDF fills the room that it has kept for one with zeros.
+    let is_small = || file.iter().skip(SIGNATURE_BYTES_MAX).all(|&byte| byte == 0);
+    memmem::find(start, SIGNED_DATA).is_some_and(|at| at < 8)
+        && (NO_CONTENT.iter().any(|mark| memmem::find(start, mark).is_some()) || is_small())
 }
 
 pub(crate) fn is_markup(file: &[u8]) -> bool {

@@ -273,3 +273,22 @@ fn a_pdfs_index_is_not_taken_for_a_dump_of_a_file() {
     let index = b"xref\n98 2\n0000000760 00000 n \n0000001000 00000 n \n%%EOF\n";
     assert_eq!(location(&[&sample("plain.pdf")[..], b"99 0 obj\n1\nendobj\n", index].concat()), Absent);
 }
+
+/// pyHanko signed it with keys of 4,096 bits, and kept 40 kB for the signature.
+#[test]
+fn a_signed_pdf_is_clean() {
+    assert_eq!(location(&sample("signed.pdf.gz")), Absent);
+}
+
+/// apksigner signed it with a key of 4,096 bits.
+#[test]
+fn a_zips_signing_block_is_clean_but_hides_nothing() {
+    let signed = sample("signed.apk.gz");
+    let mark = memmem::find(&signed, b"APK Sig Block 42").unwrap();
+    let with = |at: usize, bytes: &[u8]| [&signed[..at], bytes, &signed[at + bytes.len()..]].concat();
+    let (picture, dense) = (deflated(&stored("located.png")), &stored("documents/located.rtf.gz")[99..3999]);
+    // Zeros lie before the block, and at its end.
+    let files =
+        [signed.clone(), with(mark - 8 - picture.len(), &picture), with(99, dense), with(mark - 8, b"\x01")];
+    assert_eq!(files.map(|file| location(&file)), [Absent, Present, Unknown, Unknown]);
+}

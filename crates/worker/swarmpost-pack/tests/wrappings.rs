@@ -208,3 +208,17 @@ fn what_only_looks_like_the_start_of_a_picture_is_clean() {
     assert_eq!(files.map(|file| location(&file)), [Absent; 6]);
     assert!(noise(20 << 20).chunks(4096).all(|key| location(key) == Absent));
 }
+
+#[test]
+fn a_signature_of_any_size_is_clean_unless_it_encloses_what_cannot_be_read() {
+    const KIND: &[u8] = b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07";
+    let signature = |length: &[u8], after_type: &[u8], rest: &[u8]| {
+        let start = [b"\x30\x80", KIND, b"\x02\xa0\x80\x30\x80\x02\x01\x01\x31\0\x30"].concat();
+        location(&[&start, length, KIND, b"\x01", after_type, &[b'a'; 300], rest].concat())
+    };
+    let (large, padded) = (noise(50_000), [noise(9000), vec![0; 50_000]].concat());
+    let located = [&large[..], &sample("located.png")].concat();
+    assert_eq!([signature(b"\x0b", b"", &large), signature(b"\x80", b"\0\0", &large)], [Absent; 2]);
+    assert_eq!([&padded, &large].map(|rest| signature(b"\x80", b"\xa0\x80", rest)), [Absent, Unknown]);
+    assert_eq!(signature(b"\x0b", b"", &located), Present);
+}

@@ -1,15 +1,17 @@
 //! A file whose format is not followed here. What is left once all that can be read is taken out must be plain.
 
 use std::io::Read;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use bzip2::bufread::BzDecoder;
 use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use lzma_rust2::XzReader;
+use memchr::memmem;
 use regex::bytes::Regex;
 
 use super::{Budget, Embedded, PART_BYTES, Part, Visit, embedded, fixed, text};
-use crate::formats::is_dense_by_nature;
+use crate::formats::{SIGNATURE_BYTES_MAX, is_dense_by_nature};
 
 const BLOCK_BYTES: usize = 512;
 /// Keys and signatures make fewer dense blocks than this, and any photo more.
@@ -52,9 +54,22 @@ pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()>
         .filter(|()| dense < DENSE_BLOCKS_MIN || !has_files && is_noise(file) || is_dense_by_nature(file))
 }
 
-/// The same for what a zip holds outside its entries, which has no reason to be dense.
+/// The same for what a zip holds outside its entries, where only an Android app's signatures have reason to be dense.
 pub(super) fn walk_frame(frame: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
-    (search(frame, budget, visit)? < DENSE_BLOCKS_MIN).then_some(())
+    let mut dense = search(frame, budget, visit)?;
+    if let Some(block) = signing_block(frame).filter(|_| dense >= DENSE_BLOCKS_MIN) {
+        dense = search(&[&frame[..block.start], &frame[block.end..]].concat(), budget, visit)?;
+    }
+    (dense < DENSE_BLOCKS_MIN).then_some(())
+}
+
+/// It lies just before the list of entries, and gives its length at both ends.
+fn signing_block(frame: &[u8]) -> Option<Range<usize>> {
+    let mark = memmem::find(frame, b"APK Sig Block 42PK\x01\x02")?;
+    let (length, end) = (frame[..mark].last_chunk()?, mark + b"APK Sig Block 42".len());
+    let bytes = usize::try_from(u64::from_le_bytes(*length)).ok().filter(|&it| it <= SIGNATURE_BYTES_MAX)?;
+    let start = end.checked_sub(bytes + length.len())?;
+    frame[start..].starts_with(length).then_some(start..end)
 }
 
 /// Whether too little of `bytes` is dense to be a picture.
