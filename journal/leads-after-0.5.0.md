@@ -9,7 +9,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - `groups/locked_out_after_redo` twice ended with "the post was not saved". It then passed 73 times, of which 24 ran at a load of 36 to 83, 16 were starved of CPU and 6 had a slow link, and on 60 seeds in the simulator. One guess was that a late second answer passes for a new loss, but the first ends the other request. The script now prints the reason.
 - Five of seven runs of `links/repeated_hangs_deafen_tcp_follower`, started together, ended with "the texts were not saved". Over 20 GB had just been copied on the same disk. The next 202 runs passed.
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
-- Two of 15 runs of `regressions/record/check` had no verdict: for three minutes, the web app did not offer to join. So CI does not run it.
 - During a declared loss, a fetch called a long text lost and then printed it whole. The load's checker raises a false alarm for that.
 - Mail that was dropped, and sent again after a loss, filled the quota and kept unread and urgent mail out.
 - Just after `accept-loss`, `check` twice said that the swarm has no members.

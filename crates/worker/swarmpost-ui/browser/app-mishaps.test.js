@@ -350,3 +350,13 @@ test("a photo is packed here as on a laptop", async (context) => {
   assert.equal(digests[0][0], 1, "by Lepton");
   assert.deepEqual(digests[0], digests[1]);
 });
+
+test("a first load that loses one file says so, and trying again keeps the invite", async (context) => {
+  const phone = await Phone.of(context, world);
+  phone.host.answers = (request) => request.url === "/viewer.js" && !!request.socket.destroy();
+  const { page } = await phone.open(phone.link);
+  await page.getByText("A part of the app could not be loaded").waitFor();
+  phone.host.answers = () => false;
+  await page.getByRole("button", { name: "Try again" }).click();
+  await page.getByText("You have an invite").waitFor();
+});
