@@ -68,4 +68,4 @@ By reasoning, it can also stop the directory through Raft or with an unreadable 
 **Tests.** `breakage::a_seized_directory_node_cannot_call_…`, which failed without the first fix. In the simulator, `seized::a_directory_leader_that_is_shunned_…`, and `seized::a_seized_directory_leader_that_names_another_operator_…`, which was the open test.
 `seat::tests` in `swarmpost-directory` has a leader commit ten forged entries. `tests::warrants` there has twelve more, and `seized::a_seized_directory_leader_admits_…` was the open test.
 `nobody_signs_that_a_running_node_is_lost`, `a_node_is_called_lost_only_on_…` and `seized::a_node_that_only_the_leader_cannot_hear_…` failed without the fourth fix. `no_signer_takes_the_leaders_word_…` has three forgeries for the fifth.
-Four `open_k38_…` in `tests::warrants` are expected to fail: they hide members, move a shard, invent a loss and hide one.
+Five `open_k38_…` in `tests::warrants` are expected to fail: they hide members, hide a new relay, move a shard, invent a loss and hide one.

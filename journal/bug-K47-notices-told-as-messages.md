@@ -20,4 +20,4 @@ Status: partly fixed
 But answers to a roll call are notices too, and that count is how the caller's other devices know that some are missing. With it gone, a board called itself complete, and showed as silent somebody whose answer had been dropped. The simulator caught that.
 What is left to try is a second count, for warnings only. It would also make more drops wait for the list's swarm.
 
-**For mail that another device has read,** that device would have to write to the list after each fetch. The write would follow a notice's arrival, and so let anybody who sends one find that list.
+**For mail that another device has read,** that device would have to write to the list after each fetch. The write would follow a notice's arrival, and so let anybody who sends one find that list. `left_open::open_k47_…` is expected to fail.

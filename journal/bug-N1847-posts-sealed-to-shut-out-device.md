@@ -55,4 +55,5 @@ Any registrar could list any address there, and have an admin remove them. So a 
 ## Left
 - **An urgent post goes when the book is late,** with the posts before it. A device cannot tell a silent book that has a revocation from one that has none, so it must either hold a call for help or risk that reader. `silence::open_n1847_…` shows the choice.
 - **In a group of over 200, an outsider who is no admin** has no addresses to test. The hashes in its roll depend on the group, so the book would have to give out the addresses themselves. `outsiders::open_n1847_…` shows it.
+- **A member on 0.5.0** does not wait after a sign-out. `groups/old_member_posts_to_thief` is expected to fail.
 - Outsiders are covered only once the registrar and one of the group's admins have connected with this release.

@@ -12,6 +12,6 @@ Status: partly fixed
 
 **Cost.** A few more writes, for such workers only.
 
-**What is left.** If no upgraded device has synced since the old one was added, nobody can raise the flag. Only a read of the list before each send would show the move, and that is N2661. It is the open part of N1820, whose test it shares: the sender has never heard of the device that moved the name.
+**What is left.** If no upgraded device has synced since the old one was added, nobody can raise the flag. Only a read of the list before each send would show the move, and that is N2661. It is the open part of N1820: the sender has never heard of the device that moved the name. `regressions/device/unheard_old_device_moves_name` is expected to fail.
 
 **Test.** `regressions/device/old_third_device_moves_name_unflagged`.

@@ -13,6 +13,6 @@ The two tests of 25 groups have always judged medians, and chance fails them on 
 
 Three of them came with [the probe before a send](bug-N540-lying-middle-delivers-refused.md).
 
-**Tests.** Seven named `open_n521_…` in the simulator's tests are expected to fail, with the first limits. So is one in the group crate: joining a group of 20,000 takes 425 kB, and its limit of 400 had been raised by the size of the roll.
+**Tests.** Those named `open_n521_…` in the simulator's tests are expected to fail, with the first limits. One more shows what a file costs where every flow is cut. So is one in the group crate: joining a group of 20,000 takes 425 kB, and its limit of 400 had been raised by the size of the roll.
 
 **Promises.** The missed targets for time and bytes break none. A file that costs four times its size, where connections keep being cut, is L6's exception. An upload over TCP that stands still for 30 s would make `sync` give up, which is [N167](bug-N167-sync-gives-up-in-mid-upload.md). No other attempt was made in 0.6.0.

@@ -11,7 +11,6 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - On a full disk Chromium evicted the site just after the web app had opened, and the app showed its contacts as if nothing had happened. What becomes of mail that is written then was not tried.
 - During a declared loss, a fetch called a long text lost and then printed it whole. The load's checker raises a false alarm for that.
 - Mail that was dropped, and sent again after a loss, filled the quota and kept unread and urgent mail out.
-- Just after `accept-loss`, `check` twice said that the swarm has no members.
 - A plain `remind` from a device that was behind posted superseded words.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
 - `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left.
@@ -21,6 +20,5 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - A nearly full mailbox may refuse a file's dummy, which has no line in the outbox to cancel.
 - An outsider who has read a member's revocation and then only follows their mail may not hear of a reinstatement, so their refused post waits. [Their next `send` frees it](other-places-groups.md).
 - A note that is posted to an old group is discarded if its author's lock is being read just then, so a later post could reach a signed-out device. Six contacts who heard of a sign-out both ways in one sync all kept the note.
-- After any loss, retiring a running node on 0.5.0 may wait for good.
 - `sync` ignores an error when it asks whether a name's move is unsaved.
 - `rejoin` stores the new invite before it checks the role.

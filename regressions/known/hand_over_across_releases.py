@@ -39,7 +39,7 @@ time.sleep(5)
 away.start(others if CONTROL else own)
 if "--retire" in sys.argv:
     time.sleep(15)
-    op("node", "retire", number).must()
+    op("node", "retire", number, "--no-wait").must()
 within(40, lambda: all(each(Worker.fetch, readers, 4)))
 op("network", "status")
 came = sum(one.shown == ["saved"] for one in readers)

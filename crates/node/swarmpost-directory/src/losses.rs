@@ -4,6 +4,7 @@ use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Founder, History, Network, NodeRole, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, Order, ShardReport};
+use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use crate::{fleet::Fleet, reach, requests::ANNEX_LEVEL, state::Draft};
 
@@ -151,7 +152,7 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
 }
 
 /// Notes in the roster which nodes may have mail from before a loss, so that every later leader knows.
-pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
+pub(crate) fn note_owed_mail(Draft { map, roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
     // A node of 0.4.0 could read no annex.
     if roster.policy.feature_level < ANNEX_LEVEL {
         return;
@@ -167,6 +168,7 @@ pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &F
         let may_begin = roster.is_handing_over(node) && seen.report.shards.iter().any(is_untried);
         roster.set_handing_over(node, may_begin || seen.extras.get(HANDING_OVER).is_some());
     }
+    let has_had_loss = roster.names_a_loss() || map.about.last_restore() > 0;
     for &node in &ledger.leaving {
         let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
             continue;
@@ -174,20 +176,22 @@ pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &F
         // To retire a node that is lost is to give it up, unless it is known to have gone with mail to offer.
         let is_given_up = record.state == NodeState::Lost && !roster.is_handing_over(node);
         if fleet.is_up(node) || roster.owes_mail(node).is_none() && !is_given_up {
-            roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet));
+            roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet, has_had_loss));
         }
     }
 }
 
 /// Whether `node` has yet to say that it has no log from before a loss, with mail to offer.
-fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
+fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet, has_had_loss: bool) -> bool {
+    // No report has extras in mid-upgrade.
+    let cannot_say = roster.policy.feature_level < TESTIMONY_LEVEL || reach::is_too_old(node, roster, fleet);
     let is_former = |copy: &ShardReport| {
         roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| copy.history < plan.history)
             && !copy.health.is_unreadable()
     };
     match fleet.last_sighting(node) {
         _ if roster.is_handing_over(node) => true,
-        Some(_) if reach::is_too_old(node, roster, fleet) => roster.names_a_loss(),
+        Some(_) if cannot_say && has_had_loss => true,
         Some(last) => last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former),
         None => false,
     }

@@ -67,7 +67,8 @@ impl Setting {
         policy.check().map(|()| roster.policy = policy)
     }
 
-    pub(crate) fn is_same_kind(&self, other: &Self) -> bool {
+    /// Whether both are values of one setting.
+    pub fn is_same_kind(&self, other: &Self) -> bool {
         mem::discriminant(self) == mem::discriminant(other)
     }
 }

@@ -194,7 +194,7 @@ impl Prober {
         Ok(wait)
     }
 
-    /// Tries `op` through one member after another, apart from `avoid`, until `judge` accepts the replies.
+    /// Tries `op` through one member after another, apart from `avoid` if there is a choice, until `judge` accepts the replies.
     async fn insist<T>(
         &self,
         key: &SigningKey,
@@ -206,7 +206,10 @@ impl Prober {
         let request = Request { mailbox: MailboxId(key.public()), op };
         let mut members: Vec<_> =
             self.map.members(shard).sample(&mut rand::rng(), usize::MAX).copied().collect();
-        members.retain(|member| Some(*member) != avoid);
+        // Just after a loss, the map may list only the member that goes on.
+        if members.len() > 1 {
+            members.retain(|member| Some(*member) != avoid);
+        }
         let mut trouble = anyhow!("the swarm has no members");
         for (&member, attempt) in members.iter().cycle().zip(1..=ATTEMPTS) {
             tokio::time::sleep(RETRY_STEP * (attempt - 1).pow(2)).await;

@@ -14,6 +14,7 @@ mod honesty;
 mod input;
 mod labels;
 mod lagging;
+mod left_open;
 mod mail;
 mod mending;
 mod names;

@@ -297,6 +297,22 @@ fn a_loss_keeps_the_members_that_were_retired_while_they_ran_and_no_others() {
 }
 
 #[test]
+fn after_a_loss_a_running_node_retires_only_once_it_can_say_that_it_owes_no_mail() {
+    for has_had_loss in [false, true] {
+        let mut bench = Bench::new(8, 1);
+        let spare = a_spare(&bench);
+        (bench.configs[0].history, bench.feature_level) = (has_had_loss.into(), |_| 4);
+        bench.run(2);
+        bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+        bench.run(10);
+        assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), has_had_loss);
+        bench.feature_level = |_| swarmpost_wire::report::FEATURE_LEVEL;
+        bench.run(10);
+        assert!(!bench.state.network.roster.nodes.contains_key(&spare));
+    }
+}
+
+#[test]
 fn a_lost_nodes_retirement_outlasts_the_end_of_an_upgrade() {
     let mut bench = Bench::new(7, 1);
     bench.feature_level = |_| 4;

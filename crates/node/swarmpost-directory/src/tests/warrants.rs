@@ -117,6 +117,27 @@ fn open_k38_no_signer_lets_the_leader_move_a_shard_at_will() {
     assert!(lacking.is_some(), "a shard is moved for no reason");
 }
 
+#[test]
+#[should_panic(expected = "a new relay is hidden")]
+fn open_k38_no_signer_lets_the_leader_hide_a_new_relay_from_workers() {
+    let (mut bench, new) = (Bench::new(6, 2), NodeId(16));
+    bench.feature_level = |_| FEATURE_LEVEL;
+    bench.run(1);
+    let admit = Request::Admit(vec![card(new.0, NodeRole::Relay)]);
+    let admit = admit.warranted(&SigningKey::from_seed([1; 32]), &[0; 32], &bench.state.network);
+    let (admit, warrant) = Request::decode(&codec::encode(&admit)).unwrap();
+    let mut draft = bench.state.draft(WallTime(0));
+    draft.grant_with(&admit, warrant.as_ref(), &bench.fleet, &bench.state.network).unwrap();
+    bench.state.apply(&bench.state.entry_for(draft).unwrap()).unwrap();
+    bench.report(new);
+    let (last, mut draft) = (&bench.state.network, bench.state.draft(WallTime(0)));
+    bench.steward.tend(&mut draft, &bench.fleet, last.signers(), &bench.state.ledger.directory);
+    assert_eq!(warrant::lacking_in_draft(&draft, last), None);
+    draft.map.relays.remove(&new).unwrap();
+    draft.map.onion_keys.remove(&new).unwrap();
+    assert!(warrant::lacking_in_draft(&draft, last).is_some(), "a new relay is hidden");
+}
+
 fn a_proven_loss() -> Epochs {
     let (mut epochs, loss) = (Epochs::default(), Some(LossKind::Proven));
     epochs

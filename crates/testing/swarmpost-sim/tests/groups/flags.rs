@@ -172,3 +172,50 @@ fn a_command_that_has_checked_its_name_outranks_a_fast_clock() {
 fn open_n2903_so_does_one_with_no_link() {
     assert_eq!(timer_after_a_fast_one(false), None, "N2903");
 }
+
+#[test]
+#[should_panic(expected = "N1820")]
+fn open_n1820_mail_by_a_name_leaves_while_the_swarm_that_checks_it_is_down() {
+    let world = &mut mirrors::network(905, 2);
+    let devices = loop {
+        let devices = Devices::new(world);
+        if mirrors::swarm_of(world, devices.flag) != mirrors::swarm_of(world, devices.former.mailbox()) {
+            break devices;
+        }
+    };
+    let Devices { phone, former: Address(key), flag, .. } = devices;
+    mirrors::nodes_of(world, &[mirrors::swarm_of(world, flag)]).into_iter().for_each(|node| world.kill(node));
+    let [by_address, by_name] = ["one", "two"].map(|text| post(world, phone, key, text));
+    world
+        .command(phone, |tx| tx.check_names(Addressed::Message(by_name), vec![("Driver".into(), key)]))
+        .unwrap();
+    world.set_online(phone, true);
+    world.run(Duration::from_secs(60));
+    assert_eq!(world.look(phone, |tx| tx.outcome(by_address)), State::Saved);
+    assert_eq!(world.look(phone, |tx| tx.outcome(by_name)), State::Saved, "N1820");
+}
+
+#[test]
+#[should_panic(expected = "N1835")]
+fn open_n1835_a_restored_device_keeps_its_blocks_while_the_lists_swarm_is_down() {
+    let world = &mut mirrors::network(906, 2);
+    let Devices { laptop, list, .. } = loop {
+        let devices = Devices::new(world);
+        if mirrors::swarm_of(world, devices.list)
+            != mirrors::swarm_of(world, world.address(devices.laptop).mailbox())
+        {
+            break devices;
+        }
+    };
+    let pest = world.add_worker();
+    let [own, theirs] = [laptop, pest].map(|worker| world.address(worker));
+    world.command(laptop, |tx| tx.set_blocked(&theirs, true)).unwrap();
+    visit(world, laptop);
+    let row = post(world, pest, own.0, "unwanted");
+    await_saved(world, pest, row);
+    mirrors::nodes_of(world, &[mirrors::swarm_of(world, list)]).into_iter().for_each(|node| world.kill(node));
+    let restored = world.restore_from_phrase(laptop);
+    world.set_online(restored, true);
+    world.run(Duration::from_secs(60));
+    assert!(texts(world, restored, theirs.0).is_empty(), "N1835");
+}

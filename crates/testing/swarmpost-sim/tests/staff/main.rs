@@ -7,6 +7,7 @@ mod costs;
 mod devices;
 mod earlier;
 mod in_force;
+mod left_open;
 mod losses;
 mod outsiders;
 mod roll_calls;

@@ -147,6 +147,14 @@ fn files_cross_a_network_that_cuts_every_flow() {
 }
 
 #[test]
+#[should_panic(expected = "N521")]
+fn open_n521_a_file_costs_under_twice_its_size_where_every_flow_is_cut() {
+    let link = LinkSpec { udp_flow_bytes: Some(20_000), tcp_flow_bytes: Some(0), ..CELL };
+    let bytes = Vec::from_iter(returns("cut", link, true, [0, 300_000]).iter().map(|run| run.bytes));
+    assert!(bytes.iter().all(|&bytes| bytes < 600_000), "N521: {bytes:?}");
+}
+
+#[test]
 fn behind_a_proxy_new_mail_waits_for_no_long_texts_and_a_backlog_for_no_file() {
     let (mut world, alice, bob) = stalls::behind_slow_proxy(904, [1e6, 50_000.0]);
     world.set_online(alice, false);
