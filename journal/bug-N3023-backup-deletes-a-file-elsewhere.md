@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A device in use takes such a message as a stand-in, as it does one that was ahead of a backlog. The whole message replaces it when its mailbox brings that. Leaving it out would have lost the text of one that was dropped.
 
-**Cost.** If the mailbox no longer has it, the text is in `history`, but `fetch` does not hand it to a program. Files that the worker sent are not covered.
+**Cost.** Files that the worker sent are not covered. The fix caused [N3280](bug-N3280-head-erases-what-a-backup-brought.md) and [N3281](bug-N3281-stand-in-never-reaches-programs.md).
 
 **Test.** `regressions/device/backup_deletes_file_on_other_device`.

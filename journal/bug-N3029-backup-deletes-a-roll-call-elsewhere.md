@@ -1,6 +1,6 @@
 # N3029: a backup carried `roll-call delete` to a device in use
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of clients (a model), on real processes.
 
@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** A device in use passes over it. That costs nothing.
 
-**What is left.** A deleted call that the worker has answered is still taken, since it holds that answer. No attempt was made to part the two, and no test shows it.
+**An answered call** must still be taken, since a later call for help has to reach its caller. Fetching the order undid that deletion, but a call that came by another backup or device stayed hidden. A device in use now takes only the answer, and shows the call once it hears of it by any way. Such a call is stored as deleted but not partial, which a real deletion never is, so no format changed.
 
-**Test.** `regressions/device/backup_empties_other_devices_board`.
+**Tests.** `regressions/device/backup_empties_other_devices_board` and `backup_hides_answered_roll_call`, both seen to fail.

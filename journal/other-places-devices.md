@@ -35,7 +35,7 @@ The finders of N1820 to N1835, and a reader of their causes, named further place
 | Python's `follow`, and one reader's starting another's timers | Fixed by N1824: `a_timer_waits_until_each_reader_…` |
 | The caption of a lost file | Fixed by N1833: `note_text_shown` |
 | A timed message that fails | Sound: `erase_expired` spares a failure that has not been reported |
-| Other deletions in a backup | Fixed by N3023, and partly by N3029 |
+| Other deletions in a backup | Fixed by N3023 and N3029 |
 
 ## Connectors and files
 
@@ -45,4 +45,4 @@ The finders of N1820 to N1835, and a reader of their causes, named further place
 | Python's `Received.path`, and `save` | Fixed by N1897, in the one function that writes a copy |
 | Python's `create`, `add`, `promote` and `demote` with odd names | Fixed by N1893: every list goes as JSON |
 | `send_many`, and `delete` during a batch | Fixed by N1898: `a_message_that_is_gone_counts_as_saved_only_if_it_was` |
-| `fetch --after start` on a linked device, and dropped mail with a file | Open: N2904 |
+| `fetch --after start` on a linked device, and dropped mail with a file | Fixed by N2904 |

@@ -236,12 +236,18 @@ pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
     match set(&invite) {
         Err(Error::Input(InputError::Staff(StaffError::RoleUnread))) => {
             // The old invite may no longer reach the network.
+            let old = client.call(ask::GetInvite {})?.parse()?;
             set(&Code::taken_from(&invite))?;
             client.set_receive(Receive::Manual);
             let silent =
                 |_| Exit::Unreachable.because("your swarm did not answer, so you have not asked to enrol");
             tokio::time::timeout(REJOIN_WAIT, staff::check(&client)).await.map_err(silent)??;
-            set(&invite)?
+            if let Err(error) = set(&invite) {
+                if matches!(error, Error::Input(_)) {
+                    set(&Code::taken_from(&old))?;
+                }
+                return Err(error.into());
+            }
         }
         done => done?,
     }

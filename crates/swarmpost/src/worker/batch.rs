@@ -83,11 +83,13 @@ pub async fn send_lines(session: &Session, send: Send) -> anyhow::Result<()> {
     output
         .result("batch", &json!({ "queued": queued, "saved": saved, "bad": bad }), text)
         .map_err(|error| tell_queued(&rows, error))?;
-    if bad > 0 {
+    if !failed.is_empty() {
+        let left_out =
+            if bad > 0 { format!("{} not queued, and ", count(bad, "line")) } else { String::new() };
+        bail!("{left_out}{} failed; `swarmpost outbox` says why", count(failed.len() as u64, "message"))
+    } else if bad > 0 {
         let exit = if queued == 0 { Exit::BadInput } else { Exit::Partial };
         Err(exit.because(format!("{} not queued; every other line is", count(bad, "line"))))
-    } else if !failed.is_empty() {
-        bail!("{} failed; `swarmpost outbox` says why", count(failed.len() as u64, "message"))
     } else if delivery.wait && saved < queued {
         Err(Exit::Unknown
             .because(format!("{} not saved yet, and still in the outbox", count(queued - saved, "message"))))

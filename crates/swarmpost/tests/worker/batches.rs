@@ -131,3 +131,15 @@ fn a_batch_that_exits_with_2_has_changed_nothing() {
         assert_eq!((ran.code, ann.json(&["outbox"]).len()), expected);
     }
 }
+
+#[test]
+fn a_bad_line_hides_no_message_that_has_failed() {
+    let world = World::running();
+    let (ann, bob, other) = (world.worker("ann"), world.worker("bob"), world.newcomer("other"));
+    other.run_with_input(&["restore", "--invite", &world.invite_file()], ann.ok(&["phrase"]));
+    ann.ok(&["send", &bob.address, "go", "--id", "order", "--wait"]);
+    let input = format!("{}\nbad\n", json!({ "to": bob.address, "text": "stay", "id": "order" }));
+    let ran = other.run_with_input(&["send", "--json-lines", "--wait"], input);
+    assert!(ran.code == 1 && ran.stderr.contains("1 message failed"), "{ran:?}");
+    assert!(ran.stderr.contains("1 line not queued"), "{ran:?}");
+}

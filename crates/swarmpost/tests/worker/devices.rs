@@ -382,3 +382,18 @@ fn a_thiefs_timer_is_undone_on_a_device_that_has_it_from_a_backup() {
     new.send(&ann.address, "report");
     assert!(ann.json(&["fetch"])[0]["disappears_after"].is_null());
 }
+
+#[test]
+fn a_refused_rejoin_leaves_the_invite_as_it_was() {
+    let world = World::running();
+    let (first, second, sheet) = (world.worker("first"), world.newcomer("second"), world.path("staff.csv"));
+    fs::write(&sheet, "id,name,office,teams\nE1,Zoe,Goma,Water\n").unwrap();
+    first.ok(&["staff", "import", &sheet, "--invites", &world.path("invites"), "--wait"]);
+    first.ok(&["sync"]);
+    let mut older: swarmpost_map::Invite = first.ok(&["device", "invite"]).trim().parse().unwrap();
+    older.relays.reverse();
+    second.run_with_input(&["restore", "--invite", &older.to_string()], first.ok(&["phrase"]));
+    let before = second.ok(&["device", "invite"]);
+    second.fails(&["rejoin", "--invite", &world.path("invites/E1")], 2, "organisation");
+    assert_eq!(second.ok(&["device", "invite"]), before);
+}

@@ -270,6 +270,7 @@ fn gather_mail(tx: &Tx) -> Result<()> {
         }
     }
     feed.advance(NEW, first_new - 1)?;
+    files.extend(tx.devices().left_without_files()?.into_iter().map(|row| (row, Subject::LostFile)));
 
     let whole = feed.take_deliveries()?.into_iter().map(|(row, delivery)| (row, Subject::Message, delivery));
     let mut all = Vec::from_iter(whole.chain(files.into_iter().map(|(row, subject)| (row, subject, 0))));

@@ -154,6 +154,9 @@ impl Incoming<'_> {
             self.note_loss(&mut mailbox, Sign::Cursor)?;
         }
         tx.db.mailboxes().put(&mailbox)?;
+        if is_end && tx.first_crowded_out(name)?.is_none() {
+            tx.devices().reached_end(name)?;
+        }
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;
         }

@@ -64,13 +64,16 @@ impl Tx<'_> {
         let (endorser, former, timer) = (opened.endorser, opened.former_endorser, opened.timer);
         let (conversation, record) = self.admit(arrival, opened)?;
         let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
+        let mut remains = Default::default();
         if let Some(conversation) = &conversation {
-            self.devices().remove_stand_in(&mailbox, id)?;
             self.outrank_later_copy(conversation, &record)?;
+            remains = self.devices().remove_stand_in(conversation, &record)?;
         }
         let conversation = self.unless_repeat(conversation, &record)?;
         let overtaken = !arrival.repeated && self.count_sequence(&record)?;
         let Some((conversation, row)) = conversation.zip(row) else {
+            // It may have a stand-in, and has now been counted.
+            self.devices().meets_carried(&mailbox.0, id)?;
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
         };
         self.add_received(arrival, row, &conversation, &record, follows, false)?;
@@ -85,6 +88,7 @@ impl Tx<'_> {
         if stored::parts(&record) == 0 {
             self.deliver(row, &record, digest)?;
         }
+        self.devices().hand_on(remains, row, digest)?;
         if conversation == self.identity().address().0 { self.follow_sent_half(row) } else { Ok(()) }
     }
 
@@ -195,6 +199,9 @@ impl Tx<'_> {
         let is_note = record.to.is_some() && *conversation == self.identity().address().0;
         if record.to.is_some() && !self.may_be_stored(row) {
             return Ok(());
+        }
+        if record.to.is_none() && self.devices().stand_in(&record.mailbox, record.id)? == Some(row) {
+            self.remember(conversation, record, Some(row))?;
         }
         let can_come = is_note || !matches!(record.to, Some(To::Person));
         let label = label_name(conversation, record).filter(|_| is_note);

@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 
-use crate::{Meaning, Result, Row, Transaction};
+use crate::{Loss, Meaning, Result, Row, Subject, Transaction};
 
 /// See [`Transaction::carrying`].
 pub struct Carrying<'a>(&'a Transaction<'a>);
@@ -29,6 +29,20 @@ impl Carrying<'_> {
     pub fn unread_ids(&self, conversation: &PublicKey) -> Result<Vec<MessageId>> {
         let sql = "SELECT id FROM messages INDEXED BY messages_unread WHERE conversation = ? AND unread";
         Ok(self.0.column(sql, [conversation.0])?.into_iter().map(MessageId).collect())
+    }
+
+    /// The received messages that are done, but have no place in the order of delivery.
+    pub fn never_delivered(&self) -> Result<Vec<(Row, MessageId)>> {
+        let sql =
+            "SELECT row, id FROM messages WHERE phase = 1 AND NOT outgoing AND delivery IS NULL ORDER BY row";
+        self.0.rows(sql, [], |found| Ok((found.get(0)?, MessageId(found.get(1)?))))
+    }
+
+    /// Those whose files are [`Loss::Elsewhere`], if the feed does not say so.
+    pub fn unfed_without_files(&self) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM lost CROSS JOIN messages USING (row) WHERE why = ? AND phase = 3 AND NOT outgoing
+                   AND row NOT IN (SELECT row FROM feed INDEXED BY feed_but_messages WHERE kind > 0 AND kind = ?)";
+        self.0.column(sql, (Loss::Elsewhere as u8, Subject::LostFile as u8))
     }
 
     /// A message's time in the order of display, by the device's clock.

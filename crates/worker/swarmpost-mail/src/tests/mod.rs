@@ -13,6 +13,7 @@ mod search;
 mod sent;
 mod sketches;
 mod social;
+mod stand_ins;
 mod timers;
 mod urgent;
 

@@ -89,6 +89,8 @@ impl Tx<'_> {
                 (None, Body::Chat { file_name: Some(_), parts: Some(parts), .. }) => {
                     parts.text_bytes > 0 && self.lacks_parts(row, &old)?
                 }
+                // The text was lost with the parts. One that goes alone is never empty.
+                (None, Body::FileDeleted { file_name: Some(_), text, .. }) => text.is_empty(),
                 _ => false,
             };
             if brings_more && (old.mailbox, old.from) == (arrival.mailbox, opened.from.0) {

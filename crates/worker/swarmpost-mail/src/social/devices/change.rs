@@ -72,6 +72,7 @@ impl Change {
             {
                 Some(Self::Ahead(it))
             }
+            Self::SafetyCall(shared) => shared.without_deletion().map(Self::SafetyCall),
             other => Some(other),
         }
     }
@@ -82,7 +83,6 @@ impl Change {
             Self::Message(it) | Self::Ahead(it) => {
                 it.timer.is_some_and(|it| it.is_running && it.ends_at <= now)
             }
-            Self::SafetyCall(shared) => shared.is_deletion(),
             other => matches!(other, Self::Forgotten(_) | Self::Meant(..)),
         }
     }

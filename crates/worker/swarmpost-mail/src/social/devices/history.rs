@@ -1,6 +1,6 @@
 //! A message on its way out of one store, and into another.
 
-use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
+use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_store::{Body, Listed, Loss, Phase, Record, Setting};
 
@@ -133,7 +133,7 @@ impl Devices<'_> {
             return Ok(());
         }
         if !is_sent && stands != Stands::AheadOfBacklog && stored::parts(record) == 0 {
-            self.remove_stand_in(&record.mailbox, record.id)?;
+            self.remove_stand_in(conversation, record)?;
         }
         // A post is one message, whichever device wrote it. A note to oneself has two halves.
         let here = match is_sent {
@@ -199,11 +199,11 @@ impl Devices<'_> {
             }
         } else {
             if stands == Stands::AheadOfBacklog {
-                tx.db.seen().add(&name("stand-in", &record.mailbox.0, record.id), Some(row))?;
+                self.add_stand_in(row, record, carried.is_new)?;
             } else {
                 tx.remember(conversation, record, Some(row))?;
-                tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
             }
+            tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
             tx.staff().note_endorser(row, record, carried.endorser)?;
             tx.staff().note_letter(record, carried.endorser)?;
             if !carried.is_unread || self.was_read_elsewhere(conversation, record.id)? {
@@ -212,6 +212,7 @@ impl Devices<'_> {
             if has_parts {
                 // They may follow, or come from the swarm when its head is met there.
                 messages.lose(row, Loss::Elsewhere).and_then(|()| messages.note(row, true))?;
+                self.await_end_of(record.mailbox)?;
             } else {
                 self.deliver(row, carried.is_new)?;
             }
@@ -264,27 +265,11 @@ impl Devices<'_> {
         let (messages, record) = (self.0.db.messages(), self.0.listed(row)?.record);
         if self.stand_in(&record.mailbox, record.id)? == Some(row) {
             messages.set_phase(row, Phase::Done)?;
+            self.await_end_of(record.mailbox)?;
         } else if messages.deliver(row)? && !is_new {
             messages.mark_shown(row)?;
         }
         Ok(())
-    }
-
-    /// What a backup has brought of a message that was ahead of its backlog. It is in its conversation, but no program is handed it.
-    pub(crate) fn stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<Option<Row>> {
-        let Some(row) = self.0.db.seen().row_of(&name("stand-in", &mailbox.0, id))? else { return Ok(None) };
-        Ok((self.0.db.messages().id(row)? == Some(id)).then_some(row))
-    }
-
-    /// Makes way for that message itself, which has come in its turn.
-    pub(crate) fn remove_stand_in(self, mailbox: &MailboxId, id: MessageId) -> Result<()> {
-        let (tx, Some(row)) = (self.0, self.stand_in(mailbox, id)?) else { return Ok(()) };
-        let listed = tx.listed(row)?;
-        if !listed.unread {
-            tx.db.seen().add(&name("read", &listed.conversation, id), None)?;
-        }
-        tx.db.seen().remove(&name("stand-in", &mailbox.0, id))?;
-        tx.erase(row)
     }
 
     /// Hears that another device has read a message, which this one may have yet to fetch.
@@ -309,11 +294,11 @@ impl Devices<'_> {
     }
 }
 
-fn reference(record: &Record) -> MessageRef {
+pub(super) fn reference(record: &Record) -> MessageRef {
     MessageRef { author: Address(record.from), id: record.id }
 }
 
 /// What `seen` knows such a note by.
-fn name(what: &str, place: &PublicKey, id: MessageId) -> [u8; 16] {
+pub(super) fn name(what: &str, place: &PublicKey, id: MessageId) -> [u8; 16] {
     short_hash(&place.0, &[what.as_bytes(), &id.0].concat())
 }

@@ -45,10 +45,16 @@ impl Devices<'_> {
     pub(super) fn take_long_text(self, conversation: &PublicKey, of: MessageRef, text: String) -> Result<()> {
         let (tx, Some(row)) = (self.0, self.0.row_of(conversation, of)?) else { return Ok(()) };
         let record = tx.listed(row)?.record;
-        if long_text_bytes(&record) == Some(text.len()) && tx.lacks_parts(row, &record)? {
+        if long_text_bytes(&record).is_some() { self.keep_long_text(row, &record, text) } else { Ok(()) }
+    }
+
+    /// Unless the message has its parts, or they hold no such text.
+    pub(super) fn keep_long_text(self, row: Row, record: &Record, text: String) -> Result<()> {
+        let (tx, bytes) = (self.0, stored::manifest(record).map_or(0, |it| it.text_bytes as usize));
+        if bytes > 0 && bytes == text.len() && tx.lacks_parts(row, record)? {
             TEXTS.put(tx, &row.0.to_le_bytes(), &(record.id, text))?;
             // That has it indexed again.
-            tx.db.messages().put(row, &record)?;
+            tx.db.messages().put(row, record)?;
         }
         Ok(())
     }

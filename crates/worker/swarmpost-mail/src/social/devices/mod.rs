@@ -12,6 +12,7 @@ mod long_texts;
 mod numbers;
 mod pieces;
 mod presence;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 

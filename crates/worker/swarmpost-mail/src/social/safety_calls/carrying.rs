@@ -27,9 +27,15 @@ pub(in crate::social) enum Shared {
 }
 
 impl Shared {
-    /// Whether it says only that a call was deleted.
-    pub(in crate::social) fn is_deletion(&self) -> bool {
-        matches!(self, Self::Call(call) if call.is_deleted && call.answers.in_force().is_none())
+    /// Of a call that another device has deleted, only the worker's answer counts.
+    pub(in crate::social) fn without_deletion(self) -> Option<Self> {
+        match self {
+            Self::Call(call) if call.is_deleted => {
+                let is_answered = call.answers.in_force().is_some();
+                is_answered.then(|| Self::Call(Call { is_partial: false, ..*call }.into()))
+            }
+            other => Some(other),
+        }
     }
 }
 
@@ -94,6 +100,10 @@ impl SafetyCalls<'_> {
         match shared {
             Shared::Call(theirs) => match self.get(theirs.key())? {
                 Some(mut own) => {
+                    // This device has not deleted it, and has only heard of its answer.
+                    if own.is_deleted && !own.is_partial && !theirs.is_deleted {
+                        (own.is_deleted, own.posts) = (false, theirs.posts);
+                    }
                     let before = own.answers.clone();
                     theirs.answers.0.into_iter().for_each(|given| own.answers.add(given));
                     if own.answers != before {

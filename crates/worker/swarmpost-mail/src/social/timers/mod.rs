@@ -132,10 +132,9 @@ impl Tx<'_> {
             _ if entry.from == self.identity().address() => !entry.outgoing,
             // With that loss, its swarm has yet to be asked.
             State::Lost => entry.loss != Some(Loss::Elsewhere) || self.has_synced()?,
+            State::Held { .. } if entry.text_bytes > 0 => self.devices().long_text(row, entry.id)?.is_some(),
             // Of a bare file, nothing has been read yet.
-            State::Held { .. } => {
-                entry.text_bytes == 0 && (!entry.message.text.is_empty() || entry.preview.is_some())
-            }
+            State::Held { .. } => !entry.message.text.is_empty() || entry.preview.is_some(),
             state => state == State::Delivered,
         };
         if is_readable { self.timers().start(row) } else { Ok(()) }
