@@ -19,4 +19,3 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 
 - A nearly full mailbox may refuse a file's dummy, which has no line in the outbox to cancel.
 - An outsider who has read a member's revocation and then only follows their mail may not hear of a reinstatement, so their refused post waits. [Their next `send` frees it](other-places-groups.md).
-- A note that is posted to an old group is discarded if its author's lock is being read just then, so a later post could reach a signed-out device. Six contacts who heard of a sign-out both ways in one sync all kept the note.

@@ -18,7 +18,7 @@ The testers of 0.5.0 and a reader of their finds (all models) named these places
 | `is_endorsed` hides a call for help while a lock is being read | Fixed by [N1841](bug-N1841-sign-out-hides-a-call-for-help.md): `hear_letter` keeps every reply |
 | The same on a second or restored device, and for "safe" | Fixed by [N2540](bug-N2540-thiefs-safe-counts-on-a-new-device.md) and [N2542](bug-N2542-restored-board-counts-a-revoked-safe.md) (`boards::random_answers_and_seizures_…`) |
 | A `Leave` or `Vouch` from before a sign-out stays doubted | Sound. A thief may have sent it, so it waits for a claim (`claims::what_was_saved_before_a_sign_out_…`), and the member stays or posts wait |
-| `is_endorsed` discards a posted note while a lock is being read | Not ruled out: see [the leads](leads-after-0.5.0.md) |
+| `is_endorsed` discards a posted note while a lock is being read | Only when it is read again. Fixed by [N3301](bug-N3301-posted-note-is-dropped-when-read-again.md) |
 | The page's answer to two calls | Fixed by [N1840](bug-N1840-second-caller-loses-the-position.md), in the request that it shares with the command |
 | A contact misses word of a sign-out that has expired | Fixed by [N1853](bug-N1853-word-of-sign-out-expires.md) (`shut_out::a_contact_whose_word_…`) |
 | An admin's post does not wait for a renewal | Fixed by [N1847](bug-N1847-posts-sealed-to-shut-out-device.md). No test isolates it |

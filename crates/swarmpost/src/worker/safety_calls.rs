@@ -194,7 +194,7 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
 
 async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answering) -> anyhow::Result<()> {
     let Answering { number, note, position, delivery } = given;
-    let calls = client.call(ask::ListSafetyCalls {})?;
+    let (calls, earlier) = (client.call(ask::ListSafetyCalls {})?, client.call(ask::ListHiddenAnswers {})?);
     let answer = Answer { needs_help, note: note.unwrap_or_default(), position };
     let numbers = match number {
         Some(number) => client.call(ask::AnswerSafetyCall { number, answer }).map(|()| vec![number])?,
@@ -218,8 +218,11 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
         )
     };
     let states = |calls: &[SafetyCall]| {
-        let mut states = client.call(ask::ListHiddenAnswers {})?;
-        states.retain(|state| *state != AnswerState::Withheld);
+        let mut hidden = client.call(ask::ListHiddenAnswers {})?;
+        hidden.retain(|(id, state)| {
+            *state != AnswerState::Withheld && earlier.iter().all(|(old, _)| old != id)
+        });
+        let mut states = Vec::from_iter(hidden.into_iter().map(|(_, state)| state));
         states.extend(calls.iter().flat_map(|call| &call.answer).map(|it| it.state));
         Ok::<_, Error>(states)
     };

@@ -1,7 +1,6 @@
 //! Roll calls: asking a group who is safe, and answering.
 
-use swarmpost_base::MailboxId;
-use swarmpost_base::Now;
+use swarmpost_base::{MailboxId, MessageId, Now};
 use swarmpost_mail::social::{Addressed, Answer, AnswerState, Board, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
@@ -30,8 +29,8 @@ queries!(
         tx.safety_calls().export(number)
     }
 
-    /// How far the answers have come that have spread to deleted calls, and are not saved.
-    fn ListHiddenAnswers(tx: &Tx) -> Result<Vec<AnswerState>> {
+    /// The answers to deleted calls that are not saved, each with how far it has come.
+    fn ListHiddenAnswers(tx: &Tx) -> Result<Vec<(MessageId, AnswerState)>> {
         tx.safety_calls().hidden_answers()
     }
 

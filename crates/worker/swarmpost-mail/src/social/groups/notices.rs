@@ -367,9 +367,8 @@ impl Groups<'_> {
         }
         let is_endorsed = self.0.staff().is_endorsed(&from, endorser)?;
         match decoded {
-            _ if *mailbox != self.0.identity().mailbox() => {
-                return if is_endorsed { self.hear(mailbox, from, notice) } else { Ok(()) };
-            }
+            // A posted note only holds posts, so it counts whoever wrote it, as when it is first read.
+            _ if *mailbox != self.0.identity().mailbox() => return self.hear(mailbox, from, notice),
             Ok(Notice::Claim(marks)) => {
                 return endorser.map_or(Ok(()), |key| self.hear_claim(from, key, &marks));
             }

@@ -90,3 +90,43 @@ impl Groups<'_> {
         Ok(self.0.setting(setting(STATE, key))?.unwrap_or_default())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::{MessageId, Random, codec};
+    use swarmpost_envelope::{Content, Identity, Opened, Stamp};
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::super::notices::Notice;
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn a_note_that_is_read_again_counts_while_its_authors_lock_is_being_read() {
+        let [me, author] = [1, 2].map(|seed| Identity::from_seed([seed; 32]));
+        let (invite, key) = (TestNetwork::new(4, 1, 5, 1).invite, PublicKey([3; 32]));
+        let store = Store::in_memory(me, &invite, &mut Random::seed_from_u64(1)).unwrap();
+        let (from, note) = (author.address(), PostedNote { epoch: 1, moved_to: None });
+        let notice = codec::encode_versioned(2, &Notice::Note(note));
+        let letter = Opened {
+            from,
+            stamp: Stamp::default(),
+            record: 0,
+            lag_seconds: 0,
+            message: None,
+            endorser: None,
+            former_endorser: None,
+            timer: None,
+            content: Content::Group(notice.clone().into()),
+        };
+        let heard = store.write(WallTime(1), |tx| {
+            tx.db.mailboxes().start(&Mailbox::new(MailboxId(key), Keys::Group(key)))?;
+            tx.set_setting(setting(STATE, &key), &State { takes_no_notes: true, ..State::default() })?;
+            tx.locks().look(from)?;
+            tx.groups().hear_letter(&MailboxId(key), MessageId([4; 16]), None, &letter, &notice)?;
+            tx.groups().posted_notes(&key)
+        });
+        assert_eq!(heard.unwrap().0, PostedNotes::from([(from, note)]));
+    }
+}

@@ -151,6 +151,7 @@ impl Groups<'_> {
         // This goes first, since it may change groups and the list.
         let mut tasks = self.0.staff().tasks()?;
         let mut all = self.all()?;
+        all.iter().try_for_each(|kept| self.0.staff().note_group(&kept.tracker.entry.charter))?;
         self.follow_history(&mut all)?;
         self.give_out_room(&mut all)?;
         self.tend_suspicions(&mut all)?;

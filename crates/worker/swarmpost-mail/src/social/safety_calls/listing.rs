@@ -2,8 +2,9 @@
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::WallTime;
+use swarmpost_base::{MessageId, WallTime};
 
+use super::replies::Given;
 use super::{Answer, CALLS, Call, HEADING, SafetyCalls};
 use crate::social::{Line, LineState};
 use crate::{Result, Row};
@@ -89,12 +90,14 @@ impl SafetyCalls<'_> {
         self.describe(&self.numbered(number)?)
     }
 
-    /// How far the answers to deleted calls have come, unless they are saved or their callers revoked.
-    pub fn hidden_answers(self) -> Result<Vec<AnswerState>> {
+    /// The IDs of the answers to deleted calls, and how far they have come, unless they are saved or their callers revoked.
+    pub fn hidden_answers(self) -> Result<Vec<(MessageId, AnswerState)>> {
         let mut states = Vec::new();
         for call in CALLS.all(self.0)?.iter().filter(|call| call.is_deleted) {
-            if self.unsent(call)?.is_some() && !self.0.staff().has_revoked(&call.caller)? {
-                states.extend(self.describe(call)?.answer.map(|answer| answer.state));
+            if let Some(unsent) = self.unsent(call)?
+                && !self.0.staff().has_revoked(&call.caller)?
+            {
+                states.extend(self.describe(call)?.answer.map(|answer| (unsent.id, answer.state)));
             }
         }
         Ok(states)
@@ -118,8 +121,10 @@ impl SafetyCalls<'_> {
             Some(line) => line.doubt.is_some(),
             None => tx.staff().has_revoked(&call.caller)?,
         };
-        let unsent =
-            self.unsent(call)?.filter(|unsent| unsent.reply.given.as_ref() == call.answers.in_force());
+        // A deleted call keeps its answers in another form than that in which they leave.
+        let is_told =
+            |given: Option<&Given>| given == call.answers.in_force() || call.is_deleted && given.is_some();
+        let unsent = self.unsent(call)?.filter(|unsent| is_told(unsent.reply.given.as_ref()));
         let leaves_at = unsent.as_ref().and_then(|unsent| unsent.waits_until(tx.wall()));
         let is_withheld = unsent.as_ref().map_or(Ok(false), |unsent| self.is_withheld(unsent))?;
         let is_ended = is_withheld && !self.is_in_need()?;

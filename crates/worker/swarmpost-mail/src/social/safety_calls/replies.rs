@@ -96,6 +96,11 @@ impl Given {
         self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
     }
 
+    /// Whether release 0.5.0 may have given it. That counts turns from 0, and later ones from 1.
+    pub fn may_be_released(&self) -> bool {
+        self.turns.values().any(|turn| *turn == 0)
+    }
+
     /// Whether its author knew of the other, which may be an answer to another call.
     pub fn knows_of(&self, other: &Self) -> bool {
         other.turn_and_name().is_some_and(|(_, name)| self.turns.contains_key(&name))
@@ -168,7 +173,7 @@ impl Answers {
         }
         let mut latest = Vec::from_iter(turns);
         latest.sort_by_key(|(_, turn)| std::cmp::Reverse(*turn));
-        let own = (name, latest.first().map_or(0, |(_, last)| last.saturating_add(1)));
+        let own = (name, latest.first().map_or(1, |(_, last)| last.saturating_add(1)));
         let turns = latest.into_iter().take(NAMES_MAX - 1).chain([own]).collect();
         let steps = |degrees: f64| match degrees.is_finite() {
             true => (degrees * f64::from(STEPS_IN_DEGREE)).round() as i32,

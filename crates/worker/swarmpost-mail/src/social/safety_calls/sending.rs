@@ -28,7 +28,7 @@ const ON_REINSTATEMENT: WallTime = WallTime(u64::MAX);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unsent {
     to: Address,
-    id: MessageId,
+    pub id: MessageId,
     pub reply: Reply,
     leaves_at: WallTime,
     pub refusal: Option<Refusal>,
@@ -133,14 +133,20 @@ impl SafetyCalls<'_> {
             };
             let told =
                 other.answers.in_force().filter(|given| given.needs_help && answer.needs_help).cloned();
+            let unsent = self.unsent(&other)?.and_then(|unsent| unsent.reply.given);
+            // It may have had a note, which went when its call was deleted here or on another device.
+            let may_be_stripped =
+                |told: &Given| other.is_deleted || !told.has_details() && unsent.as_ref() != Some(told);
             if is_meant && other.caller == call.caller && !other.is_deleted {
                 self.give(answer, stamp, other)?;
-            } else if other.is_deleted
-                && answer.needs_help
-                && let Some(given) = other.answers.seconded(stamp.name)
-            {
-                self.add_answer(given, other.clone())?;
-                self.withhold_if_revoked(&other)?;
+            } else if told.as_ref().is_some_and(may_be_stripped) {
+                // One that has yet to leave is known to no other device, so no "safe" can have ended it.
+                if !unsent.is_some_and(|given| given.needs_help)
+                    && let Some(given) = other.answers.seconded(stamp.name)
+                {
+                    self.add_answer(given, other.clone())?;
+                    self.withhold_if_revoked(&other)?;
+                }
             } else if let Some(told) = told.filter(|told| told.has_details() || !is_meant) {
                 // It stays under its own time, but is said again, to outrank a "safe" from a device that is behind.
                 self.give_unasked(&told.answer(), Stamp { at: told.at, ..stamp }, other)?;
@@ -209,7 +215,9 @@ impl SafetyCalls<'_> {
     /// It keeps its name, so a "safe" that ends it anywhere ends it here too.
     fn spread_late(self, need: Stamp) -> Result<()> {
         for call in if self.0.wall() < need.at + RECENT { CALLS.all(self.0)? } else { Vec::new() } {
-            if self.is_lately_safe(&call)? {
+            // On 0.5.0 a "safe" ended no call for help in another call, so only the clocks can say which came last.
+            let may_have_known = |safe: &Given| safe.may_be_released() && safe.at > need.at;
+            if self.is_lately_safe(&call)? && !call.answers.in_force().is_some_and(may_have_known) {
                 self.give_unasked(&Answer { needs_help: true, ..Answer::default() }, need, call)?;
             }
         }

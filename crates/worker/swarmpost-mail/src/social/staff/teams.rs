@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, GroupId};
+use swarmpost_group::Charter;
 use swarmpost_staff::sheet::fold;
 use swarmpost_staff::{ALL_STAFF, Entry};
+use swarmpost_store::Setting;
 use swarmpost_wire::lock::Organisation;
 
 use super::{Person, Staff};
@@ -14,6 +16,8 @@ use crate::social::table::{Kind, Table};
 
 /// The IDs of those whose groups may not be as their rows say, each with whether they may be in one too many.
 pub(super) const UNSETTLED: Table<(String, bool)> = Table::new(Kind::Unsettled);
+/// The registrars for whose all-staff lists the worker's lock has been read.
+const NOTED_LISTS: Setting<BTreeSet<Address>> = Setting::new("all-staff lists noted");
 /// Starts the nonce of each such group. The rest follows from its name, so a restored registrar makes no second one.
 const NONCE_START: [u8; 6] = *b"staff:";
 
@@ -100,6 +104,20 @@ impl Staff<'_> {
     /// Whether the device was restored from a registrar's phrase, and has only just found that list among its groups.
     pub(super) fn is_role_unread(self) -> Result<bool> {
         Ok(self.organisation()?.is_none() && self.0.groups().knows(&self.own_list())?)
+    }
+
+    /// Hears of a group that the worker is in. An all-staff list may mean that they have enrolled on another device, which
+    /// only their lock can say.
+    pub(in crate::social) fn note_group(self, Charter { founder, nonce: its, .. }: &Charter) -> Result<()> {
+        let is_list = its.starts_with(&NONCE_START) && *its == nonce(ALL_STAFF);
+        if !is_list || *founder == self.0.identity().address() || self.organisation()?.is_some() {
+            return Ok(());
+        }
+        let mut noted = self.0.setting(NOTED_LISTS)?.unwrap_or_default();
+        if !noted.insert(*founder) {
+            return Ok(());
+        }
+        self.0.set_setting(NOTED_LISTS, &noted).and_then(|()| self.0.check_lock())
     }
 
     /// It is the registrar even if the list's swarm has lost the record.
