@@ -523,7 +523,8 @@ def sample_disks(draw):
     """Notes a few bytes of some stored items, and looks for them on every disk after twice the retention."""
     files = {}
     for node in cluster.of("storage"):
-        for path in (node.folder / "data").glob("**/*"):
+        # Unlike `glob`, this goes on if a node removes a folder meanwhile.
+        for path in (Path(folder, name) for folder, _, names in os.walk(node.folder / "data") for name in names):
             with suppress(OSError):
                 if "set-aside" not in path.parts and path.suffix in (".segment", ".heads"):
                     files[path] = path.read_bytes()
