@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** `note_retention` lists only a life under which the time advanced, but shards apply the short one at once. N1807's fix missed this.
 
-**Fix.** None has been tried.
+**Not fixed.** No fix was built. Listing every retention at once was rejected on paper: the directory does not know that each shard has applied the short one.
+A shard that was down or cut off meanwhile keeps its mail, and after a loss its senders would take that waiting mail for expired. A safe fix needs a clock for each shard, as N2704 does.
 
 **Test.** `regressions/known/brief_retention_is_forgotten`, which is expected to fail.

@@ -13,6 +13,7 @@ use swarmpost_wire::postmarks::{Postmark, PostmarkKey};
 
 use crate::custody::Custody;
 use crate::ledger::Ledger;
+use crate::note::Note;
 
 /// Earlier releases keep no deposits, and could not apply the entries that bring them back.
 pub const FEATURE_LEVEL_MIN: u32 = 5;
@@ -45,9 +46,13 @@ pub fn has_own_loss(age: Age, ledger: &Ledger) -> bool {
     ledger.recovery().settled_in.history != age.history
 }
 
-/// Whether a mailbox with this record could have had a lock, or a later one.
-pub fn may_lack_lock(held: &Held) -> bool {
-    held.record().is_none() || held.is_lock()
+/// Whether a mailbox with this record must wait while its shard is unsettled: it could have had a lock, or a later one, or a
+/// mirror may have a later record. A worker would take an old list for the last, and a change to it would displace that.
+pub fn may_be_behind(held: &Held, age: Age, ledger: &Ledger) -> bool {
+    let is_whole = |note: Note| note.order.age.history == age.history && note.whole_in.is_some();
+    held.record().is_none()
+        || held.is_lock()
+        || has_own_loss(age, ledger) && !Note::of(held).is_some_and(is_whole)
 }
 
 /// What postmarks a mailbox's lock, once the shard has a key.

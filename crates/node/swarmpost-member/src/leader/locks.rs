@@ -7,7 +7,7 @@ use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::postmarks::Postmark;
 
 use super::{Desk, Verdict};
-use crate::locks::{is_unsettled, may_lack_lock, postmark_key};
+use crate::locks::{is_unsettled, may_be_behind, postmark_key};
 
 /// Below this, a member might come to lead that takes a lock for a plain record, and lets the address key drop mail.
 const FEATURE_LEVEL_MIN: u32 = 3;
@@ -18,7 +18,7 @@ impl Desk<'_> {
         let is_mail = matches!(op, Op::Send(_) | Op::PostIn { .. } | Op::Probe(_) | Op::Find(_));
         if !is_mail
             && is_unsettled(self.network, self.age(), self.ledger)
-            && may_lack_lock(self.held(mailbox))
+            && may_be_behind(self.held(mailbox), self.age(), self.ledger)
         {
             return Err(Refusal::AwaitsLocks);
         }

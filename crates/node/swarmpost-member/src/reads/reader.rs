@@ -10,7 +10,7 @@ use super::fork::Fork;
 use super::source::Source;
 use super::task::{Failure, Next, Task};
 use crate::checked::{CheckedRequest, record_wanted};
-use crate::locks::{may_lack_lock, with_deposits};
+use crate::locks::{may_be_behind, with_deposits};
 
 /// The newest fifty usually end within this, so their last does not wait for a long frame.
 const NEWEST_BYTES: u64 = 32 * 1024;
@@ -60,7 +60,7 @@ impl Reader {
             return Ok(next(Reply::Record(page.into())));
         }
         let held = source.ledger.held(source.mailbox);
-        if source.awaits_locks && may_lack_lock(held) {
+        if source.awaits_locks && may_be_behind(held, source.age, source.ledger) {
             return source.once_certain(Next::Last(Reply::Declined(Refusal::AwaitsLocks)));
         }
         let borrowed = source.loan.into_iter().flat_map(|loan| loan.deposits.of(source.mailbox));

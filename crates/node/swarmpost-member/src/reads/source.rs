@@ -5,6 +5,7 @@ use std::time::Duration;
 use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
 use swarmpost_map::Roster;
 use swarmpost_replica::{Freshness, ReadError, Replicas};
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
 use swarmpost_wire::record::{TURNS_MAX, Turn};
 
@@ -31,6 +32,7 @@ pub struct Source<'a> {
     pub overdue: bool,
     /// See [`crate::shard::Shard::awaits_locks`].
     pub awaits_locks: bool,
+    pub age: Age,
     pub loan: Option<&'a Loan>,
     pub shard: ShardId,
     pub mailbox: &'a MailboxId,

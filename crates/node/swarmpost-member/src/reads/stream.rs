@@ -61,6 +61,7 @@ impl Stream {
                 .awaiting_freshness_since
                 .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
             awaits_locks: shards.held[&shard].awaits_locks(shard, cx.network, &shards.replicas),
+            age: crate::locks::age(cx.network, &shards.replicas, shard),
             loan: shards.held[&shard].loan.as_ref(),
             shard,
             mailbox: &self.mailbox,

@@ -3,7 +3,7 @@
 use swarmpost_base::{NodeId, SwarmId};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Keeping;
-use swarmpost_wire::mail::{Op, Reply, Request};
+use swarmpost_wire::mail::{Op, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, Shelves};
 
 use super::*;
@@ -85,6 +85,38 @@ fn a_survivor_that_missed_a_removal_gets_it_from_the_mirrors() {
     world.burn(mailbox, nodes);
     let (after, keeping) = record(&mut world, mailbox);
     assert!(after == before && keeping.whole_in.is_some_and(|era| era.loss.is_some()), "{keeping:?}");
+}
+
+#[test]
+fn a_survivors_old_record_is_neither_read_nor_changed_until_its_mirror_has_answered() {
+    let mut world = network(301, 2);
+    let (group, [admin, carol]) = team(&mut world, 0);
+    let mailbox = mailbox_of_group(&world, admin);
+    let shard = world.network().map.shard_of(&mailbox);
+    let mut nodes = nodes_of(&world, &[swarm_of(&world, mailbox)]);
+    let (survivor, away) = (nodes.pop().unwrap(), nodes_of(&world, &other_swarms(&world, mailbox)));
+    world.kill(survivor);
+    remove(&mut world, admin, group, carol);
+    let (before, _) = record(&mut world, mailbox);
+    world.disconnect_workers();
+    nodes.iter().for_each(|&node| world.wipe(node));
+    nodes.iter().chain([&survivor]).for_each(|&node| world.start(node));
+    away.iter().for_each(|&node| world.set_paused(node, true));
+    let map = &world.network().map;
+    let shards = (0..map.shards.len() as u32).map(swarmpost_base::ShardId);
+    let shards = Vec::from_iter(shards.filter(|one| map.members(*one).contains(&survivor)));
+    world.give_up(&shards, &[survivor]);
+    world.insist(swarmpost_directory::admin::Request::AcceptLoss(shards));
+    world.run(Duration::from_secs(30));
+
+    let put = before.upload(0, Shelves::ALL).pop().unwrap();
+    for op in [Op::GetRecord(Known::default()), Op::PutRecord(put.into())] {
+        let exchange = world.ask(world.leader(shard).unwrap(), Request { mailbox, op }, None);
+        assert_eq!(world.finish(exchange), [Reply::Declined(Refusal::AwaitsLocks)]);
+    }
+    away.iter().for_each(|&node| world.set_paused(node, false));
+    world.run(Duration::from_secs(30));
+    assert!(record(&mut world, mailbox).0 == before);
 }
 
 #[test]
