@@ -16,7 +16,7 @@ use swarmpost_service::{Context, Running};
 use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
 
-use self::old_log::OldLog;
+use self::old_log::{OldLog, Receipt};
 use crate::checkpoints::{seal, unseal};
 use crate::peer::{Message, Outcome, Ticket};
 use crate::shards::Shards;
@@ -186,9 +186,9 @@ impl HandOver {
     pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, outcome: Outcome) {
         let Some(task) = &mut self.task else { return };
         task.step = Step::SendAt(cx.now.moment + RETRY_GAP);
-        let (saved, rest, epochs, stub) = match outcome {
+        let (saved, rest, epochs, taken) = match outcome {
             Outcome::Done(Reply::Sent { saved, rest }, extras) => {
-                (usize::from(saved), rest, extras.get(EPOCHS), extras.get(STUB))
+                (usize::from(saved), rest, extras.get(EPOCHS), extras.get(STUB).map(|stub| stub.saved))
             }
             Outcome::NotLeader(hint) => return task.hint = hint,
             _ => return,
@@ -207,10 +207,10 @@ impl HandOver {
         }
         let Some(epochs) = epochs else { return };
         let (roster, lives) = (&cx.network.roster, cx.network.map.lives());
-        let is_lost = |log: &mut OldLog| log.receipt.is_some_and(|receipt| epochs.has_lost(receipt, &lives));
+        let is_lost = |log: &mut OldLog| log.receipt().is_some_and(|it| it.is_void(&epochs, &lives));
         let starts_again = task.log.take_if(is_lost).is_some();
         if let Some(log) = &mut task.log {
-            log.receipt = stub.map(|stub| stub.saved).or(log.receipt);
+            log.taken = taken.or(log.taken);
         }
         if !starts_again && !task.mail.is_empty() {
             return;
@@ -229,23 +229,27 @@ impl HandOver {
             if starts_again || is_marked && is_lost_again(&folder, &name, &epochs, &lives)? {
                 folder.unmark(&name)?;
             }
-            if is_marked { Ok(None) } else { read_on(&folder, (shard, &name), log, (&epochs, &lives, time)) }
+            if is_marked {
+                Ok(None)
+            } else {
+                read_on(&folder, (shard, &name), (log, taken), (&epochs, &lives, time))
+            }
         };
         task.step = Step::Reading(cx.start_job(job));
     }
 }
 
-/// Whether a shard with these `epochs` has lost what it took of a marked log.
+/// Whether a shard with these `epochs` may lack mail of a marked log.
 fn is_lost_again(folder: &SetAside, name: &str, epochs: &Epochs, lives: &Lives) -> std::io::Result<bool> {
-    let receipt = folder.receipt(name)?.and_then(|bytes| unseal::<SavedAt>(RECEIPT_VERSION, &bytes));
-    Ok(receipt.is_some_and(|receipt| epochs.has_lost(receipt, lives)))
+    let receipt = folder.receipt(name)?.and_then(|bytes| unseal::<Receipt>(RECEIPT_VERSION, &bytes));
+    Ok(receipt.is_some_and(|receipt| receipt.is_void(epochs, lives)))
 }
 
 /// Opens a log if need be, and takes its next step. Blocks.
 fn read_on(
     folder: &SetAside,
     (shard, name): (ShardId, &str),
-    log: Option<OldLog>,
+    (log, taken): (Option<OldLog>, Option<SavedAt>),
     (epochs, lives, time): (&Epochs, &Lives, ServedTime),
 ) -> swarmpost_log::Result<Option<Read>> {
     let log = match log {
@@ -257,7 +261,11 @@ fn read_on(
             }
             found => {
                 let left = folder.part_mark(name).ok().flatten().unwrap_or_default();
-                found?.map(|(log, _)| OldLog::new(log, &left, SetAside::is_unchecked(name)))
+                found?.map(|(log, _)| {
+                    let mut log = OldLog::new(log, &left, SetAside::is_unchecked(name));
+                    log.taken = taken;
+                    log
+                })
             }
         },
         opened => opened,
@@ -272,7 +280,7 @@ fn read_on(
         None if SetAside::is_unchecked(name) => Ok(folder.delete(name).map(|()| None)?),
         Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
         spent => {
-            let receipt = spent.and_then(|log| log.receipt).map(|receipt| seal(RECEIPT_VERSION, &receipt));
+            let receipt = spent.and_then(|log| log.receipt()).map(|receipt| seal(RECEIPT_VERSION, &receipt));
             Ok(folder.mark(name, &receipt.unwrap_or_default()).map(|()| None)?)
         }
     }

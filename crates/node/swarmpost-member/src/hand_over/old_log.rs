@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId};
 use swarmpost_log::{Entry, Error, Log, Result};
-use swarmpost_map::{Epochs, Lives, SavedAt, ServedTime};
+use swarmpost_map::{Epochs, Lives, LossKind, SavedAt, ServedTime};
 use swarmpost_replica::KIND_DATA;
 use swarmpost_wire::mail::{ItemId, Lane};
 
@@ -28,10 +28,32 @@ struct Left {
     posts: BTreeMap<u64, MailboxId>,
 }
 
+/// What tells whether a log must be offered again.
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    /// Covers all that the shard has taken of it.
+    taken: SavedAt,
+    /// Whether mail was passed over as expired, by a clock that may not be the shard's.
+    has_guessed: bool,
+}
+
+impl Receipt {
+    /// Whether the shard has lost what it took, or has since been declared restored, which makes that guess wrong.
+    pub fn is_void(&self, epochs: &Epochs, lives: &Lives) -> bool {
+        let mut later = epochs.after(self.taken.epoch).unwrap_or_default().iter();
+        epochs.has_lost(self.taken, lives)
+            || self.has_guessed
+                && later.any(|it| {
+                    it.loss == Some(LossKind::Restored) && epochs.was_waiting(self.taken, it, lives)
+                })
+    }
+}
+
 pub struct OldLog {
     log: Box<Log>,
-    /// Covers all that the shard has taken of it so far.
-    pub receipt: Option<SavedAt>,
+    /// These two make its [`Receipt`].
+    pub taken: Option<SavedAt>,
+    has_guessed: bool,
     unscanned: RangeInclusive<u64>,
     /// The lost mail that has yet to be offered, by index.
     lost: BTreeMap<u64, MailboxId>,
@@ -64,7 +86,8 @@ impl OldLog {
         Self {
             unscanned: log.first_index()..=log.last_index(),
             log,
-            receipt: None,
+            taken: None,
+            has_guessed: false,
             lost,
             undated,
             other_parts,
@@ -81,6 +104,10 @@ impl OldLog {
         }
     }
 
+    pub fn receipt(&self) -> Option<Receipt> {
+        self.taken.map(|taken| Receipt { taken, has_guessed: self.has_guessed })
+    }
+
     /// A sound log without epochs is an earlier release's. It may have lain here for any time, so it has nothing to offer.
     pub fn is_spent(&self) -> bool {
         self.unscanned.is_empty() && (self.lost.is_empty() || self.predates_epochs())
@@ -92,7 +119,7 @@ impl OldLog {
 
     /// Whether the cold start that it missed was only a reboot, as far as its mail goes.
     pub fn is_needless(&self) -> bool {
-        self.unscanned.is_empty() && self.seems_needless
+        self.unscanned.is_empty() && self.seems_needless && (!self.has_guessed || self.predates_epochs())
     }
 
     /// Has this post, and its mailbox's later ones, wait for the next round.
@@ -179,6 +206,8 @@ impl OldLog {
                     }
                 } else if mail.kind.lane() == Lane::Bulk {
                     self.other_parts.entry((mail.mailbox, mail.id)).or_default().push(index);
+                } else {
+                    self.has_guessed |= is_left && epochs.after(epoch).is_none();
                 }
             }
             Ok(Command::Drop { mailbox, through }) => {
@@ -191,6 +220,7 @@ impl OldLog {
                     self.undated.drain(..).filter(|&it| !epochs.has_lost(SavedAt { time, ..it }, lives))
                 {
                     self.lost.remove(&saved.index);
+                    self.has_guessed |= epochs.after(saved.epoch).is_none();
                 }
             }
             Ok(Command::Rules(rules)) => {

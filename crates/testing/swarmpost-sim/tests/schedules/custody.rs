@@ -364,6 +364,32 @@ fn a_log_is_handed_over_again_after_a_second_loss_unless_its_mail_had_expired() 
 }
 
 #[test]
+fn mail_that_old_disks_saved_is_handed_over_though_its_member_returns_before_the_later_ones_are_declared() {
+    let policy = Policy { retention: seconds(60), ..Policy::default() };
+    let (mut world, mailbox, [leader, .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let others = Vec::from_iter(world.all_nodes().into_iter().filter(|node| *node != late));
+    let old = world.backup_everything();
+    world.save_many(&mailbox, 20);
+    world.run(seconds(300));
+    let later = Vec::from_iter(others.iter().map(|node| world.backup(*node)));
+    world.restore_everything(&old);
+    world.run(seconds(10));
+    let text = world.save_many(&mailbox, 1)[0];
+    world.run(seconds(3));
+    each(&mut world, &[&others[..], &[late]].concat(), World::power_cut);
+    others.iter().zip(&later).for_each(|(node, backup)| world.roll_back(*node, backup));
+    world.give_up(&[SHARD], &[leader]);
+    each(&mut world, &others, World::start);
+    world.insist(Order::DeclareLost(vec![late]));
+    world.run(seconds(10));
+    world.start(late);
+    world.run(seconds(10));
+    world.start_new_history();
+    world.run(seconds(20));
+    assert!(world.read(leader, &mailbox).ids.contains(&text), "the last copy stays in its folder");
+}
+
+#[test]
 fn an_unchecked_log_that_cannot_be_read_is_kept() {
     let (mut world, _, [.., late]) = swarm::<5>();
     world.kill(late);
