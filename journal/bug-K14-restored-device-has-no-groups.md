@@ -31,3 +31,5 @@ That is a limit. The group's record still has a leaf for them, but no swarm may 
 
 **Why no fix is possible without an admin.** In `standing::open_k14_…` the member was added after the backup. Once every node is restored and their device is gone, no disk that the phrase can reach has ever held anything about that membership.
 In the other test only the three copies of the list are lost. A fourth copy, or a mark in the group's record that the phrase finds, is one more place that the same test can lose. A mark would also have to be sought in every group's record, or else link a member's groups for the swarm.
+
+A second developer (a model) checked that proof against both tests. The first takes its backup before the member is added, so the restored nodes hold the same bytes whether or not they ever were. The second answers every request for the list from an empty swarm, and allows no other request. So no change to a device or a node can pass either, and none was tried in code.

@@ -9,7 +9,7 @@ use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use swarmpost_base::NetworkId;
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{InputError, StaffError};
+use swarmpost_client::social::{Enrolment, InputError, StaffError};
 use swarmpost_client::{Error, Founder, Home, Identity, Invite, Options, Receive};
 use swarmpost_staff::Code;
 use tokio::time::Instant;
@@ -233,7 +233,10 @@ pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
         return Err(foreign());
     }
     let set = |invite: &Invite| client.call(ask::SetInvite { invite: invite.to_string() });
-    match set(&invite) {
+    // Another device may have made this address a registrar since this one last read the list.
+    let is_first =
+        Code::of(&invite).is_some() && client.call(ask::GetStanding {})?.enrolment == Enrolment::None;
+    match if is_first { Err(Error::Input(StaffError::RoleUnread.into())) } else { set(&invite) } {
         Err(Error::Input(InputError::Staff(StaffError::RoleUnread))) => {
             // The old invite may no longer reach the network.
             let old = client.call(ask::GetInvite {})?.parse()?;

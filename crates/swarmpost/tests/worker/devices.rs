@@ -397,3 +397,24 @@ fn a_refused_rejoin_leaves_the_invite_as_it_was() {
     second.fails(&["rejoin", "--invite", &world.path("invites/E1")], 2, "organisation");
     assert_eq!(second.ok(&["device", "invite"]), before);
 }
+
+#[test]
+#[should_panic(expected = "N3227")]
+fn open_n3227_no_request_enrols_an_address_that_another_device_has_made_a_registrar() {
+    let world = World::running();
+    let ([first, partner], second) =
+        (["first", "partner"].map(|it| world.worker(it)), world.newcomer("second"));
+    second.run_with_input(&["restore", "--invite", &world.invite_file()], first.ok(&["phrase"]));
+    second.ok(&["sync"]);
+    let sheet = world.path("staff.csv");
+    fs::write(&sheet, "id,name,office,teams\nE1,Zoe,Goma,\n").unwrap();
+    for (registrar, folder) in [(first, "own"), (partner, "theirs")] {
+        registrar.ok(&["staff", "import", &sheet, "--invites", &world.path(folder), "--wait"]);
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let options = swarmpost_client::Options { online: false, ..Default::default() };
+    let client = swarmpost_client::Client::open(&Home::unlock(&second.home, None).unwrap(), options).unwrap();
+    let invite = fs::read_to_string(world.path("theirs/E1")).unwrap().trim().parse().unwrap();
+    assert!(client.write(|tx| tx.enrol(&invite)).is_err(), "N3227");
+}
