@@ -9,7 +9,7 @@ A node that returned on 0.5.0 after the upgrade was kept after `accept-loss`, bu
 
 **Fix.** In a network that has had either, a retiring storage node that cannot say is taken to owe mail. After 20 s without progress, `retire` exits with 3 and asks for the upgrade.
 
-**Cost.** Such a network cannot finish retiring a running storage node until every node is upgraded, that one too, however old the loss is. `evict` ends the wait.
+**Cost.** Such a network cannot finish retiring a running storage node until every node is upgraded, that one too, however old the loss is. One that dies then, and is retired before it is lost, must be evicted. `evict` ends any such wait.
 
 **Not chosen.** Keeping only the nodes that the roster has marked would miss one that returned while the directory ran 0.5.0.
 
