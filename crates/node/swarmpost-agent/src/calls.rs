@@ -87,9 +87,7 @@ impl<R: Role> Agent<R> {
         }
         let is_new = self.addresses.take(list);
         if is_new || call.is_some() {
-            self.last_job.0 += 1;
-            self.storing_addresses.insert(self.last_job, call);
-            out.push(Action::Job(self.last_job, self.addresses.store(&self.disks)));
+            self.store_addresses(call, out);
         }
         if is_new {
             tracing::info!("taking new addresses from the operator");
@@ -98,6 +96,12 @@ impl<R: Role> Agent<R> {
             self.gossip.connected().for_each(|peer| self.pass_addresses_on(peer, out));
         }
         true
+    }
+
+    pub(crate) fn store_addresses(&mut self, call: Option<CallId>, out: &mut Vec<Action>) {
+        self.last_job.0 += 1;
+        self.storing_addresses.insert(self.last_job, call);
+        out.push(Action::Job(self.last_job, self.addresses.store(&self.disks)));
     }
 
     /// What this node says of itself to one that may be behind.

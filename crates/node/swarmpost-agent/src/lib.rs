@@ -422,7 +422,12 @@ impl<R: Role> Service for Agent<R> {
                 self.pass_to_role(now, event, out);
             }
             Event::JobDone(job, _) if self.proofs.owns(job) => self.proofs.written(out),
-            Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
+            Event::JobDone(job, result) if self.cache.owns(job) => {
+                self.cache.written(now.moment, result);
+                if self.storing_addresses.is_empty() && self.addresses.take_spent(self.cache.stored) {
+                    self.store_addresses(None, out);
+                }
+            }
             Event::JobDone(job, result) if self.progress.owns(job) => self.progress.written(result),
             Event::JobDone(job, result) if self.storing_addresses.contains_key(&job) => {
                 let answer = encode_call(&result.map(drop).map_err(|error| error.to_string()));

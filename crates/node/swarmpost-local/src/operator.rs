@@ -158,6 +158,17 @@ impl Operator {
         self.directory = contacts.into_iter().chain(self.genesis.directory()).collect();
     }
 
+    /// Also asks at those of `contacts` that are other addresses of known directory nodes.
+    pub fn expect_moves(&mut self, contacts: impl IntoIterator<Item = Contact>) {
+        for contact in contacts {
+            if self.directory.iter().any(|known| known.key == contact.key)
+                && !self.directory.contains(&contact)
+            {
+                self.directory.push(contact);
+            }
+        }
+    }
+
     /// Asks at no directory node but these, until it learns of more.
     pub fn keep_to(&mut self, contacts: Vec<Contact>) {
         (self.directory, self.last_to_answer) = (contacts, None);

@@ -22,6 +22,8 @@ pub async fn admit(
     output: Output,
 ) -> anyhow::Result<()> {
     let cards = source.read()?;
+    // One of them may lead already, and the others know only its former address.
+    session.operator.expect_moves(cards.iter().map(|card| card.contact));
     admit_cards(&mut session, source, cards, duty, output).await
 }
 

@@ -15,6 +15,8 @@ use super::{going_back, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
+/// A node counts as undiallable until its new address has been tried, and that has been reported.
+const REDIAL_WAIT: Duration = Duration::from_secs(10);
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
     let (start, timeout) = (Instant::now(), session.timeout);
@@ -27,7 +29,10 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     };
     let mut status = look(&mut session, true).await?;
     let waits = |status: &Status| {
-        !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
+        let may_have_moved =
+            start.elapsed() < REDIAL_WAIT && status.nodes.iter().any(|node| node.undiallable);
+        (!(status.ready && status.settled) || may_have_moved)
+            && wait.is_some_and(|wait| start.elapsed() < wait)
     };
     let mut has_merged = false;
     loop {
