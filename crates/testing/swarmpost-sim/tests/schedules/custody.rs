@@ -330,15 +330,22 @@ fn a_file_is_handed_over_whole_though_the_parts_that_a_backup_had_have_expired()
 }
 
 /// Whether a member gives a text again that it has handed over, if the swarm burns a second time so long after.
-fn is_handed_over_again(after: Duration) -> bool {
+/// If it was `resent_before`, its sender had stored it again that long before the member returned.
+fn is_handed_over_again(resent_before: Option<Duration>, after: Duration) -> bool {
     let policy = Policy { retention: seconds(300), ..Policy::default() };
     let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
-    let text = world.save_many(&mailbox, 1)[0];
+    let items = [world.item(100)];
+    let text = items[0].id;
+    assert_eq!(world.send(late, &mailbox, &items), Sent::Saved);
     world.run(seconds(2));
     world.kill(late);
     each(&mut world, &rest, World::destroy);
     accept_loss(&mut world, &[&rest[..], &[late]].concat(), &[]);
     world.wait_for("its epoch", seconds(60), |world| epochs(world).last_loss().is_some());
+    if let Some(wait) = resent_before {
+        assert_eq!(world.send(world.leader(SHARD).unwrap(), &mailbox, &items), Sent::Saved);
+        world.run(wait);
+    }
     world.start(late);
     world.run(seconds(10));
     assert!(world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&text));
@@ -359,8 +366,15 @@ fn is_handed_over_again(after: Duration) -> bool {
 
 #[test]
 fn a_log_is_handed_over_again_after_a_second_loss_unless_its_mail_had_expired() {
-    assert!(is_handed_over_again(seconds(1)), "the last copy stays in its folder");
-    assert!(!is_handed_over_again(seconds(500)), "expired mail is back");
+    assert!(is_handed_over_again(None, seconds(1)), "the last copy stays in its folder");
+    assert!(!is_handed_over_again(None, seconds(500)), "expired mail is back");
+}
+
+#[test]
+#[should_panic(expected = "expired mail is back")]
+fn open_n3360_a_second_loss_revives_no_mail_that_the_leader_had_before_it_was_offered() {
+    assert!(!is_handed_over_again(Some(seconds(1)), seconds(500)));
+    assert!(!is_handed_over_again(Some(seconds(270)), seconds(230)), "expired mail is back");
 }
 
 #[test]
