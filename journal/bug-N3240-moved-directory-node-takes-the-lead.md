@@ -11,4 +11,4 @@ Status: partly fixed
 **Left.** Until then, other commands cannot find the leader, and the status says that there is none. By reading, so it is if a firewall closes the leader's port.
 No fix was tried for that. A follower that cannot dial the leader could take the lead from it, but with a fault in one direction two nodes could take it from each other for ever.
 
-**Tests.** `regressions/operator/moved_leader_cannot_be_admitted` failed without the fix. `moved_leader_is_called_no_leader` beside it is expected to fail.
+**Tests.** `regressions/operator/moved_leader_cannot_be_admitted` failed without the fix. `moved_leader_is_called_no_leader` beside it is expected to fail. Their first set-up failed once, when the moved node won an election before the planned one.
