@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** If no listed call is open or answered, the deleted one that was last answered is listed again, without its order, and takes the answer. Answering it while it stayed deleted would have needed a second way to report the answer, and to hold its note.
 
+The first version did so for any caller and any answer, which caused [N3380](bug-N3380-position-goes-to-a-blocked-deleted-caller.md).
+
 **Cost.** The worker must delete it again. A call that was deleted unanswered still comes back only with a reminder.
 
 **Test.** `groups/only_call_is_deleted_and_answered_again`, which was wrong without the fix.

@@ -201,7 +201,7 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
         None => client.call(ask::AnswerCurrentSafetyCalls { answer })?,
     };
     if numbers.is_empty() {
-        let hint = "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all";
+        let hint = "`swarmpost fetch` brings new ones, and `swarmpost roll-call list` has the numbers of all. One that you answered and have deleted takes no note or position";
         return Err(Exit::BadInput.because(format!("no roll call waits for your answer; {hint}")));
     }
     // The answer may have gone to other calls too.

@@ -123,7 +123,7 @@ impl SafetyCalls<'_> {
                 let all = all.into_iter().map(|it| it.upgraded(Origin::Counted, Some(self.0.wall())));
                 self.take(Shared::Heard(id, all.collect()))
             }
-            Shared::Heard(id, all) => all.into_iter().try_for_each(|heard| self.take_heard(id, heard)),
+            Shared::Heard(id, all) => self.take_heard(id, all),
             Shared::Unsent(caller, reply) => self.take_unsent(caller, reply).map(drop),
             Shared::Withheld(caller, reply) => {
                 self.take_unsent(caller, reply)?.map_or(Ok(()), |call| self.withhold(&call))

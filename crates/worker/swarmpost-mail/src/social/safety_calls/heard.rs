@@ -107,15 +107,23 @@ impl SafetyCalls<'_> {
 
     /// Takes what another device has heard, which may be all that is left of it after a `drop`. It brings a deleted call
     /// back only by a call for help that stands, and that was not deleted with it.
-    pub(super) fn take_heard(self, id: CallId, heard: Heard) -> Result<()> {
+    pub(super) fn take_heard(self, id: CallId, all: Vec<Heard>) -> Result<()> {
         let is_deleted = self.get((self.0.identity().address(), id))?.is_some_and(|call| call.is_deleted);
         let mut is_new_need = false;
-        if is_deleted && self.judge(&heard)?.state() == Safety::NeedsHelp {
-            for mark in self.marks_of_needs(id, &heard) {
-                is_new_need |= !self.0.db.seen().contains(&mark)?;
+        for &Heard { person, .. } in all.iter().filter(|_| is_deleted) {
+            // In 0.5.0's form, a call for help that has ended comes apart from the answer that ended it.
+            let theirs = all.iter().filter(|it| it.person == person).flat_map(|it| it.replies.clone());
+            let heard = Heard { replies: theirs.collect(), ..Heard::nothing_from(person) };
+            if self.judge(&heard)?.state() == Safety::NeedsHelp {
+                for mark in self.marks_of_needs(id, &heard) {
+                    is_new_need |= !self.0.db.seen().contains(&mark)?;
+                }
             }
         }
-        if self.admit(id, is_new_need)? { self.merge_heard(id, heard).map(drop) } else { Ok(()) }
+        if !self.admit(id, is_new_need)? {
+            return Ok(());
+        }
+        all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop))
     }
 
     /// What a person's calls for help are known by once they are deleted.

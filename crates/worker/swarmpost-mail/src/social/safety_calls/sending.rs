@@ -72,7 +72,7 @@ impl SafetyCalls<'_> {
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
             }
         }
-        if open.is_empty() && answered.is_empty() && self.bring_back_answered()? {
+        if open.is_empty() && answered.is_empty() && self.bring_back_answered(answer)? {
             return self.answer_current(answer);
         }
         let mut last = self.0.setting(LAST_ANSWERED)?.unwrap_or_default();
@@ -90,11 +90,20 @@ impl SafetyCalls<'_> {
     }
 
     /// Lists the deleted call again that was last answered, if any. Otherwise its board would keep that answer for good.
-    fn bring_back_answered(self) -> Result<bool> {
-        let (last, mut deleted) = (self.0.setting(LAST_ANSWERED)?.unwrap_or_default(), Vec::new());
+    ///
+    /// The worker cannot see whose it is, so that takes an answer without a note or position.
+    fn bring_back_answered(self, answer: &Answer) -> Result<bool> {
+        if !answer.note.trim().is_empty() || answer.position.is_some() {
+            return Ok(false);
+        }
+        let tx = self.0;
+        let (last, mut deleted) = (tx.setting(LAST_ANSWERED)?.unwrap_or_default(), Vec::new());
         for call in CALLS.all(self.0)?.into_iter().filter(|call| call.is_deleted) {
             if let Some(given) = call.answers.in_force()
-                && !self.0.staff().has_revoked(&call.caller)?
+                && !tx.staff().has_revoked(&call.caller)?
+                && !tx.is_blocked(&call.caller.0)?
+                && (given.needs_help && !answer.needs_help
+                    || tx.wall() < given.at + RECENT && tx.groups().is_member(&call.group)?)
             {
                 deleted.push(((last.contains(&call.number), given.at), call));
             }
