@@ -222,3 +222,26 @@ fn a_signature_of_any_size_is_clean_unless_it_encloses_what_cannot_be_read() {
     assert_eq!([&padded, &large].map(|rest| signature(b"\x80", b"\xa0\x80", rest)), [Absent, Unknown]);
     assert_eq!(signature(b"\x0b", b"", &located), Present);
 }
+
+/// As `openssl cms -stream` writes it, but for the size of the pieces. Its certificates are noise.
+fn signed_in_pieces(content: &[u8]) -> Vec<u8> {
+    const KIND: &[u8] = b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07";
+    let start: [&[u8]; 5] =
+        [b"\x30\x80", KIND, b"\x02\xa0\x80\x30\x80\x02\x01\x01\x31\0\x30\x80", KIND, b"\x01\xa0\x80\x24\x80"];
+    let pieces = content.chunks(250).flat_map(|piece| [&[4, 0x81, piece.len() as u8], piece].concat());
+    [start.concat(), pieces.collect(), b"\0\0\0\0\0\0\xa0\x80".into(), noise(5000)].concat()
+}
+
+#[test]
+fn what_a_signature_encloses_is_judged_as_it_is_by_itself() {
+    let names = ["located.tar.gz", "plain.tar.gz", "located.pdf", "plain.pdf", "../located.mov.gpg"];
+    let files = names.map(|name| signed_in_pieces(&sample(&format!("documents/{name}"))));
+    assert_eq!(files.each_ref().map(|file| location(file)), [Present, Absent, Present, Absent, Unknown]);
+    assert_eq!(location(&files[1][..6000]), Unknown);
+}
+
+#[test]
+fn a_file_that_is_encrypted_for_a_certificate_is_not_taken_for_noise() {
+    let start = b"\x30\x80\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07\x03";
+    assert_eq!(location(&[&start[..], &noise(9000)].concat()), Unknown);
+}

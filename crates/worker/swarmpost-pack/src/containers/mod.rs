@@ -5,6 +5,7 @@ mod embedded;
 mod pdf;
 mod pdf_strings;
 mod runs;
+mod signed;
 mod text;
 mod unknown;
 
@@ -39,6 +40,8 @@ pub(crate) enum Container {
     Xz,
     Zstd,
     Tar,
+    /// A signature with the file that it signs.
+    Signed,
     /// Another kind of archive, or something encrypted.
     Unopened,
     /// All else that is no picture or video. It may hold files as they are, compressed, or spelt out in letters.
@@ -80,6 +83,7 @@ impl Container {
         ];
         match STARTS.iter().find(|(start, _)| file.starts_with(start)) {
             Some(&(_, container)) => Some(container),
+            None if signed::content(file).is_some() => Some(Self::Signed),
             // The rest are known by what may also stand in the metadata of a picture.
             None if Metadata::is_known(file) => None,
             None if is_tar(file) => Some(Self::Tar),
@@ -105,6 +109,7 @@ impl Container {
             Self::Bzip2 => visit_file(MultiBzDecoder::new(file), budget, visit),
             Self::Xz => visit_file(XzReader::new(file, true), budget, visit),
             Self::Zstd => visit_file(zstd::Decoder::with_buffer(file).ok()?, budget, visit),
+            Self::Signed => signed::walk(file, budget, visit),
             Self::Tar => walk_tar(file, budget, visit),
         }
     }

@@ -28,7 +28,9 @@ static STREAM: LazyLock<Regex> =
 static SHORT_HEADER: LazyLock<Regex> = LazyLock::new(|| {
     let pgp = r"[\x8c\xc3].[\x04-\x06].{1,3}\x03[\x02\x08-\x0b]|[\x84\x85\xc1]..?\x03.{8}[\x01\x10\x12][\x01-\x10][\x00\x07\xfe\xff]";
     let others = r"\xff\x06\x00\x00sNaPpY|\x5d\x00\x00..\xff{8}|PAR1|Obj\x01|AES[\x01-\x03]\x00|ANDROID BACKUP|\x03\xd9\xa2\x9a";
-    fixed(&format!("(?s)^(?:{pgp}|{others})"))
+    // CMS, as in S/MIME: enveloped, encrypted or compressed.
+    let cms = r"\x30[\x80-\x84].{0,4}\x06.\x2a\x86\x48\x86\xf7\x0d\x01(?:\x07[\x03\x04\x06]|\x09\x10\x01[\x09\x17])";
+    fixed(&format!("(?s)^(?:{pgp}|{cms}|{others})"))
 });
 
 pub(super) fn walk(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
