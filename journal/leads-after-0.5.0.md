@@ -13,7 +13,7 @@ Each was seen once, or only read in the code, while the bugs of 0.5.0 were being
 - Mail that was dropped, and sent again after a loss, filled the quota and kept unread and urgent mail out.
 - A plain `remind` from a device that was behind posted superseded words.
 - The load's `losses` profile raised 35 alarms of order in one run. Those that were examined were false: a restore had brought dropped mail back.
-- `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left. Since the script signals its members without starting threads, eight more have passed, at loads of up to 97.
+- `known/stuttering_swarms_loss_is_never_resent` ended in its set-up in two of five runs on a busy machine, and a tester's runs twice lacked waiting mail there. Six later runs passed, and in a seventh the mail had 35 s of life left. In one more, no device finished a fetch in the 20 s after the freezes, just after a build had been linked on the same disk. In over 70 further tries, with the members awake for 2 to 500 ms at a time, all did within 5 s. Since the script signals its members without starting threads, eight more have passed, at loads of up to 97.
 - After a `renumber`, putting an earlier backup into folders that kept their `keys/` left no leader and no mail. The spare map there may be the cause.
 
 ## Read in the code
