@@ -62,3 +62,14 @@ Compiling needs 9,300 s of CPU, or five minutes of all cores. After that the tim
 ## The record's check is not a stage
 
 `regressions/record/check` ran ten times beside other work, and passed once. Two runs met [faults of its own](bug-N1922-false-alarms-of-order.md). The rest showed three bugs of the product, N2480 to N2482. It passed its one run after their fixes, and can become a stage once it passes steadily.
+
+## A full disk
+
+CI failed on 27dcf270, whose code had just passed on the same machine. At least seven scripts ended with "the network needs attention", and two sends in a story exited with 1.
+
+**Cause.** Developers' builds had left 26 GB free, and a fresh clone's run needed more. The story's transcript said "the local store failed: disk I/O error". The scripts kept no reason, but the status is Degraded
+when a node has under 1 GB free. The run that passed had reused its builds, so it needed almost no room.
+
+**Fix.** CI builds without Cargo's incremental data. Its `target` folder takes 17 GB, where one that had seen three builds took 29. Each stage's result now says how much disk is left.
+
+**Not chosen.** Refusing to start below some limit: a run that reuses its builds needs far less than a fresh one.
