@@ -14,18 +14,17 @@ Status: partly fixed
 
 ## Two folders that each decide
 
-**Cause.** The directory kept no record of either decision, so they were [rivals](../docs/protocol/facts.md#rivals). The longer retention won, and any other setting went back to the earlier value until the later folder's next command.
-It had been thought that no record was possible, since 0.4.0 can read none. But only directory nodes read the directory's log, and they are upgraded first.
+This is still open. The directory keeps no record of either decision, so they are [rivals](../docs/protocol/facts.md#rivals). The longer retention wins, and any other setting goes back to the earlier value until the later folder's next command.
 
-**Fix.** Once they all are, the log keeps the last decision about each setting. While the map has that value, folders get the decision with the directory's facts, and it joins those when the upgrade ends.
+**Tried, and undone.** Only directory nodes read the directory's log, and they are upgraded first. So once they all were, the log noted the last decision about each setting. While the map had that value, folders got the decision with the directory's facts.
+The case below then passed. But a tester (a model) found three new bugs within half an hour:
+
+- Folders that decide nothing kept those decisions, and put earlier values back: [N3361](bug-N3361-idle-folder-revives-a-setting.md) and [N3363](bug-N3363-idle-folder-revives-a-monitors-key.md). Using them only to fill a new decision's `replaces` might avoid that, and was not tried.
+- A directory node [could not go back](bug-N3364-directory-node-cannot-go-back.md) to 0.4.0. Any record in the log has that cost.
 
 | Not chosen | Why |
 |---|---|
 | Keeping them as ordinary facts | They would be enforced. That would undo the old program's changes, and a later value after a restore of the directory alone |
 | The folder yields if the map has another value, and it has seen no restore | A folder that is brought back from `facts` alone sees no restore, and would leave a replaced monitor's key in force for good |
 
-**Cost.** One tagged extra in the directory's entries. A directory node of 0.4.0 that is admitted after such a decision cannot read the log.
-
-**Tests.** `regressions/operator/two_folders_decide_in_mid_upgrade`, which failed without the fix, and `the_later_of_two_folders_settings_…` in `swarmpost-directory`.
-
-**Left.** Nothing is recorded while a directory node runs 0.4.0 or is off, unless something has been already. Nor is a change by the old program. A node that is off may be on 0.4.0, and would exit on reading the record. `open_n1875_…` in `swarmpost-directory` is expected to fail.
+**Tests,** expected to fail: `regressions/operator/two_folders_decide_in_mid_upgrade`, and `open_n1875_…` in `swarmpost-directory`.

@@ -1,16 +1,12 @@
 //! Taking the operator's facts in, and keeping the network in line with them.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use swarmpost_base::{NodeId, PublicKey, limits::CRASHES_TOLERATED};
-use swarmpost_facts::{Decision, FACTS_LEVEL, Fact, Facts, Rulings, Setting, keeps_facts};
-use swarmpost_map::{About, Network, NodeRole, NodeState, PassRecord, Policy, Roster, Signers};
+use swarmpost_facts::{Decision, FACTS_LEVEL, Fact, Facts, Rulings, keeps_facts};
+use swarmpost_map::{NodeRole, NodeState, PassRecord, Policy, Roster, Signers};
 
-use crate::{
-    admin::Request,
-    fleet::Fleet,
-    state::{Draft, State},
-};
+use crate::{admin::Request, fleet::Fleet, state::Draft};
 
 const PASSES_MAX: usize = 16;
 
@@ -58,22 +54,6 @@ pub(crate) fn evicted_by(facts: &[Fact], roster: &Roster) -> Vec<NodeId> {
     Facts::from_iter(facts.iter().cloned()).rulings().to_evict(roster)
 }
 
-/// Those of `interim` whose values are in force. An earlier program, or a restore, may have passed the others by.
-fn in_force(interim: &[Fact], about: &About, roster: &Roster) -> Vec<Fact> {
-    let present = Setting::all(about, roster);
-    let holds = |fact: &&Fact| matches!(fact.decision(), Some(Decision::Set { setting, .. }) if present.contains(&setting));
-    interim.iter().filter(holds).cloned().collect()
-}
-
-impl State {
-    /// The facts that a folder is to merge with its own.
-    pub fn facts_for_folders(&self) -> Cow<'_, Facts> {
-        let (mut all, Network { map, roster, .. }) = (Cow::Borrowed(&self.decided.facts), &self.network);
-        in_force(&self.interim, &map.about, roster).into_iter().for_each(|fact| all.to_mut().extend([fact]));
-        all
-    }
-}
-
 impl Draft {
     /// Takes new decisions, unless one of them breaks a rule.
     pub fn decide(&mut self, facts: &[Fact], signers: &Signers, fleet: &Fleet) -> Result<(), String> {
@@ -99,25 +79,7 @@ impl Draft {
             return Err(unsigned("the operator's key"));
         }
         self.bring_into_line(before, signers, fleet);
-        self.note_interim(facts, fleet);
         Ok(())
-    }
-
-    /// Lets other folders learn of settings that are made in mid-upgrade, once every directory node can read of them.
-    fn note_interim(&mut self, facts: &[Fact], fleet: &Fleet) {
-        let can_read = |node| fleet.report(node).is_some_and(|report| report.feature_level >= FACTS_LEVEL);
-        if keeps_facts(&self.roster)
-            || self.interim.is_empty()
-                && !self.roster.with_role(NodeRole::Directory).all(|(node, _)| can_read(node))
-        {
-            return;
-        }
-        for fact in facts {
-            if let Some(Decision::Set { setting, .. }) = fact.decision() {
-                self.interim.retain(|old| !matches!(old.decision(), Some(Decision::Set { setting: old, .. }) if old.is_same_kind(&setting)));
-                self.interim.push(fact.clone());
-            }
-        }
     }
 
     /// Takes a decision from the program of 0.4.0, which the operator needs while a node of that release may lead.
@@ -166,9 +128,6 @@ impl Draft {
                 .filter_map(|node| fleet.report(node))
                 .all(|report| report.feature_level >= FACTS_LEVEL);
         let can_use_annex = keeps_facts(&self.roster) || self.deaf_to_annex(fleet).is_empty();
-        if can_compare {
-            self.take_in_interim();
-        }
         // The folder offers these again with each command.
         let must_wait = |it: Decision| it.is_setting() && !can_compare || it.needs_annex() && !can_use_annex;
         self.take_in(facts.iter().filter(|fact| !fact.decision().is_some_and(must_wait)).cloned());
@@ -178,10 +137,6 @@ impl Draft {
 
     /// Comes before each version, since the fleet may have brought a map that lacks something, or an eviction may have had to wait.
     pub fn enforce(&mut self, signers: &Signers, fleet: &Fleet) {
-        if keeps_facts(&self.roster) {
-            self.take_in_interim();
-            self.interim.clear();
-        }
         self.bring_into_line(Outline::of(self), signers, fleet);
     }
 
@@ -194,10 +149,6 @@ impl Draft {
     fn check_signatures(&self, facts: &[Fact]) -> Result<(), &'static str> {
         let all_hold = Fact::genuine(facts.to_vec(), &self.map.salt).len() == facts.len();
         all_hold.then_some(()).ok_or("a decision is not signed for this network")
-    }
-
-    fn take_in_interim(&mut self) {
-        self.take_in(in_force(&self.interim, &self.map.about, &self.roster).into_iter());
     }
 
     fn take_in(&mut self, facts: impl Iterator<Item = Fact>) {

@@ -286,7 +286,7 @@ impl Office {
                 answer(cx, asked.call, &Answer::Good(Response::Committed(marks.collect())));
             }
             Request::Facts { unless, skip } => {
-                let all = state.facts_for_folders();
+                let all = &state.decided.facts;
                 let rest = all.iter().skip(skip.try_into().unwrap_or(usize::MAX));
                 let page = FactsPage {
                     facts: (all.digest() != unless).then(|| admin::first_batch(rest).cloned().collect()),

@@ -26,8 +26,6 @@ const UNDOES: Extra<()> = Extra::new(0);
 const TESTIMONIES: Extra<Testimonies> = Extra::new(1);
 /// In a [`Tail`]: why it calls nodes lost. A snapshot has that for all who still are.
 const SILENCES: Extra<Silences> = Extra::new(2);
-/// In a [`Tail`]: all of [`State::interim`], if that has changed.
-const INTERIM: Extra<Vec<Fact>> = Extra::new(3);
 
 /// The version that every directory node works out from the network file. It is never signed.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -40,8 +38,6 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub log: ChangeLog,
     pub decided: Arc<Decided>,
-    /// The last decision about each setting, while the directory keeps no facts. These only say why the map has a value.
-    pub interim: Vec<Fact>,
     pub testimonies: Testimonies,
     pub silences: Silences,
     /// From the network file, which no entry can change.
@@ -77,7 +73,6 @@ pub(crate) struct Draft {
     pub decided: Arc<Decided>,
     /// Those of them that the log is to gain.
     pub new_facts: Vec<Fact>,
-    pub interim: Vec<Fact>,
     pub testimonies: Testimonies,
     pub silences: Silences,
     pub jury: Option<Jury>,
@@ -105,14 +100,10 @@ struct Tail {
 impl Tail {
     fn with<'a>(
         facts: impl IntoIterator<Item = &'a Fact>,
-        interim: Option<&Vec<Fact>>,
         testimonies: &Testimonies,
         silences: &Silences,
     ) -> Self {
         let mut extras = Extras::default();
-        if let Some(interim) = interim {
-            extras.set(INTERIM, interim);
-        }
         if !testimonies.is_empty() {
             extras.set(TESTIMONIES, testimonies);
         }
@@ -138,7 +129,6 @@ impl State {
             ledger: Ledger { shard_count: genesis.shard_count, directory, ..Ledger::default() },
             log: ChangeLog::default(),
             decided: Arc::default(),
-            interim: Vec::new(),
             testimonies: Testimonies::default(),
             silences: Silences::default(),
             salt: genesis.salt,
@@ -162,7 +152,6 @@ impl State {
             changes: Vec::new(),
             decided: self.decided.clone(),
             new_facts: Vec::new(),
-            interim: self.interim.clone(),
             testimonies: Testimonies::default(),
             silences: Silences::default(),
             jury: Jury::of(&self.network),
@@ -186,18 +175,15 @@ impl State {
             handover,
             changes,
             new_facts,
-            interim,
             testimonies,
             silences,
             ..
         } = draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
-        let interim = (interim != self.interim).then_some(interim);
         let same = version == self.network.version + 1
             && ledger.is_none()
             && handover.is_none()
             && new_facts.is_empty()
-            && interim.is_none()
             && !self.is_taken_over()
             && map == self.network.map
             && roster == self.network.roster;
@@ -210,7 +196,7 @@ impl State {
             encode_with_tail(
                 VERSION,
                 &Record { network, ledger, log },
-                &Tail::with(&new_facts, interim.as_ref(), &testimonies, &silences),
+                &Tail::with(&new_facts, &testimonies, &silences),
             )
             .into()
         })
@@ -267,12 +253,7 @@ impl State {
             encode_with_tail(
                 VERSION,
                 &record,
-                &Tail::with(
-                    self.decided.facts.iter(),
-                    Some(&self.interim).filter(|it| !it.is_empty()),
-                    &self.testimonies,
-                    &self.silences,
-                ),
+                &Tail::with(self.decided.facts.iter(), &self.testimonies, &self.silences),
             )
             .into()
         })
@@ -302,9 +283,6 @@ impl State {
             let facts = facts.chain(swarmpost_facts::published_in(&network.roster));
             let news = facts.filter(|fact| !self.decided.facts.contains(fact)).collect();
             self.decided.add(Fact::genuine(news, &self.salt));
-            if let Some(interim) = extras.get(INTERIM) {
-                self.interim = Fact::genuine(interim, &self.salt);
-            }
             extras.get(TESTIMONIES).into_iter().for_each(|later| self.testimonies.extend(later));
             self.silences.extend(extras.get(SILENCES).unwrap_or_default());
             self.silences.forget_spent(&network.roster);

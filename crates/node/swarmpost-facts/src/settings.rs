@@ -67,8 +67,7 @@ impl Setting {
         policy.check().map(|()| roster.policy = policy)
     }
 
-    /// Whether both are values of one setting.
-    pub fn is_same_kind(&self, other: &Self) -> bool {
+    pub(crate) fn is_same_kind(&self, other: &Self) -> bool {
         mem::discriminant(self) == mem::discriminant(other)
     }
 }

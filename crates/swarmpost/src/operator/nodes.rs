@@ -303,15 +303,15 @@ fn check_each_can_end(nodes: &[NodeId], status: &Status, roster: &Roster) -> any
     let is_old =
         |release: &str| ["0.1.", "0.2.", "0.3.", "0.4.", "0.5."].iter().any(|old| release.starts_with(old));
     let waiting = nodes.iter().filter_map(|&node| status.node(node)).filter(|it| {
-        it.up
-            && roster.owes_mail(it.node) == Some(true)
+        roster.owes_mail(it.node) == Some(true)
             && (is_mid_upgrade || it.release.as_deref().is_some_and(is_old))
     });
     match Vec::from_iter(waiting.map(|it| it.node)) {
         waiting if waiting.is_empty() => Ok(()),
         waiting => Err(Exit::Refused.because(format!(
             "{} may have the last copy of mail from before a loss, and cannot say so until every running node is upgraded, \
-             those that are retiring too. Upgrade them, and the retirement ends. To give that mail up, run `swarmpost node evict`",
+             those that are retiring too. Upgrade them, and start any of these that is off. \
+             If it is gone for good, or to give that mail up, run `swarmpost node evict`",
             words::some(waiting)
         ))),
     }

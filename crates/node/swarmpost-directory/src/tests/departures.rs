@@ -313,6 +313,20 @@ fn after_a_loss_a_running_node_retires_only_once_it_can_say_that_it_owes_no_mail
 }
 
 #[test]
+#[should_panic(expected = "N3362")]
+fn open_n3362_after_an_old_loss_a_node_that_dies_in_mid_upgrade_can_retire() {
+    let mut bench = Bench::new(8, 1);
+    let spare = a_spare(&bench);
+    (bench.configs[0].history, bench.feature_level) = (1, |_| 4);
+    bench.run(2);
+    bench.silent.insert(spare);
+    bench.run(15);
+    bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
+    bench.run(10);
+    assert!(!bench.state.network.roster.nodes.contains_key(&spare), "N3362");
+}
+
+#[test]
 fn a_lost_nodes_retirement_outlasts_the_end_of_an_upgrade() {
     let mut bench = Bench::new(7, 1);
     bench.feature_level = |_| 4;

@@ -93,47 +93,6 @@ fn open_n1875_a_second_folder_undoes_no_later_setting_in_mid_upgrade_from_0_4() 
 }
 
 #[test]
-fn the_later_of_two_folders_settings_outlasts_an_upgrade_from_0_4() {
-    const DAY: u32 = 86_400;
-    let key = SigningKey::from_seed([1; 32]);
-    for (setting, has_level_risen) in
-        [Setting::ReplaceAfter, Setting::Retention].into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        let mut bench = Bench::new(5, 1);
-        bench.feature_level = |node| if node.0 <= 3 { 2 } else { 1 };
-        bench.run(1);
-        let [first, _] = [(200, 9), (100, 3)].map(|(at, days)| {
-            let mut folder = bench.state.facts_for_folders().into_owned();
-            let change = folder.rulings().set(setting(SECOND * days * DAY));
-            let decided = folder.sign(&key, &[0; 32], WallTime(at), [change]);
-            bench.decide(Some(Request::Decide(decided.clone()))).unwrap();
-            folder.extend(decided);
-            folder
-        });
-        let blank = Bench::new(5, 1).state;
-        bench.state.apply_snapshot(&bench.state.snapshot().unwrap(), &blank).unwrap();
-        bench.feature_level = |_| 2;
-        Vec::from_iter(bench.state.network.roster.nodes.keys().copied())
-            .into_iter()
-            .for_each(|node| bench.report(node));
-        bench.run(has_level_risen.into());
-        let missing = first.missing_from(&bench.state.facts_for_folders());
-        bench.decide(Some(Request::Merge(missing))).unwrap();
-        let swarmpost_map::Network { map, roster, .. } = &bench.state.network;
-        assert!(Setting::all(&map.about, roster).contains(&setting(SECOND * 3 * DAY)));
-    }
-}
-
-#[test]
-fn a_directory_node_of_0_4_gets_no_entry_with_a_tail() {
-    let mut bench = Bench::new(5, 1);
-    bench.feature_level = |node| if node.0 == 3 { 1 } else { 2 };
-    bench.run(1);
-    bench.replace_after(100);
-    assert_eq!(bench.state.snapshot().unwrap()[0], 2);
-}
-
-#[test]
 fn a_renamed_host_keeps_its_site() {
     let mut bench = upgraded();
     bench.carry_out([set_site("b")]).unwrap();
