@@ -446,8 +446,6 @@ impl Tx<'_> {
             self.deliver(row, &listed.record, digest)?;
         } else if let Some(arrival) = arrival {
             self.await_lost_parts(row, arrival)?;
-        } else {
-            self.note_unmet(&listed.record)?;
         }
         Ok(Some(digest))
     }

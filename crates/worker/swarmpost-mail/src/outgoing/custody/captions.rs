@@ -91,9 +91,7 @@ impl Tx<'_> {
                     text.is_empty() && manifest.as_ref().is_some_and(|manifest| manifest.text_bytes > 0)
                 }
                 (None, Body::Chat { file_name: Some(_), parts: Some(parts), .. }) => {
-                    parts.text_bytes > 0
-                        && self.lacks_parts(row, &old)?
-                        && !self.has_met(row, &old, arrival)?
+                    parts.text_bytes > 0 && self.lacks_parts(row, &old)?
                 }
                 // The text was lost with the parts. One that goes alone is never empty.
                 (None, Body::FileDeleted { file_name: Some(_), text, .. }) => text.is_empty(),
@@ -104,24 +102,6 @@ impl Tx<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Whether the cursor has met a message in the very history of a later `arrival`, so that the swarm has its parts.
-    fn has_met(&self, row: Row, record: &Record, arrival: &Arrival) -> Result<bool> {
-        // The number of a head from an earlier history lies past any other.
-        Ok(self
-            .db
-            .files()
-            .download(row)?
-            .is_some_and(|download| (1..arrival.number).contains(&download.number))
-            && !self.db.ahead().is_early(row)?
-            && !self.db.seen().contains(&unmet(record))?)
-    }
-
-    /// Hears that a message which was shown early has not been met by the cursor, so that its number says nothing.
-    pub(crate) fn note_unmet(&self, record: &Record) -> Result<()> {
-        let has_long_text = stored::manifest(record).is_some_and(|manifest| manifest.text_bytes > 0);
-        Ok(if has_long_text { self.db.seen().add(&unmet(record), None) } else { Ok(()) }?)
     }
 
     /// Undoes [`Tx::begin_text_alone`] for a message that has left the outbox, so that its sender is told of the file.
@@ -144,10 +124,6 @@ fn urgency(conversation: &PublicKey, id: MessageId) -> [u8; 16] {
 
 fn arrival_alone(mailbox: &MailboxId, from: &PublicKey, id: MessageId) -> [u8; 16] {
     short_hash(mailbox.as_bytes(), &[&b"came alone"[..], &from.0, &id.0].concat())
-}
-
-fn unmet(record: &Record) -> [u8; 16] {
-    short_hash(record.mailbox.as_bytes(), &[&b"not met"[..], &record.id.0].concat())
 }
 
 fn mark(conversation: &PublicKey, id: MessageId) -> [u8; 16] {
