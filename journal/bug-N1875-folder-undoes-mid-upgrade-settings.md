@@ -17,7 +17,7 @@ Status: partly fixed
 This is still open. The directory keeps no record of either decision, so they are [rivals](../docs/protocol/facts.md#rivals). The longer retention wins, and any other setting goes back to the earlier value until the later folder's next command.
 
 **Tried, and undone.** Only directory nodes read the directory's log, and they are upgraded first. So once they all were, the log noted the last decision about each setting. While the map had that value, folders got the decision with the directory's facts.
-The case below then passed. But a tester (a model) found three new bugs within half an hour:
+The case below then passed. But a tester (a model) found three new bugs:
 
 - Folders that decide nothing kept those decisions, and put earlier values back: [N3361](bug-N3361-idle-folder-revives-a-setting.md) and [N3363](bug-N3363-idle-folder-revives-a-monitors-key.md). Using them only to fill a new decision's `replaces` might avoid that, and was not tried.
 - A directory node [could not go back](bug-N3364-directory-node-cannot-go-back.md) to 0.4.0. Any record in the log has that cost.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixer of links (a model), who read it in the code and then tried real files. The fix of [N2825](bug-N2825-position-in-a-thumbnail.md) caused it: 0.5.0 sends these files.
+**Found by** the developer of links (a model), who read it in the code and then tried real files. The fix of [N2825](bug-N2825-position-in-a-thumbnail.md) caused it: 0.5.0 sends these files.
 
 **How it showed.** `send --file` exited with 2 for each app that apksigner had signed with a key of 4,096 bits, and for three of 84 PDFs that pyHanko had signed.
 Those three had such keys, certificates with long names, and over 32 kB of room for the signature. The 33 signed PDFs among pyHanko's own samples passed.

@@ -8,7 +8,7 @@ import os
 import subprocess
 
 from linked_kit import blank, linked, phrase, settle
-from local_network import CONTROL, NET, PROGRAM, Worker, need, up, verdict
+from local_network import CONTROL, NET, PROGRAM, Worker, need, up, verdict, within
 
 up()
 laptop, former, new = Worker(), Worker(), Worker()
@@ -30,4 +30,4 @@ third("contact", "remove", "Driver")
 third("contact", "add", "Driver", new.address)
 third("sync")
 sent = phone("send", "Driver", "route", "--wait")
-verdict(not former.fetch(), f"`send` exits {sent.code}, and the former driver has {former.shown}")
+verdict(not within(10, former.fetch), f"`send` exits {sent.code}, and the former driver has {former.shown}")

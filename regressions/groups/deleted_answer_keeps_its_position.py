@@ -7,7 +7,7 @@ what it sends again must have no note or position.
 import shutil
 
 from linked_kit import settle
-from local_network import CONTROL, NET, ROOT, need, run, up, verdict
+from local_network import CONTROL, NET, ROOT, need, run, up, verdict, within
 from office import office, sync
 
 up()
@@ -28,8 +28,15 @@ run("network", "new-history", "--yes").must()
 run("network", "status", "--wait", "40s")
 registrar("sync")
 need(registrar("roll-call", "board").must().lines("board_entry")[0]["state"] != "needs_help", "nothing was lost")
-settle(ann, registrar)
-entry = registrar("roll-call", "board").must().lines("board_entry")[0]
+
+
+def on_the_board() -> dict:
+    settle(ann, registrar)
+    return registrar("roll-call", "board").must().lines("board_entry")[0]
+
+
+need(within(60, lambda: on_the_board()["state"] == "needs_help"), "the answer was not sent again")
+entry = on_the_board()
 verdict(
     not entry["note"] and not entry["position"], f"sent again: {entry['state']}, {entry['note']!r}, {entry['position']}"
 )

@@ -7,7 +7,7 @@ import os
 
 import local_network as kit
 from linked_kit import linked, settle
-from local_network import CONTROL, Worker, need, up, verdict
+from local_network import CONTROL, Worker, need, up, verdict, within
 from teams import change, sync
 
 need(os.environ.get("SWARMPOST_0_5"), "$SWARMPOST_0_5 is not set")
@@ -35,4 +35,5 @@ if CONTROL:
 kit.PROGRAM = old
 post = poster("send", "team", "secret", "--wait", "--timeout", 15)
 kit.PROGRAM = present
-verdict("secret" not in thief.fetch(), f"the post exits {post.code}; the signed-out device has {thief.shown}")
+is_read = within(10, lambda: "secret" in thief.fetch())
+verdict(not is_read, f"the post exits {post.code}; the signed-out device has {thief.shown}")

@@ -28,5 +28,6 @@ each(Machine.start, new)
 op("network", "admit", *(one.folder for one in new)).must()
 if CONTROL:
     settle()
-said = (early or check()).communicate()[0]
-verdict("no members" not in said, said)
+checked = early or check()
+said = checked.communicate()[0]
+verdict(checked.returncode == 0, said)
