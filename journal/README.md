@@ -605,9 +605,9 @@ Each entry argues why the rest is a limit.
 | Found | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | By the search of 0.5.0 | 55 | 10 | 0 |
-| Since | 204 | 11 | 18 |
+| Since | 248 | 13 | 13 |
 
-The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824, N2840, N2900 and N2921. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md). The same mistakes were sought elsewhere in [swarms](other-places-swarms.md), [devices](other-places-devices.md), [groups](other-places-groups.md), [operations](other-places-operator.md) and [the web app and files](other-places-links.md).
+The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824, N2840, N2900, N2921, N3201, N3220, N3221, N3222, N3223, N3224, N3280, N3281, N3340, N3360, N3361, N3362, N3363, N3364, N3380, N3382 and N3400. There are also [leads that are not traced](leads-after-0.5.0.md), and [what the fixes cost](cost-of-the-fixes.md). The same mistakes were sought elsewhere in [swarms](other-places-swarms.md), [devices](other-places-devices.md), [groups](other-places-groups.md), [operations](other-places-operator.md) and [the web app and files](other-places-links.md).
 
 **Open**
 
@@ -615,20 +615,15 @@ The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2
 - [N2102: second message takes a lost id](bug-N2102-second-message-takes-a-lost-id.md)
 - [N2503: readers from version 8 of the store held timed mail for 14 days](bug-N2503-nameless-readers-hold-timers.md)
 - [N2748: a second returning member revives mail that was handed over and has expired](bug-N2748-second-member-revives-mail.md)
-- [N2841: on a long round trip, a firewall that cuts UDP flows stops sending](bug-N2841-cut-udp-on-a-long-round-trip.md)
 - [N2901: a restore of every node loses a name's move](bug-N2901-restore-loses-a-names-move.md)
-- [N2904: on a linked device, `fetch --after start` leaves out dropped mail that had a file](bug-N2904-linked-reader-misses-a-dropped-caption.md)
 - [N2920: after a restore, a returning member does not hand over the mail of its last seconds](bug-N2920-last-seconds-are-not-handed-over.md)
 - [N2921: one post in 64 that 0.5.0 stored passes for handed over](bug-N2921-old-tag-passes-for-handed-over.md)
-- [N2944: the CSV of a board that was deleted does not say that it is partial](bug-N2944-partial-boards-file-passes-for-whole.md)
-- [N2945: a caller's other device omits somebody who said "safe" and was then removed](bug-N2945-second-board-drops-a-safe-leaver.md)
-- [N3001: a returning member does not hand over a file whose upload spanned the backup](bug-N3001-hand-over-omits-earlier-parts.md)
 - [N3002: a loss brings back mail that a briefly shorter retention deleted](bug-N3002-brief-retention-is-forgotten.md)
-- [N3003: an urgent message whose file was deleted goes again as an ordinary one](bug-N3003-text-alone-loses-urgency.md)
-- [N3004: a file is called saved when the swarm has only its caption](bug-N3004-caption-passes-for-anothers-file.md)
-- [N3021: after a drop, a call for help brings no deleted board back on another device](bug-N3021-deleted-board-stays-gone-after-drop.md)
-- [N3025: `group move-posts` gives a post the new group's timer](bug-N3025-moved-post-loses-its-timer.md)
-- [N3030: an admin who was demoted unawares calls the roll, and is not told that nobody can answer](bug-N3030-demoted-admins-roll-call-exits-0.md)
+- [N3201: a long text was printed twice, though the swarm had the whole message](bug-N3201-long-text-is-shown-twice.md)
+- [N3220: a member's enrolment, and then a change by a second admin on 0.5.0, holds a group's posts](bug-N3220-book-note-stops-a-groups-posts.md)
+- [N3226: members' timers differ if an admin steps down before posting](bug-N3226-timer-differs-after-stepping-down.md)
+- [N3228: a deleted answer's note and position go again after a loss](bug-N3228-deleted-answer-keeps-its-position.md)
+- [N3360: a second loss revives expired mail from a log that had been handed over](bug-N3360-second-loss-revives-what-a-member-offered.md)
 
 **Partly fixed**
 
@@ -652,7 +647,9 @@ The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2
 - [N2782: a name that a newly added device on 0.5.0 moved raised no flag](bug-N2782-old-device-moves-a-name-unflagged.md)
 - [N2821: outsiders post to a revoked member who enrolled after joining](bug-N2821-late-enrolment-goes-untold.md)
 - [N2903: a timer or block from a fast clock beat a later one on another device](bug-N2903-fast-clock-beats-a-later-decision.md)
-- [N3029: a backup carried `roll-call delete` to a device in use](bug-N3029-backup-deletes-a-roll-call-elsewhere.md)
+- [N3227: a registrar's other device enrolled it in another organisation](bug-N3227-registrars-other-device-enrols-it-elsewhere.md)
+- [N3240: a directory node at a new address took the lead, and locked the operator out](bug-N3240-moved-directory-node-takes-the-lead.md)
+- [N3362: in mid-upgrade, `retire` hung on a dead node](bug-N3362-dead-nodes-retirement-hangs.md)
 
 **Fixed**
 
@@ -891,12 +888,16 @@ The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2
 - [N2824: with 1 MB free, `delete` said that a file was erased and freed nothing](bug-N2824-deleted-file-frees-no-room.md)
 - [N2825: a position left in a thumbnail, an MP4's artwork, or a hand-made PDF or zip](bug-N2825-position-in-a-thumbnail.md)
 - [N2840: after a loss, a name's flag was never raised again](bug-N2840-lost-flag-is-never-raised-again.md)
+- [N2841: on a long round trip, a firewall that cuts UDP flows stops sending](bug-N2841-cut-udp-on-a-long-round-trip.md)
 - [N2900: a flag that was lost, or had lapsed, sent mail to a name's former owner](bug-N2900-absent-flag-is-taken-for-proof.md)
 - [N2902: `sync` exited with 0 though a name's move was on no swarm](bug-N2902-sync-hides-a-names-unsaved-move.md)
+- [N2904: on a linked device, `fetch --after start` left out dropped mail that had a file](bug-N2904-linked-reader-misses-a-dropped-caption.md)
 - [N2940: a call for help missed a call that its sender had deleted](bug-N2940-need-misses-a-deleted-call.md)
 - [N2941: a team's mail went to a colleague's older group of that name](bug-N2941-group-takes-a-later-teams-mail.md)
 - [N2942: a follower that had slept posted to a signed-out device](bug-N2942-woken-follower-posts-to-thief.md)
 - [N2943: a restored registrar enrolled in another organisation](bug-N2943-restored-registrar-joins-another-organisation.md)
+- [N2944: the CSV of a board that was deleted does not say that it is partial](bug-N2944-partial-boards-file-passes-for-whole.md)
+- [N2945: a caller's other device omits somebody who said "safe" and was then removed](bug-N2945-second-board-drops-a-safe-leaver.md)
 - [N2960: a log that could not be read for a moment let its node retire](bug-N2960-unreadable-log-ends-a-retirement.md)
 - [N2961: a retiring member that was off at a restore was barred with the later mail](bug-N2961-restore-bars-an-absent-leaver.md)
 - [N2962: a folder with a fast clock undid another's `set-site`](bug-N2962-fast-folder-undoes-set-site.md)
@@ -905,13 +906,53 @@ The older bugs above are not counted. Fixes caused 62 of the new ones: N2061, N2
 - [N2982: going back during a slow restore opened the web app's store twice](bug-N2982-back-opens-the-store-twice.md)
 - [N2983: a test of drafts killed the browser too soon](bug-N2983-draft-test-kills-too-soon.md)
 - [N3000: a long text that went again alone was hidden from a reader who had only its head](bug-N3000-long-text-alone-is-hidden.md)
+- [N3001: a returning member does not hand over a file whose upload spanned the backup](bug-N3001-hand-over-omits-earlier-parts.md)
+- [N3003: an urgent message whose file was deleted goes again as an ordinary one](bug-N3003-text-alone-loses-urgency.md)
+- [N3004: a file is called saved when the swarm has only its caption](bug-N3004-caption-passes-for-anothers-file.md)
 - [N3020: a call for help missed a call that another device had answered](bug-N3020-need-misses-call-answered-elsewhere.md)
+- [N3021: after a drop, a call for help brings no deleted board back on another device](bug-N3021-deleted-board-stays-gone-after-drop.md)
 - [N3022: "safe" to a new call left an older call for help](bug-N3022-safe-leaves-an-older-need.md)
 - [N3023: a backup carried `delete --file` to a device in use](bug-N3023-backup-deletes-a-file-elsewhere.md)
 - [N3024: a group's timer was ignored once its setter had left](bug-N3024-timer-lost-in-a-hand-over.md)
+- [N3025: `group move-posts` gives a post the new group's timer](bug-N3025-moved-post-loses-its-timer.md)
 - [N3026: a new team took a name that the registrar used for another group](bug-N3026-new-team-takes-a-used-name.md)
 - [N3027: a backup made a true post a thief's](bug-N3027-backup-makes-a-true-post-a-thiefs.md)
 - [N3028: a timer opened a revoked device's roll call](bug-N3028-timer-opens-a-thiefs-roll-call.md)
+- [N3029: a backup carried `roll-call delete` to a device in use](bug-N3029-backup-deletes-a-roll-call-elsewhere.md)
+- [N3030: an admin who was demoted unawares calls the roll, and is not told that nobody can answer](bug-N3030-demoted-admins-roll-call-exits-0.md)
 - [N3040: mail that was saved on old disks was not sent again once the later ones were back](bug-N3040-later-disks-cancel-the-resend.md)
 - [N3041: `retire` barred a node that was lost in the middle of its hand-over](bug-N3041-retire-bars-a-lost-node-in-mid-hand-over.md)
 - [N3042: a restored directory carried out a cancelled retirement](bug-N3042-restore-revives-a-cancelled-retirement.md)
+- [N3200: one send before `new-history` made its sender forget mail that older disks had saved](bug-N3200-send-before-new-history-forgets-lost-mail.md)
+- [N3202: after `accept-loss`, an old list was served before its mirror had answered](bug-N3202-old-list-is-served-before-its-mirror.md)
+- [N3203: a change to an old list made its shard discard the mirror's later copy](bug-N3203-list-forks-from-its-mirror.md)
+- [N3204: `delete --file` on a file that a loss had taken hid its long text for good](bug-N3204-deleting-a-lost-file-hides-its-text.md)
+- [N3205: a member that returned before `new-history` kept the only copy of some mail](bug-N3205-hand-over-before-new-history-skips-mail.md)
+- [N3221: a call for help lost its note and position once its call was deleted](bug-N3221-deleted-call-loses-note-and-position.md)
+- [N3222: after an upgrade, a last "safe" turned into a call for help](bug-N3222-safe-on-0-5-becomes-a-call-for-help.md)
+- [N3223: an answer that was saved exited with 3](bug-N3223-saved-answer-exits-3.md)
+- [N3224: not even a reminder let a worker change their answer to a deleted call](bug-N3224-reminder-no-longer-reopens-a-deleted-call.md)
+- [N3225: a device that was restored before its owner enrolled never learned of that](bug-N3225-earlier-device-never-learns-of-enrolment.md)
+- [N3241: after a restore, a spent list of addresses stopped all mail](bug-N3241-restore-revives-spent-addresses.md)
+- [N3242: just after a new card was admitted, `status --wait` asked for that card](bug-N3242-status-blames-an-admitted-address.md)
+- [N3260: deleting a lone caption hid the file that came later](bug-N3260-deleted-caption-hides-its-file.md)
+- [N3261: a log that had been handed over was not offered after a second loss](bug-N3261-log-is-not-offered-after-a-second-loss.md)
+- [N3262: an unchecked log that could not be read was deleted](bug-N3262-unreadable-log-is-deleted.md)
+- [N3280: a message's head erased the text or file that a backup had brought](bug-N3280-head-erases-what-a-backup-brought.md)
+- [N3281: programs never got a backup's message that its mailbox no longer held](bug-N3281-stand-in-never-reaches-programs.md)
+- [N3283: deleting a lost file hid the long text that then came alone](bug-N3283-deleted-lost-file-hides-its-text.md)
+- [N3284: a batch's bad line hid a message that had failed](bug-N3284-bad-line-hides-a-failure.md)
+- [N3285: a refused `rejoin` replaced the invite](bug-N3285-refused-rejoin-replaces-the-invite.md)
+- [N3300: somebody who deleted their only roll call could not answer it again](bug-N3300-deleted-only-call-cannot-be-answered.md)
+- [N3301: a posted note was dropped if it was read again while its author's lock was being read](bug-N3301-posted-note-is-dropped-when-read-again.md)
+- [N3320: in mid-upgrade, `retire` barred a node that still had lost mail](bug-N3320-retire-in-mid-upgrade-cuts-a-hand-over.md)
+- [N3321: just after `accept-loss`, `check` said that the swarm has no members](bug-N3321-check-finds-no-members.md)
+- [N3340: some signed PDFs and Android apps were refused as if they might hold a location](bug-N3340-signed-files-are-refused.md)
+- [N3341: if one file of its first load failed, the web app said "Opening" for ever](bug-N3341-app-opens-for-ever.md)
+- [N3361: a folder that changed nothing brought an earlier retention back](bug-N3361-idle-folder-revives-a-setting.md)
+- [N3363: an idle folder made a replaced monitor's key work again](bug-N3363-idle-folder-revives-a-monitors-key.md)
+- [N3364: after one setting in mid-upgrade, a directory node could not go back to 0.4.0](bug-N3364-directory-node-cannot-go-back.md)
+- [N3380: a note and position went to a blocked caller whose call had been deleted](bug-N3380-position-goes-to-a-blocked-deleted-caller.md)
+- [N3381: a photo's position passed the check inside a signed archive](bug-N3381-located-archive-passes-in-a-signature.md)
+- [N3382: a call for help that had ended brought a deleted board back](bug-N3382-ended-need-revives-a-deleted-board.md)
+- [N3400: a long text that went again alone was hidden, if its head had survived and a part had not](bug-N3400-damaged-part-hides-a-long-text.md)

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** One small write after a `renumber`. A node that was switched off before it had such a map still has the list, since it cannot know that it is spent.
 
 **Test.** `regressions/operator/restore_revives_spent_addresses`, which failed without the fix.
+
+The script in CI waits longer than the tester's: 120 s for the status in place of 15, and 30 s for the read in place of 10. The outage had no end, so it still fails without the fix. The tester's own passed once with the fix.
