@@ -1,4 +1,4 @@
-"""A real network, set up and run as docs/operator-guide.md says."""
+"""A real network, set up and run as docs/operator/operator-guide.md says."""
 
 import json
 import os

@@ -63,7 +63,7 @@ def roll_back(fleet: Fleet, nodes: list[Node], name: str) -> None:
 
 
 def restore_machines(fleet: Fleet, nodes: list[Node], name: str) -> None:
-    """Backups leave `keys` out, as docs/nodes.md says."""
+    """Backups leave `keys` out, as docs/operator/nodes.md says."""
     fleet.stop(nodes)
     reboot(nodes)
     for node in nodes:

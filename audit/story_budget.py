@@ -1,4 +1,4 @@
-"""What a lasting fault may cost a device, and how soon mail resumes (docs/retries.md).
+"""What a lasting fault may cost a device, and how soon mail resumes (docs/reference/retries.md).
 
 Each device has a wire of its own, and every byte on it counts, headers too.
 """

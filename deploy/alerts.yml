@@ -16,7 +16,7 @@ groups:
           severity: critical
         annotations:
           summary: "Mail cannot be written to or read from {{ $labels.swarm }}"
-          runbook: docs/runbooks.md#swarmpostswarmout
+          runbook: docs/operator/runbooks.md#swarmpostswarmout
 
       - alert: SwarmpostRelaysOut
         expr: >-
@@ -28,7 +28,7 @@ groups:
           severity: critical
         annotations:
           summary: "No {{ $labels.duty }} is running, so every swarm is cut off"
-          runbook: docs/runbooks.md#swarmpostrelaysout
+          runbook: docs/operator/runbooks.md#swarmpostrelaysout
 
       # The two rules above need either a status or a list of nodes.
       - alert: SwarmpostNothingKnown
@@ -40,7 +40,7 @@ groups:
           severity: critical
         annotations:
           summary: "There is no status and no list of nodes, so the whole network may be down"
-          runbook: docs/runbooks.md#swarmpostnothingknown
+          runbook: docs/operator/runbooks.md#swarmpostnothingknown
 
       - alert: SwarmpostNetworkDegraded
         expr: >-
@@ -50,7 +50,7 @@ groups:
           severity: warning
         annotations:
           summary: "The status is Degraded: {{ $labels.kind }}"
-          runbook: docs/runbooks.md#swarmpostnetworkdegraded
+          runbook: docs/operator/runbooks.md#swarmpostnetworkdegraded
 
       - alert: SwarmpostMonitorBlind
         expr: >-
@@ -61,7 +61,7 @@ groups:
           severity: warning
         annotations:
           summary: "The monitor is down, or gets no status from the directory"
-          runbook: docs/runbooks.md#swarmpostmonitorblind
+          runbook: docs/operator/runbooks.md#swarmpostmonitorblind
 
       - alert: SwarmpostNodeDown
         expr: >-
@@ -72,7 +72,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} has not answered for 10 minutes"
-          runbook: docs/runbooks.md#swarmpostnodedown
+          runbook: docs/operator/runbooks.md#swarmpostnodedown
 
       - alert: SwarmpostNodeNotReady
         expr: >-
@@ -82,7 +82,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} is running but cannot serve"
-          runbook: docs/runbooks.md#swarmpostnodenotready
+          runbook: docs/operator/runbooks.md#swarmpostnodenotready
 
       - alert: SwarmpostSendsRefused
         expr: >-
@@ -92,7 +92,7 @@ groups:
           severity: critical
         annotations:
           summary: "A swarm has no quorum, and is refusing mail"
-          runbook: docs/runbooks.md#swarmpostsendsrefused
+          runbook: docs/operator/runbooks.md#swarmpostsendsrefused
 
       - alert: SwarmpostShardWaiting
         expr: >-
@@ -102,7 +102,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} holds shards that cannot go on"
-          runbook: docs/runbooks.md#swarmpostshardwaiting
+          runbook: docs/operator/runbooks.md#swarmpostshardwaiting
 
       - alert: SwarmpostDiskLow
         expr: >-
@@ -113,7 +113,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} has under 2 GB free, or will be full within a day"
-          runbook: docs/runbooks.md#swarmpostdisklow
+          runbook: docs/operator/runbooks.md#swarmpostdisklow
 
       - alert: SwarmpostDiskFull
         expr: >-
@@ -123,7 +123,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} cannot write"
-          runbook: docs/runbooks.md#swarmpostdiskfull
+          runbook: docs/operator/runbooks.md#swarmpostdiskfull
 
       - alert: SwarmpostDiskFailing
         expr: >-
@@ -135,7 +135,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} has failed writes or damaged records"
-          runbook: docs/runbooks.md#swarmpostdiskfailing
+          runbook: docs/operator/runbooks.md#swarmpostdiskfailing
 
       - alert: SwarmpostClockWrong
         expr: >-
@@ -145,7 +145,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} and Prometheus disagree about the time"
-          runbook: docs/runbooks.md#swarmpostclockwrong
+          runbook: docs/operator/runbooks.md#swarmpostclockwrong
 
       - alert: SwarmpostDirectoryDown
         expr: >-
@@ -156,7 +156,7 @@ groups:
           severity: warning
         annotations:
           summary: "The directory has no leader, or most nodes cannot reach it"
-          runbook: docs/runbooks.md#swarmpostdirectorydown
+          runbook: docs/operator/runbooks.md#swarmpostdirectorydown
 
       - alert: SwarmpostNodeOverloaded
         expr: >-
@@ -168,7 +168,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} is near its limit, or is pushing requests back"
-          runbook: docs/runbooks.md#swarmpostnodeoverloaded
+          runbook: docs/operator/runbooks.md#swarmpostnodeoverloaded
 
       - alert: SwarmpostCopySetAside
         expr: >-
@@ -177,7 +177,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} has set a log aside"
-          runbook: docs/runbooks.md#swarmpostcopysetaside
+          runbook: docs/operator/runbooks.md#swarmpostcopysetaside
 
       - alert: SwarmpostLogUnread
         expr: >-
@@ -186,4 +186,4 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} is dropping log lines"
-          runbook: docs/runbooks.md#swarmpostlogunread
+          runbook: docs/operator/runbooks.md#swarmpostlogunread

@@ -1,6 +1,6 @@
 """Four members that all reach each other serve steadily, whatever the links of the fifth.
 
-Promise: C14, and the gaps in docs/replication.md. A member comes back from a restart and reaches only one of the other four:
+Promise: C14, and the gaps in docs/design/replication.md. A member comes back from a restart and reaches only one of the other four:
 the one that took over a shard of its. Control: it comes back and reaches none of them. Needs cc.
 """
 

@@ -1,4 +1,4 @@
-"""A swarm loses three saved texts, of which the second is long. docs/lost-mail.md: "A sender's lost texts go in their order,
+"""A swarm loses three saved texts, of which the second is long. docs/worker/lost-mail.md: "A sender's lost texts go in their order,
 ahead of that sender's new ones." Control: no swarm is lost."""
 
 import base64

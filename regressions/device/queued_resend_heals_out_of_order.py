@@ -1,4 +1,4 @@
-"""A swarm loses three saved texts while a repeat of the first, under its --id, waits in the outbox. docs/lost-mail.md:
+"""A swarm loses three saved texts while a repeat of the first, under its --id, waits in the outbox. docs/worker/lost-mail.md:
 "A sender's lost texts go in their order, ahead of that sender's new ones." Control: no swarm is lost."""
 
 from burning import burn

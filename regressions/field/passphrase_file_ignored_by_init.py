@@ -1,6 +1,6 @@
 """A script sets homes up from a list, with SWARMPOST_PASSPHRASE_FILE set. Each home that `init --passphrase` makes opens with that file.
 
-Promise: P12, and the table of variables in docs/commands.md. Standard input is the rest of the list, as in `while read name`.
+Promise: P12, and the table of variables in docs/reference/commands.md. Standard input is the rest of the list, as in `while read name`.
 Control: standard input is the passphrase.
 """
 

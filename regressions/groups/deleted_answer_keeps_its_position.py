@@ -1,4 +1,4 @@
-"""`roll-call delete` "keeps only whether you were safe, and when" (docs/roll-call.md). A loss shows what the device still has:
+"""`roll-call delete` "keeps only whether you were safe, and when" (docs/coordinator/roll-call.md). A loss shows what the device still has:
 what it sends again must have no note or position.
 
 --control: the answer has neither.

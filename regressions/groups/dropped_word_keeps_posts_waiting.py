@@ -1,6 +1,6 @@
 """After a restore, posts go once every admin has run `group vouch`, even if one admin's other device has run `drop`.
 
-Promises: "Posts go once every admin has" (docs/commands.md), G3. Control: the other device only syncs.
+Promises: "Posts go once every admin has" (docs/reference/commands.md), G3. Control: the other device only syncs.
 """
 
 from local_network import CONTROL, Worker, group, need, up, verdict

@@ -1,5 +1,5 @@
 """A worker has a phone, and a laptop restored from the phrase, and enrols on the phone with `rejoin`. A colleague in their contacts is then revoked.
-That one's later mail "bears no name and cannot be urgent" (docs/staff.md), on the laptop too.
+That one's later mail "bears no name and cannot be urgent" (docs/coordinator/staff.md), on the laptop too.
 
 --control: the laptop is restored after the enrolment.
 """

@@ -1,5 +1,5 @@
 """A revoked person's later mail bears no name and cannot be urgent (E6), and their "safe" ends no call for help (H5). Bob asks
-for help, and his phone is seized and revoked. The thief writes to Ann, and says "safe". Bob is back, and does as docs/staff.md
+for help, and his phone is seized and revoked. The thief writes to Ann, and says "safe". Bob is back, and does as docs/coordinator/staff.md
 says: `sign-out --phrase`, and then `staff reinstate`. Only then does Ann connect.
 
 --seen: she had fetched the thief's text before that, and now looks at her history.

@@ -1,5 +1,5 @@
 """Every member must replay an entry that is damaged in every copy. The status is Failing, and says to accept the loss.
-`accept-loss all` must then do what `accept-loss swarm1` does (O11, O13; docs/recovery.md).
+`accept-loss all` must then do what `accept-loss swarm1` does (O11, O13; docs/operator/recovery.md).
 
 --control: the swarm is named.
 """

@@ -1,5 +1,5 @@
 """The operator shortens the retention to delete old mail, and sets it back as soon as that is gone. The swarm is then lost.
-"Mail that had expired before the loss stays gone" (docs/lost-mail.md; C4). This is what is left of N1807.
+"Mail that had expired before the loss stays gone" (docs/worker/lost-mail.md; C4). This is what is left of N1807.
 
 --control: the short retention lasts for over one step of the directory's time, which is up to an hour, and here 30 s.
 """

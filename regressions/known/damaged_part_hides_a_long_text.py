@@ -1,5 +1,5 @@
 """A saved message has a long text and a file, which its sender then deletes. `accept-loss` gives up one damaged part of it, and its head survives.
-The sender syncs, so the "text goes alone" (docs/lost-mail.md). The reader then fetches for the first time, and must get that text (M1, B6).
+The sender syncs, so the "text goes alone" (docs/worker/lost-mail.md). The reader then fetches for the first time, and must get that text (M1, B6).
 
 --control: the reader has fetched once before the sender's sync.
 """

@@ -1,5 +1,5 @@
 """A saved message has a long text and a file. Its reader, in low-data mode, has only its head when the swarm is lost. Its sender has
-deleted the file, so the "text goes alone" (docs/lost-mail.md). The reader must get that text (M1, B6, C9).
+deleted the file, so the "text goes alone" (docs/worker/lost-mail.md). The reader must get that text (M1, B6, C9).
 
 --control: the reader has fetched nothing before the loss.
 """

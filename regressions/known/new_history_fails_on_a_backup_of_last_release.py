@@ -1,5 +1,5 @@
 """The network is upgraded, a worker signs a device out, and the daily `network status` sees that. Every machine is then restored from
-its last backup, which has 0.5.0. `network new-history --yes` must work, as docs/recovery.md says (O14, O15).
+its last backup, which has 0.5.0. `network new-history --yes` must work, as docs/operator/recovery.md says (O14, O15).
 
 --control: nobody has signed out.
 """

@@ -1,5 +1,5 @@
 """An urgent message with a file is saved, and its sender deletes the file. The swarm is lost, so the text goes again alone.
-It must still be urgent for its reader (docs/lost-mail.md; M1).
+It must still be urgent for its reader (docs/worker/lost-mail.md; M1).
 
 --control: the file is not deleted.
 """

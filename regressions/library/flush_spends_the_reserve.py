@@ -1,4 +1,4 @@
-"""One full mailbox neither stalls `flush` nor leaves a client too poor to dial. Promises: L3, L5, A6 (docs/retries.md, first section).
+"""One full mailbox neither stalls `flush` nor leaves a client too poor to dial. Promises: L3, L5, A6 (docs/reference/retries.md, first section).
 
 A bot has one file refused, and calls `flush` after each of 12 texts to somebody else. Then the relays are restarted.
 Control: it calls `wait_saved` in the place of `flush`.

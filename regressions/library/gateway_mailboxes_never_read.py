@@ -1,4 +1,4 @@
-"""With push, mailboxes past the 256th are polled each minute. Promises: L13, B2 (docs/library.md, "Limits").
+"""With push, mailboxes past the 256th are polled each minute. Promises: L13, B2 (docs/reference/library.md, "Limits").
 
 A gateway reads 1,000 mailboxes, by `Tx::start_reading`, and each gets one text. Control: 250 mailboxes.
 """

@@ -166,7 +166,7 @@ async fn act(client: &Client, heard: &Heard, words: &[&str]) -> Answer {
             let (row, heard) = (Row(row.parse()?), heard.lock().unwrap());
             format!("{:?}", Vec::from_iter(heard.iter().filter(|(of, _)| *of == row).map(|(_, state)| state)))
         }
-        // Takes what is new, as docs/library.md says.
+        // Takes what is new, as docs/reference/library.md says.
         ["take"] => client.write(|tx| {
             let new = tx.new_messages(100_000)?;
             new.iter().try_for_each(|entry| tx.mark_shown(entry.row).map(drop))?;

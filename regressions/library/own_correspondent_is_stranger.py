@@ -1,6 +1,6 @@
 """Somebody whom the program wrote to first is no stranger, so their files are fetched within the 4,000 MB. Promises: F9, A3, U8.
 
-The program asks for reports with `Client::send`, as docs/library.md does, and gets 160 MB of them. Control: it asks with `Tx::post`.
+The program asks for reports with `Client::send`, as docs/reference/library.md does, and gets 160 MB of them. Control: it asks with `Tx::post`.
 """
 
 from local_network import CONTROL, Worker, need, up, verdict

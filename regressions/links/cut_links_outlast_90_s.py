@@ -1,6 +1,6 @@
 """Mail resumes within 90 s of the end of a spell in which a follower's links keep being cut.
 
-Promises: L1 and L4 (docs/retries.md: "links that keep being cut: 90 s"). For 45 s every connection falls silent after 16 kB,
+Promises: L1 and L4 (docs/reference/retries.md: "links that keep being cut: 90 s"). For 45 s every connection falls silent after 16 kB,
 and from then on new connections work. One follower has a file to fetch, and is sent a text when the spell ends. The other
 has a file to send. Control: no connection is cut.
 """

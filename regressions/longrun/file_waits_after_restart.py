@@ -1,6 +1,6 @@
 """Once a swarm is back from an outage of a few seconds, a file is saved within 90 s.
 
-Promises: L4 as docs/retries.md has it, W5. The shard holds 24,000 messages, so its members take a moment to start. Control: no outage.
+Promises: L4 as docs/reference/retries.md has it, W5. The shard holds 24,000 messages, so its members take a moment to start. Control: no outage.
 """
 
 import http.client

@@ -1,5 +1,5 @@
 """The name of a host that has left, or its IP address, which is the default name, can be used in another site by following the
-refusal's advice. Promises: S2, O18; docs/sites.md (`set-site` corrects a site). Control: the old node is only lost, not retired."""
+refusal's advice. Promises: S2, O18; docs/operator/sites.md (`set-site` corrects a site). Control: the old node is only lost, not retired."""
 
 import signal
 

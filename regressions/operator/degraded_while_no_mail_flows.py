@@ -1,5 +1,5 @@
 """While no mail at all can be sent, the status is Failing and the monitor names the swarm. Here every node was restored without
-`keys/`, as docs/nodes.md advises, and one relay of nine stays off. Promises: O3, O30. Control: that relay is started too."""
+`keys/`, as docs/operator/nodes.md advises, and one relay of nine stays off. Promises: O3, O30. Control: that relay is started too."""
 
 import re
 import subprocess

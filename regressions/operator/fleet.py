@@ -102,7 +102,7 @@ class Machine:
         shutil.rmtree(self.runtime, ignore_errors=True)
 
     def back_up(self, label="backup", keys=False):
-        """docs/nodes.md: leave `keys/` out of backups."""
+        """docs/operator/nodes.md: leave `keys/` out of backups."""
         shutil.copytree(self.folder, ROOT / label / self.name, ignore=None if keys else shutil.ignore_patterns("keys"))
 
     def restore(self, label="backup"):

@@ -1,6 +1,6 @@
 """Two of three directory nodes are down when a device is signed out, and at the folder's next `network status`, which the third answers.
 Every node is then restored. `new-history` "puts back all sign-outs and revocations up to this folder's last `network status`"
-(docs/recovery.md, V8).
+(docs/operator/recovery.md, V8).
 
 --control: only one directory node is down.
 """

@@ -1,5 +1,5 @@
 """The operator moves to new machines, and retires the old storage nodes. Those lose power before their shards have moved. The operator
-follows docs/recovery.md: `declare-lost`, and then `accept-loss`. The power comes back. "A member that returns later hands over any mail
+follows docs/operator/recovery.md: `declare-lost`, and then `accept-loss`. The power comes back. "A member that returns later hands over any mail
 that only it has" (M5), and `retire` "moves the nodes' mail away, and says when each may be switched off" (O8). The sender is offline.
 
 --control: the retirement is cancelled after the power cut.

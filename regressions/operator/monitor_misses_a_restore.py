@@ -1,5 +1,5 @@
 """Everything is restored under a running monitor. The status from its folder is Degraded, so `swarmpost_network_degraded` must be too, or no
-alert fires. Promises: O30; docs/runbooks.md (SwarmpostNetworkDegraded). Control: no restore, and neither is Degraded."""
+alert fires. Promises: O30; docs/operator/runbooks.md (SwarmpostNetworkDegraded). Control: no restore, and neither is Degraded."""
 
 import subprocess
 import time

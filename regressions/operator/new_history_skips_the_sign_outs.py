@@ -1,6 +1,6 @@
 """Every node is restored from a backup older than a sign-out, which this folder's `network status` has seen. A colleague runs
 `new-history` in a second folder. `new-history` and `status` then exit 0 here, so the signed-out device must fetch nothing
-(docs/recovery.md, V8).
+(docs/operator/recovery.md, V8).
 
 --control: this folder goes first.
 """

@@ -12,7 +12,7 @@ def shards():
     }
 
 
-runbooks = (Path(__file__).parents[2] / "docs/runbooks.md").read_text()
+runbooks = (Path(__file__).parents[2] / "docs/operator/runbooks.md").read_text()
 asked = 6 if CONTROL or "admit six or more storage nodes" in runbooks else 5
 found(storage=15, settings=("--expect-nodes", 18))
 before, later = shards(), [Machine(f"t{n}", "storage") for n in range(asked)]

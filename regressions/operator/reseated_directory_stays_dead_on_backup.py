@@ -1,5 +1,5 @@
 """After reserves have taken over, the three directory nodes are started on backups from before that. The directory must go on from
-the fleet's newest map (docs/recovery.md), at least once the status's advice has been followed.
+the fleet's newest map (docs/operator/recovery.md), at least once the status's advice has been followed.
 
 --control: the backups are from after it.
 """

@@ -1,5 +1,5 @@
 """The network is backed up, gains a directory node, and moves to new addresses with `network renumber`. The move is rolled back: every node is
-restored from the backup, and runs at its old address. The operator follows docs/recovery.md, "Everything was restored": `new-history`,
+restored from the backup, and runs at its old address. The operator follows docs/operator/recovery.md, "Everything was restored": `new-history`,
 and then admits the later node again "with empty data folders". The network must work, also after the nodes' next restart (O14, O15). N3241.
 
 --control: the later node's `keys/addresses` is deleted too.

@@ -1,6 +1,6 @@
 //! When mail was saved, and when a [`Lock`] shut somebody out. A reader compares the two, so both are by nodes' clocks.
 //!
-//! `journal/bug-K51-earlier-mail-loses-its-name.md` has the other ways that were weighed.
+//! `journal/bugs/K51-earlier-mail-loses-its-name.md` has the other ways that were weighed.
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extra, PublicKey, WallTime, codec};

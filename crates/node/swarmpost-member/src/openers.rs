@@ -16,7 +16,7 @@ const JOB_HEADERS_MIN: usize = 16;
 const JOB_HEADERS_MAX: usize = 32;
 const JOBS_MAX: usize = 3;
 /// A turn that peels anything writes to the replay record, and may wait for the disk. So behind this many peeled reads, which
-/// is more than a turn starts, others gather for a while. See journal/one-large-group.md.
+/// is more than a turn starts, others gather for a while. See journal/decisions/storage/one-large-group.md.
 const GATHER_BEHIND: usize = 32;
 const GATHER_TIME: Duration = Duration::from_millis(40);
 const GATHERED_MAX: usize = 256;

@@ -1,7 +1,7 @@
 //! A guard's word to its workers that no swarm is known to be out, so that their sends need no probe.
 //!
 //! It is one bit for the whole network. If it named swarms, a guard could name any half, and see from the probe which half
-//! a send is for. `journal/one-trip-sends.md` has the designs that lost.
+//! a send is for. `journal/decisions/link/one-trip-sends.md` has the designs that lost.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! How much a guard may have on its way to one middle. See journal/overload.md.
+//! How much a guard may have on its way to one middle. See journal/decisions/relays/overload.md.
 //!
 //! A middle answers a ping only after the onions before it. So a late pong measures the queue between the two, whichever of
 //! them is short of CPU, and says nothing of any member. There is no limit until one is late.

@@ -1,4 +1,4 @@
-//! How many onions a guard may have unanswered, over all its middles. See journal/whole-fleet.md.
+//! How many onions a guard may have unanswered, over all its middles. See journal/decisions/testing/whole-fleet.md.
 //!
 //! A crowd is spread so thinly over a large fleet that no [one middle's window](crate::pace) binds, while every machine is full.
 //! This window follows the pongs of them all, so that the queue stands at the guard, where texts and newest mail can pass it.

@@ -1,5 +1,5 @@
 //! Whether this node keeps standing still. Each stall may be too short for its peers to give it up, and after a longer one it
-//! would be handed its shards back. So it declines to lead. See journal/one-large-group.md.
+//! would be handed its shards back. So it declines to lead. See journal/decisions/storage/one-large-group.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;

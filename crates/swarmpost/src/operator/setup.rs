@@ -16,7 +16,7 @@ use crate::{exit::Exit, output::Output};
 
 const NO_NAME: &str = "none";
 /// A network works at up to four times the size that it expected, so a pilot can grow into a full fleet.
-/// What that costs five storage nodes is in `journal/shard-count.md`.
+/// What that costs five storage nodes is in `journal/decisions/directory/shard-count.md`.
 const EXPECTED_STORAGE_NODES_MIN: usize = 480;
 
 #[derive(Args)]

@@ -1,4 +1,4 @@
-//! The waits and costs in a report. `docs/histories.md` defines each.
+//! The waits and costs in a report. `docs/testing/histories.md` defines each.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;

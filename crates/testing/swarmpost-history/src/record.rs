@@ -1,4 +1,4 @@
-//! The lines of a history. `docs/histories.md` defines each field. Times are seconds on the driver's clock.
+//! The lines of a history. `docs/testing/histories.md` defines each field. Times are seconds on the driver's clock.
 #![allow(missing_docs)]
 
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The real protocol logic on a simulated network, disk and clock. `docs/simulator.md` says what it covers.
+//! The real protocol logic on a simulated network, disk and clock. `docs/testing/simulator.md` says what it covers.
 //!
 //! A [`World`] holds relays, storage nodes, a directory and workers, and replays exactly from its seed. Every reply that
 //! reaches a worker is checked against the promises, and the first broken one panics. Nothing here touches a socket, a

@@ -1,7 +1,7 @@
 //! Who is in a group follows from its events, and its record holds the result. If a swarm loses some records and takes
 //! others in their place, the group is the union of both lines' events.
 //!
-//! A device keeps the [`Lost`] steps until a record lists them. `journal/group-merge.md` weighs the rules:
+//! A device keeps the [`Lost`] steps until a record lists them. `journal/decisions/groups/group-merge.md` weighs the rules:
 //!
 //! 1. An ending beats every grant that was made without knowing of it.
 //! 2. The lost line came first. Whoever it put out of office has no say in the other.

@@ -1,7 +1,7 @@
 //! Mail from blocked senders. It is passed over, and the device keeps only its numbers.
 //!
 //! The worker's list says where in each mailbox a block began and ended. If it shows later that some of that mail was
-//! wanted, the mailbox is read again. See `journal/shared-blocks.md`.
+//! wanted, the mailbox is read again. See `journal/decisions/groups/shared-blocks.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A picture's sketch: a copy of 640 pixels that travels ahead of it, inside its Lepton file. See journal/sketches.md.
+//! A picture's sketch: a copy of 640 pixels that travels ahead of it, inside its Lepton file. See journal/decisions/link/sketches.md.
 
 use std::ops::Range;
 

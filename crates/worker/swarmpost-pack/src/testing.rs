@@ -9,7 +9,7 @@ use crate::Codec;
 use crate::lepton::FIXED_HEADER_BYTES;
 
 /// Has this process unpack each picture only once, and keep it for good. That saves a tenth of a second for each repeat.
-/// It is off because a device meets few, and is for a load test in which hundreds share a core. See journal/waking.md.
+/// It is off because a device meets few, and is for a load test in which hundreds share a core. See journal/decisions/storage/waking.md.
 pub fn remember_pictures() {
     crate::lepton::REMEMBERED.get_or_init(Default::default);
 }

@@ -1,4 +1,4 @@
-//! An index that says which messages may hold a word. See `journal/search.md`.
+//! An index that says which messages may hold a word. See `journal/decisions/device/search.md`.
 //!
 //! For each segment of rows it lists the messages that have each run of one to four characters, so it needs no notion
 //! of where a script's words end. It is only a cache: triggers drop a segment whose messages change.

@@ -1,4 +1,4 @@
-// Times the web app against its targets. Run it in a network namespace of its own: see docs/web-app.md.
+// Times the web app against its targets. Run it in a network namespace of its own: see docs/worker/web-app.md.
 //
 //   open                       opening offline on 100,000 messages, or a copy of $LARGE_HOME, with the browser running a quarter of the time
 //   catch-up MARK [ROUNDS]     three days' mail on two links, beside `swarmpost ui`, as far as `overview` or `everything`
@@ -77,7 +77,7 @@ async function timeOpening() {
 
 /** 2,500 messages and 29 MB: four in five are short texts, and one in 22 is a photo. */
 async function threeDays() {
-  const words = readFileSync(new URL("../../../../docs/field-guide.md", import.meta.url), "utf8");
+  const words = readFileSync(new URL("../../../../docs/worker/field-guide.md", import.meta.url), "utf8");
   const picture = await photo(1020, 690);
   return Array.from({ length: 2500 }, (_, place) => {
     const from = (place * 7919) % (words.length - 400);

@@ -1,4 +1,4 @@
-// Times each local command, and the page, on a small store and on one of 100,000 messages. See docs/commands.md.
+// Times each local command, and the page, on a small store and on one of 100,000 messages. See docs/reference/commands.md.
 
 import { execFileSync } from "node:child_process";
 import { dirname, join } from "node:path";

@@ -1,4 +1,4 @@
-//! Proof for new readers, by one round trip to the nearest voters. `docs/replication.md` says why it is safe.
+//! Proof for new readers, by one round trip to the nearest voters. `docs/design/replication.md` says why it is safe.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

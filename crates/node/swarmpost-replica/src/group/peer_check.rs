@@ -1,6 +1,6 @@
 //! Freshness without the leader: a member with readers asks the voters where their logs end.
 //!
-//! Questions and answers wait for frames that are sent anyway. `docs/replication.md` says why the count is safe.
+//! Questions and answers wait for frames that are sent anyway. `docs/design/replication.md` says why the count is safe.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

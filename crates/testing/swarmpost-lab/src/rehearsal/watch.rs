@@ -1,4 +1,4 @@
-//! Times what each waking worker sees. The figures mean what `docs/histories.md` says.
+//! Times what each waking worker sees. The figures mean what `docs/testing/histories.md` says.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,4 +1,4 @@
-//! A scenario file, read and checked. `docs/scenarios.md` explains each key.
+//! A scenario file, read and checked. `docs/testing/scenarios.md` explains each key.
 
 mod fault;
 mod validate;

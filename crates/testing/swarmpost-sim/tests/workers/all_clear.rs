@@ -149,7 +149,7 @@ fn a_text_stays_queued_once_every_middle_of_a_quiet_network_has_frozen() {
 }
 
 #[test]
-#[ignore = "it prints the table in journal/one-trip-sends.md"]
+#[ignore = "it prints the table in journal/decisions/link/one-trip-sends.md"]
 fn share_of_unknown_by_the_age_of_an_outage() {
     for outage in [Outage::Killed(3), Outage::Killed(5), Outage::PowerCut(3), Outage::Frozen(5)] {
         for age in [0, 500, 2000, 4000, 6000, 8000].map(Duration::from_millis) {

@@ -68,7 +68,7 @@ fn no_guard_is_given_up_when_a_download_is_throttled_or_blacked_out_with_or_with
         given_up
     });
     assert!(counts[..20].iter().sum::<usize>() <= 1, "in the first 100 downloads of {counts:?}");
-    // A worker who gives up one guard often gives up the next too, so workers are counted. See journal/limits-and-luck.md.
+    // A worker who gives up one guard often gives up the next too, so workers are counted. See journal/decisions/link/limits-and-luck.md.
     let workers = counts.iter().filter(|given_up| **given_up > 0).count();
     println!("{workers} workers in 160");
     assert!(workers <= 4);

@@ -1,4 +1,4 @@
-//! Judges a figure that depends on chance by its spread over many seeds. The limits come from journal/limits-and-luck.md.
+//! Judges a figure that depends on chance by its spread over many seeds. The limits come from journal/decisions/link/limits-and-luck.md.
 
 use std::ops::Range;
 use std::thread;

@@ -141,7 +141,7 @@ fn files_cross_a_network_that_cuts_every_flow() {
             );
         }
     }
-    // See journal/limits-and-luck.md.
+    // See journal/decisions/link/limits-and-luck.md.
     assert_spread(runs.iter().map(|(run, _)| run.took.as_secs_f64()), 35.5, &[(90.0, 0)]);
     assert_spread(runs.iter().map(|(run, limit)| run.bytes as f64 / f64::from(*limit)), 0.665, &[(1.0, 0)]);
 }

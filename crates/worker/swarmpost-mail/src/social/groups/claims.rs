@@ -1,6 +1,6 @@
 //! What was saved before a sign-out. It lacks the new key's word, as a thief's letters do, and no clock can tell them apart.
 //!
-//! So the device that stays **claims** what it sent, and a reader keeps each doubted notice until then. See `journal/signing-out.md`.
+//! So the device that stays **claims** what it sent, and a reader keeps each doubted notice until then. See `journal/decisions/groups/signing-out.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! A loss that this device has seen and that has begun no era, as after a restore that nobody declared.
 //!
 //! A removal may have gone with it. So the device holds its own posts until the group is in another era, or each admin
-//! has answered its request to vouch. `journal/unproved-losses.md` weighs that.
+//! has answered its request to vouch. `journal/decisions/storage/unproved-losses.md` weighs that.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Roll calls, in which a group's admin asks each member whether they are safe. `journal/roll-call.md` has the reasons.
+//! Roll calls, in which a group's admin asks each member whether they are safe. `journal/decisions/device/roll-call.md` has the reasons.
 //!
 //! The order is an urgent post whose label names the call. Replies are notices to the admin's own mailbox.
 

@@ -1,0 +1,10 @@
+# Relays and privacy
+
+- [The onion format](onion-format.md)
+- [Relays and storage nodes are different hosts](roles.md)
+- [One duty for each relay host](duties.md)
+- [The curious node](curious-node.md)
+- [Links, and the node's loop](links.md)
+- [Push-back at relays](push-back.md)
+- [Overload that is announced](overload.md)
+- [Guards on several cores](guard-lanes.md)

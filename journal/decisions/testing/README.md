@@ -1,0 +1,10 @@
+# Testing and measuring
+
+- [How the lab makes its faults and spans machines](lab.md)
+- [A lab that tells the truth](honest-lab.md)
+- [Running every test in CI](ci.md)
+- [Tests that passed, and then failed on the same commit](unsteady-tests.md)
+- [Why the web app's tests failed at random](unsteady-browser-tests.md)
+- [The simulator](simulator.md)
+- [Taking the whole fleet to real machines](fleet.md)
+- [The whole fleet, a second time](whole-fleet.md)

@@ -1,0 +1,70 @@
+# Tests that passed, and then failed on the same commit
+
+**The problem.** CI passed on 4d6e57db, and then three tests failed on it. Only the end of its output was kept, which named them and gave no panic. So the causes of the first two below are
+those that could be reproduced, and not ones that were read. `.ci/failures` now puts each message in the summary.
+
+**How to find one.** Plain repetition found two of the three. The third passed 60 times, at a load average of about 50, the later ones with pauses of up to 0.6 s. What found it was to stop the test's own
+processes at random, each about every 4 s, for up to 2.5 s and mostly for far less. That can mislead: it may wake a node that the test itself has paused.
+
+| test | failed | cause | fix | then failed |
+|---|---|---|---|---|
+| `staff::a_successor_…` | 15 of 36, with pauses | It wanted exit 3 for a text to a revoked person, within 2 s. One hop that is 350 ms late leaves a text unknown for good, which is right: a relay could still deliver it. But the worker was then told "no answer yet", however often the swarm said "revoked" | An unknown message gives its last refusal. The test sends a file, whose head never leaves, and waits for `sync`'s verdict | 0 of 36 |
+| `no name hides a tag` | 3 of 20, on two cores | Playwright finds an element and looks at it in two steps. A redraw between them leaves one with no size | `measure` looks only at one that is on the page | 0 of 40 |
+| `known/k32_flood_fills_disks` | 3 of 9 | The status wanted two refusals 3 to 10 s apart. The script's came 2 to 25 s apart, and a real worker's come up to a minute apart | A member is named while its ration has refused somebody in the last 90 s | 0 of 13 |
+| `routes::a_worker_who_chooses_tcp_…` | once | It bound UDP at a port that the system had picked for TCP | A loopback address of its own | |
+| `old_disks::a_member_that_was_off_…` | 4 of 8, with pauses | It still expected lost mail to stay lost, and passed only by outrunning the hand-over of the old log | It waits for that, and expects each message once | 0 of 15 in that way |
+
+**Not chosen.**
+
+- Refusing the probe of a revoked mailbox would make a text's refusal certain too. It would gain nothing once a send takes one trip, with no probe.
+- A calm of 90 s for every refusal would keep the status Degraded long after a full disk has been cleared. The ration's mark ends with the ration.
+
+**Wrong guesses.** The successor's names and teams were suspected, and were right in every run that reached them. In `old_disks` the sender's own resend was blamed, and it failed as before without the sender.
+
+**Left.** With pauses of up to 1.2 s, `accept-loss --yes` once said "ask again in a few seconds" just after its preview had found the loss. `links/file_passes_backlog` and `follower_of_many_groups`
+are known to have failed only at load averages of 235 and 615. At about 12 they take 24 s of their 30, and 3.2 s of their 5. [The first was its proxy's fault](../link/tails-of-bad-links.md#the-timed-scripts).
+
+`known/k5b_foreign_groups_folder` failed once in 13 runs, and that is the product's fault: a foreign log passed its trial, and a shard was stranded. With one mailbox in the foreign network, so that most of its logs hold no mail, it failed 3 of 6. That is [fixed](../../bugs/K5-foreign-groups-folder.md#a-foreign-log-with-no-mail).
+
+## A dropped file that was sent again
+
+The clumsy operator's seed 4 once reported that two devices disagreed on the order. A message with parts had been refused, and then left the outbox unseen. Its reader fetched and dropped it.
+The audit sent it again under its `--id` to learn its state, which stored it anew, and a restored device showed it last. Promise 3 has said since 0.4.0 that such a copy takes its place when it is stored,
+so the checker was wrong. A file or long text that is sent again after a `drop` may now stand as late as that resend, on a device that showed it afterwards.
+A second reader found the first replacement too loose, since it let the copy stand anywhere. Any text of 5,000 characters counts as long, though some of those have no parts.
+
+## Every stage at a load average of 300
+
+Overload is a cheap way to reorder events, so the stages were run beside builds. Each failure then had to be told from plain starvation.
+
+| test | cause | fix |
+|---|---|---|
+| the story `upgrade` | **The product's.** A restored device finds a group's new mailbox on the list, and its mailboxes of 0.1 only in the worker's mail. The mail came late, so four new posts stood before four old ones | The list marks such a group `Moved`, and a new device reads it only after its own mailbox |
+| the episode `damaged_disks` | The same race put a restored device's own post in its first row. Violations were planted there, but nobody is owed their own post, so four were "missed" | They are planted in mail that is owed. On the failed record, none is then missed |
+| `guards::readers_that_take_nothing_…` | It waited for all 16,384 readers to be passed on, and replaced none that was pushed back, or shed with its link. Pausing the middle reproduces it | It replaces them, and runs alone |
+| the story `forked_record` | Probably a late hop: a refused post was unknown, and the story wants exit 3. With its folders in memory it passed 3 of 3 at the same load | None |
+| `follower_of_many_groups`, `same_name_slows_fetch`, `drop_loop_slows_others` | Taken for starvation: 7.3, 6.1 and 3.6 s, against limits of 5, 5 and 2. Without the overload they have taken 3.2, 1.1 and 0.3 | None |
+
+**Not chosen for the order.** Holding back every group of a new device needs no new fact. But each restore would take longer, and would show no group while the worker's own swarm is down. Now only groups from 0.1 pay that.
+A list that no device of 0.5.0 has written lacks the mark, so the old race remains there.
+
+**The disk starves tests, and `taskset` does not share it out.** Some task was waiting for it 50 to 96% of the time. `forked_record` took 77 s on the disk, and about 35 s in memory.
+So the stages that measure time now start after the scripts and the audit have ended, and at most 16 of the Rust tests' networks run at once. By the stages' earlier times, that adds about twelve minutes.
+Keeping every test's folder in memory would be quicker, but no test would then meet a real `fsync`.
+
+## A guard that sheds links kept their pages
+
+Once `readers_that_take_nothing` ran alone, it ended in 11 s, and its guard peaked at 1,038 MiB against a limit of 1,024. The guard holds at most 512 MiB of replies, but jemalloc keeps freed pages for 10 s.
+
+| option | the guard's peak in the second half, MiB |
+|---|---|
+| as it was | 726, 741, 818 side by side; 803, 822 and 1,038 alone |
+| shedding at 320 or 448 MiB | No run got that far. In the one that was read, too few readers were left for the member to reset one |
+| four arenas | 735, 736, 906 side by side |
+| **freed pages kept for 1 s** | 612, 612, 620 side by side; 619, 629, 702 alone |
+
+What the last costs in page faults is not measured. Every figure for CPU and memory in the manual predates it.
+
+## An assertion in quinn
+
+At a load average of 140, `lanes::links_in_every_lane_…` failed once, on a debug assertion in quinn-proto 0.11.19's `pto_time_and_space`. It asserts that a server's probe timer fires only with packets in flight on the current path. The test changes every worker's address, so the timer was probably the old path's. A release build has no such assertion, and sends a needless probe at worst, by reading. Tests now build that library as releases do. The failure was not reproduced.
