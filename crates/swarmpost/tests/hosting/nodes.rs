@@ -45,7 +45,10 @@ async fn every_metric_in_the_alerts_and_the_dashboard_exists_and_every_alert_has
         );
     }
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(include_str!("../../../../docs/operator/runbooks.md").contains(&format!("\n## {alert}\n")), "{alert}");
+        assert!(
+            include_str!("../../../../docs/operator/runbooks.md").contains(&format!("\n## {alert}\n")),
+            "{alert}"
+        );
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmpost_store::{Body, Cell, Listed, Loss, Phase, Setting};
 
+use crate::letters::stored;
 use crate::social::Whole;
-use crate::{Result, Row, State, Tx, stored};
+use crate::{Result, Row, State, Tx};
 
 /// The swarm's word on when parts expire was lost with them.
 const RETENTION_USUAL: Duration = Duration::from_hours(14 * 24);

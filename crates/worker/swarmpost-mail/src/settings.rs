@@ -9,7 +9,7 @@ use swarmpost_map::Invite;
 use swarmpost_store::{Mailbox, Setting};
 use swarmpost_wire::link::Interference;
 
-use crate::sent::echoes_of;
+use crate::letters::sent::echoes_of;
 use crate::{Error, Result, Tx};
 
 const DEVICE: Setting<u32> = Setting::new("device");

@@ -8,7 +8,7 @@ use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Refusal;
 
-use super::contacts::About;
+use crate::people::contacts::About;
 
 use super::{Addressed, Doubt, InputError, Leaving, Membership, NAME_MOVED};
 use crate::{Entry, Loss, Result, Row, State, Tx};
@@ -193,7 +193,7 @@ impl Line {
 }
 
 impl LineState {
-    pub(super) fn of(state: &State) -> Self {
+    pub(crate) fn of(state: &State) -> Self {
         match state {
             State::Queued | State::Sending => Self::Queued,
             State::Unknown => Self::Unknown,
@@ -424,7 +424,7 @@ impl File {
 }
 
 /// Also drops the marks that reverse text, which can pass `gpj.exe` off as `exe.jpg`.
-pub(super) fn safe_file_name(name: &str) -> String {
+pub(crate) fn safe_file_name(name: &str) -> String {
     let last = name.rsplit(['/', '\\']).next().unwrap_or_default();
     let last = last.replace(
         |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'),

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use swarmpost_store::Setting;
 
-use super::table::{Kind, Table};
-use crate::sent::echoes_of;
+use crate::letters::sent::echoes_of;
+use crate::table::{Kind, Table};
 use crate::{Error, Loss, Result, Row, State, Tx};
 
 const TOLD: Setting<Totals> = Setting::new("missed mail told");

@@ -2,58 +2,45 @@
 //!
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
 
-mod account;
-mod addresses;
-mod contacts;
-mod devices;
 mod error;
-mod groups;
 mod listing;
-mod locks;
 mod missed;
-mod name_checks;
-mod name_flags;
-mod names;
 mod needs;
 mod progress;
-mod safety_calls;
-mod staff;
-mod table;
 pub mod testing;
 #[cfg(test)]
 mod tests;
-mod timers;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
 use swarmpost_store::Keys;
 
-pub use contacts::Membership;
-pub use devices::{
+pub use crate::features::devices::{
     BACKUP_WINDOW_BYTES, BackupPlace, DeviceError, Devices, Grant, OtherDevice, Restoring, Tally, is_backup,
 };
-pub use error::InputError;
-pub use groups::{
-    Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,
-    Task, TaskName, Urgency, Word,
-};
-pub(crate) use groups::{Route, Whole};
-pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
-pub use locks::Access;
-pub use missed::Missed;
-pub use name_checks::{Addressed, NAME_MOVED};
-pub use name_flags::Flag;
-pub use names::NAME_CHARACTERS_MAX;
-pub use needs::{Need, NeedKind};
-pub use progress::Progress;
-pub use safety_calls::{
+pub use crate::features::safety_calls::{
     Answer, AnswerState, Board, BoardEntry, Headcount, OwnAnswer, Position, Safety, SafetyCall,
     SafetyCallError, SafetyCalls,
 };
-pub use staff::{
+pub use crate::groups::staff::{
     Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Failure, Import, Invitation,
     Rebuff, StaffError,
 };
+pub use crate::groups::{
+    Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,
+    Task, TaskName, Urgency, Word,
+};
+pub(crate) use crate::groups::{Route, Whole};
+pub use crate::people::contacts::Membership;
+pub use crate::people::locks::Access;
+pub use crate::people::name_checks::{Addressed, NAME_MOVED};
+pub use crate::people::name_flags::Flag;
+pub use crate::people::names::NAME_CHARACTERS_MAX;
+pub use error::InputError;
+pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
+pub use missed::Missed;
+pub use needs::{Need, NeedKind};
+pub use progress::Progress;
 pub use swarmpost_store::{Preparation, Problem, Unqueued};
 
 use crate::{Draft, Result, Row, State, Tx};
@@ -69,7 +56,9 @@ impl Tx<'_> {
     /// [`Tx::post`], for a message that was packed outside the transaction.
     pub fn post_packed(&self, conversation: &PublicKey, packed: Packed, label: Option<&str>) -> Result<Row> {
         let packed = match label {
-            Some(label) => packed.with_label(crate::labels::stand_in(label).as_deref().unwrap_or(label)),
+            Some(label) => {
+                packed.with_label(crate::letters::labels::stand_in(label).as_deref().unwrap_or(label))
+            }
             None => packed,
         };
         self.check_access()?;
@@ -168,7 +157,7 @@ fn admit_personal(
         }
         (Content::Chat { .. }, Some(_)) => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {
-            tx.put_about(&conversation, &contacts::About::default())?;
+            tx.put_about(&conversation, &crate::people::contacts::About::default())?;
             Ok(Some(conversation))
         }
     }

@@ -22,7 +22,7 @@ pub fn hear(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Res
 
 /// Whether any key that the device has kept of a group opens `post`.
 pub fn opens(tx: &Tx, group: &PublicKey, post: &Item) -> Result<bool> {
-    Ok(crate::incoming::open_with_any(&tx.groups().opening_keys(group)?, post).is_ok())
+    Ok(crate::letters::incoming::open_with_any(&tx.groups().opening_keys(group)?, post).is_ok())
 }
 
 /// Where the book of the worker's organisation is.
@@ -81,7 +81,7 @@ fn post_with(
 
 /// What the account's facts know a name by.
 pub fn name_hash(me: &swarmpost_envelope::DeviceKeys, name: &str) -> [u8; 32] {
-    super::names::name_hash(me, name)
+    crate::people::names::name_hash(me, name)
 }
 
 /// What a group's ID is made from, with its founder's address.
@@ -110,7 +110,7 @@ pub fn hear_request(tx: &Tx, from: &Account, id: &str) -> Result<()> {
     let code = Code::new(tx.identity(), &Registry::of(tx.identity()), id, 0);
     let lock = Lock::pinned(keys.signing_key(), rescue.address().0);
     let lock = lock.employed(&keys.mailbox(), rescue.signing_key(), code.organisation);
-    tx.staff().hear(keys.address(), super::staff::Notice::Enrol((code, lock).into()))
+    tx.staff().hear(keys.address(), crate::groups::staff::Notice::Enrol((code, lock).into()))
 }
 
 /// Anybody's reply to the roll call of `caller` whose order has this `label`.
@@ -120,7 +120,7 @@ pub fn safety_reply(
     label: &str,
     answer: Option<&super::Answer>,
 ) -> Result<Item> {
-    let notice = (2u8, 9u8, super::safety_calls::Reply::made_up(label, answer, caller.wall())?);
+    let notice = (2u8, 9u8, crate::features::safety_calls::Reply::made_up(label, answer, caller.wall())?);
     let content = swarmpost_envelope::Content::Group(swarmpost_base::codec::encode(&notice).into());
     let to = Destination::Person(caller.identity().address());
     Ok(swarmpost_envelope::seal_head(from, &to, caller.random_id(), Stamp::default(), &content)?)

@@ -69,7 +69,7 @@ fn strangers_unseen_text_keeps_to_its_budget_and_the_rest_comes_once_that_is_rea
         device.with(|tx| Ok((tx.db.messages().count()?, tx.crowded_out()?)))
     };
     let (stored, waiting) = fetch();
-    assert!(stored * 9000 <= crowding::UNSEEN_BYTES_MAX && stored + waiting == 1500);
+    assert!(stored * 9000 <= crate::letters::crowding::UNSEEN_BYTES_MAX && stored + waiting == 1500);
     assert_eq!((fetch(), device.droppable(0)), ((stored, waiting), stored));
     device.with(|tx| tx.mark_read(&peer.address().0, Row(stored as i64)));
     assert_eq!(fetch(), (1500, 0));

@@ -3,7 +3,7 @@
 use swarmpost_wire::mail::{Cursor, LossMark, Tag};
 
 use super::*;
-use crate::incoming::FORMATS_TRIED;
+use crate::letters::incoming::FORMATS_TRIED;
 
 impl Device {
     fn take(&self, page: Page) {

@@ -1,0 +1,5 @@
+//! What is built on letters, people and groups: several devices, roll calls and timers.
+
+pub(crate) mod devices;
+pub(crate) mod safety_calls;
+pub(crate) mod timers;

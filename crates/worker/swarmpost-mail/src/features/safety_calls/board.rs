@@ -1,0 +1,331 @@
+//! Who has answered one of the worker's own calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_envelope::Address;
+use swarmpost_staff::export::{Cell, Sheet};
+use swarmpost_store::{Among, Record};
+
+use super::heard::Heard;
+use super::judging::Verdict;
+use super::{Answer, Call, Position, SafetyCall, SafetyCalls};
+use crate::people::contacts::About;
+use crate::people::names::fold;
+use crate::social::GROUP_MEMBERS_MAX;
+use crate::{Result, Row};
+
+/// [`BoardEntry::has_written`] looks at least this far back, since the order may be gone, or have come after the mail.
+const RECENT_ROWS: i64 = 10_000;
+/// Whoever has seen an order can make up people who need help.
+const UNKNOWN_PEOPLE_MAX: usize = 20;
+
+/// What is known of a person, in the order of a board.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Safety {
+    /// They have said so.
+    NeedsHelp,
+    /// Nothing has come from them.
+    Silent,
+    /// A device of theirs has the order, and they have not answered.
+    HasIt,
+    /// They have said so.
+    Safe,
+}
+
+impl Safety {
+    /// For a person to read.
+    pub fn words(self) -> &'static str {
+        ["needs help", "silent", "has it", "safe"][self as usize]
+    }
+}
+
+/// How many are in each state of [`Safety`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Headcount {
+    pub needs_help: u32,
+    pub silent: u32,
+    pub has_it: u32,
+    pub safe: u32,
+}
+
+/// Who has answered a call. The field names are its JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Board {
+    /// The call.
+    pub call: SafetyCall,
+    /// Of everybody, whoever is listed.
+    pub counts: Headcount,
+    /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
+    pub partial: bool,
+    /// Whether answers may be missing, since this device has missed mail, or the caller is no admin and cannot be answered.
+    pub incomplete: bool,
+    /// How many calls for help from unknown addresses are neither listed nor counted, since there are too many.
+    pub unknown_left_out: u32,
+    /// By state, members first, and then by name. Of those who have not answered, any who have written come first.
+    pub people: Vec<BoardEntry>,
+    /// How many more would be listed but for the limit.
+    pub left_out: u32,
+}
+
+/// One person on a board. Escape its texts before showing them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BoardEntry {
+    /// Where they stand.
+    pub state: Safety,
+    /// Theirs.
+    pub address: String,
+    /// Present for a contact or a colleague.
+    pub name: Option<String>,
+    /// From the organisation's spreadsheet.
+    pub staff_id: Option<String>,
+    /// Likewise.
+    pub office: Option<String>,
+    /// By their own clock.
+    pub answered_at: Option<WallTime>,
+    /// It may be empty.
+    pub note: String,
+    /// If they gave one.
+    pub position: Option<Position>,
+    /// Whether they are in the group. Anybody else is listed if they need help, or were members and have answered.
+    pub member: bool,
+    /// Whether a device of theirs says that they are safe, but did not know of their call for help, or has been revoked.
+    pub disputed: bool,
+    /// Whether they have not answered, but have sent the caller a message since. Earlier releases can do no more.
+    pub has_written: bool,
+    /// Whether their address has been revoked, so that the answer may be a thief's.
+    pub revoked: bool,
+    /// If so, or while their lock is being read, their other calls for help, as they came.
+    pub earlier: Vec<Answer>,
+    /// Whether the call for help is from a device that had been signed out, so that it may be a thief's.
+    pub signed_out: bool,
+}
+
+impl BoardEntry {
+    /// Its flags and earlier answers, for a person to read.
+    pub fn remarks(&self) -> String {
+        let all = [
+            (!self.member, "not in the group"),
+            (self.disputed, "a revoked or uninformed device of theirs says safe"),
+            (self.has_written, "has written to you since"),
+            (self.revoked, "revoked, so this may be a thief's word"),
+            (self.signed_out, "from a signed-out device, so this may be a thief's word"),
+        ];
+        let earlier = self.earlier.iter().map(|said| {
+            let place = said.position.map(|it| format!(" at {},{}", it.latitude, it.longitude));
+            format!("also said {:?}{}", said.note, place.unwrap_or_default())
+        });
+        Vec::from_iter(
+            all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned()).chain(earlier),
+        )
+        .join(", and ")
+    }
+}
+
+impl SafetyCalls<'_> {
+    /// The board of one of the worker's own calls. It lists `limit` people in each state, of those who match `search`.
+    pub fn board(self, number: u32, search: &str, limit: u32) -> Result<Board> {
+        let (tx, call, search) = (self.0, self.own(number)?, fold(search));
+        let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
+        let (contacts, writers) = (self.contacts()?, self.writers(&call)?);
+        let mut all = self.heard(call.id)?;
+        let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
+        all.extend(unheard.into_iter().map(Heard::nothing_from));
+        // Few are in question, and weighing each person's replies would make a large board slow.
+        let mut in_question = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
+        in_question.extend(tx.locks().open()?);
+        let is_revoked = |person: &Address| match staff.get(person) {
+            Some(entry) => Ok(entry.active() != Some(*person)),
+            None => tx.staff().is_revoked_unlisted(person),
+        };
+        let judge = |heard: Heard| match in_question.contains(&heard.person) || is_revoked(&heard.person)? {
+            true => self.judge(&heard).map(|verdict| (verdict, heard)),
+            false => Ok((Verdict::unquestioned(&heard), heard)),
+        };
+        let mut all = all.into_iter().map(judge).collect::<Result<Vec<_>>>()?;
+        let is_unchecked = all.iter().any(|(verdict, _)| verdict.is_unchecked);
+        // A device may not know who was a member when they asked for help, so that is not required.
+        all.retain(|(verdict, heard)| members.contains(&heard.person) || verdict.shown.is_some());
+        let is_unplaced = |(verdict, heard): &(Verdict, Heard)| {
+            verdict.state() == Safety::Safe && !heard.was_called && !members.contains(&heard.person)
+        };
+        let mut may_omit_departed = false;
+        if all.iter().any(is_unplaced) {
+            // They may have gone before this device had the order. The record names only the latest to go.
+            let departed = tx.groups().departed(&call.group)?;
+            let omitted = all.extract_if(.., |it| is_unplaced(it) && !departed.contains(&it.1.person));
+            may_omit_departed = omitted.count() > 0 && !self.was_started_here(call.id)?;
+        }
+        let surplus = self.surplus_unknowns(&call, &self.in_need(&call)?)?;
+        all.retain(|(it, heard)| (it.has_it || !call.is_partial) && !surplus.contains(&heard.person));
+
+        let (mut counts, mut found) = ([0; 4], Vec::new());
+        for (verdict, heard) in &all {
+            let (state, entry) = (verdict.state(), staff.get(&heard.person));
+            counts[state as usize] += 1;
+            let name = contacts.get(&heard.person).or(entry.map(|entry| &entry.details.name));
+            if !search.is_empty() {
+                let note = verdict.shown.as_ref().map(|given| given.answer().note);
+                let texts = [name, entry.map(|it| &it.id), entry.map(|it| &it.details.office), note.as_ref()];
+                let text = fold(&Vec::from_iter(texts.into_iter().flatten().map(String::as_str)).join(" "));
+                let is_address =
+                    search.starts_with("sp1") && tx.address_text(&heard.person)?.starts_with(&search);
+                if !is_address && !search.split(' ').all(|word| text.contains(word)) {
+                    continue;
+                }
+            }
+            let has_written = verdict.shown.is_none() && writers.contains(&heard.person);
+            let place = (
+                state,
+                !has_written,
+                !members.contains(&heard.person),
+                name.is_none(),
+                name.map(|it| it.to_lowercase()),
+                heard.person,
+            );
+            found.push((place, verdict, heard, name, entry));
+        }
+        found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+
+        let (mut people, states) = (Vec::new(), found.chunk_by(|one, other| one.0.0 == other.0.0));
+        for ((state, is_quiet, ..), verdict, heard, name, entry) in
+            states.flat_map(|all| all.iter().take(limit as usize))
+        {
+            let given = verdict.shown.as_ref();
+            let answer = given.map(|given| given.answer()).unwrap_or_default();
+            let revoked = is_revoked(&heard.person)?;
+            let earlier = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
+            people.push(BoardEntry {
+                state: *state,
+                address: tx.address_text(&heard.person)?,
+                name: name.cloned(),
+                staff_id: entry.map(|entry| entry.id.clone()),
+                office: entry.map(|entry| entry.details.office.clone()),
+                answered_at: given.map(|given| given.at),
+                note: answer.note,
+                position: answer.position,
+                member: members.contains(&heard.person),
+                disputed: verdict.is_disputed,
+                has_written: !is_quiet,
+                revoked,
+                signed_out: verdict.is_signed_out,
+                earlier: earlier.map(|it| it.answer()).collect(),
+            });
+        }
+        let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
+        let counts = Headcount { needs_help, silent, has_it, safe };
+        // Whoever fetches the order now takes it for a plain post.
+        let is_admin = tx.group(&call.group)?.is_some() && tx.admins(&call.group)?.contains(&call.caller);
+        Ok(Board {
+            call: self.describe(&call)?,
+            counts,
+            partial: call.is_partial,
+            unknown_left_out: surplus.len() as u32,
+            incomplete: self.may_have_missed(call.id)?
+                || is_unchecked
+                || may_omit_departed
+                || silent > 0 && !is_admin,
+            people,
+            left_out,
+        })
+    }
+
+    /// The whole board, as CSV.
+    pub fn export(self, number: u32) -> Result<String> {
+        let headings = "state,name,id,office,answered (UTC),note,latitude,longitude,remarks,address";
+        let mut sheet = Sheet::default();
+        sheet.add(headings.split(',').map(Cell::Text));
+        let board = self.board(number, "", u32::MAX)?;
+        let gaps = [
+            (board.incomplete, "answers may be missing."),
+            (board.partial, "people are missing, since this roll call was deleted."),
+            (board.unknown_left_out > 0, "calls for help from unknown addresses are missing."),
+        ];
+        let gaps =
+            Vec::from_iter(gaps.into_iter().filter_map(|(holds, words)| holds.then_some(words))).join(" ");
+        if board.people.is_empty() && !gaps.is_empty() {
+            sheet.add(headings.split(',').map(|it| Cell::Text(if it == "remarks" { &gaps } else { "" })));
+        }
+        for one in board.people {
+            let [name, id, office] =
+                [&one.name, &one.staff_id, &one.office].map(|text| Cell::Text(text.as_deref().unwrap_or("")));
+            sheet.add([
+                Cell::Text(one.state.words()),
+                name,
+                id,
+                office,
+                Cell::Time(one.answered_at),
+                Cell::Text(&one.note),
+                Cell::Number(one.position.map(|it| it.latitude)),
+                Cell::Number(one.position.map(|it| it.longitude)),
+                Cell::Text(format!("{gaps} {}", one.remarks()).trim()),
+                Cell::Text(&one.address),
+            ]);
+        }
+        Ok(sheet.finish())
+    }
+
+    /// As the board counts them.
+    pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
+        let all = self.in_need(call)?;
+        Ok((all.len() - self.surplus_unknowns(call, &all)?.len()) as u32)
+    }
+
+    fn in_need(self, call: &Call) -> Result<Vec<Heard>> {
+        let mut all = Vec::new();
+        for person in self.askers_in(call.id)? {
+            let heard = self.heard_from(call.id, person)?;
+            if self.judge(&heard)?.state() == Safety::NeedsHelp {
+                all.push(heard);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Those past the first few who ask for help, and are not known as members, former members, contacts or colleagues.
+    fn surplus_unknowns(self, call: &Call, in_need: &[Heard]) -> Result<BTreeSet<Address>> {
+        let (tx, mut unknown) = (self.0, Vec::new());
+        for Heard { person, was_called, .. } in in_need {
+            if !was_called && tx.name_of(person)?.is_none() && !tx.staff().has_revoked(person)? {
+                unknown.push(*person);
+            }
+        }
+        // A large group's members are slow to list.
+        let members = if unknown.len() > UNKNOWN_PEOPLE_MAX { self.members(call)? } else { BTreeSet::new() };
+        Ok(unknown.into_iter().filter(|person| !members.contains(person)).skip(UNKNOWN_PEOPLE_MAX).collect())
+    }
+
+    /// Without the caller. One who can no longer list them is left with those who were called.
+    pub(super) fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
+        let mut members = self.0.members(&call.group, GROUP_MEMBERS_MAX)?;
+        if members.is_empty() {
+            members.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));
+        }
+        Ok(members.into_iter().filter(|person| *person != call.caller).collect())
+    }
+
+    fn contacts(self) -> Result<BTreeMap<Address, String>> {
+        let named = self.0.db.conversations().list::<About>(Among::Named)?.into_iter();
+        Ok(named.filter_map(|(key, about)| Some((Address(key), about.name?))).collect())
+    }
+
+    /// Who has written to the caller since the call.
+    fn writers(self, call: &Call) -> Result<BTreeSet<Address>> {
+        let (messages, mut writers) = (self.0.db.messages(), BTreeSet::new());
+        let from = self.rows(call)?.into_iter().fold(Row(messages.next_row()?.0 - RECENT_ROWS), Row::min);
+        for row in messages.last_received_in_each(from)? {
+            let is_since = |it: &Record| it.saved_at.unwrap_or(it.stored_at) >= call.called_at;
+            writers.extend(
+                self.0
+                    .intact(row)?
+                    .filter(|it| it.mailbox == call.caller.mailbox())
+                    .filter(is_since)
+                    .map(|it| Address(it.from)),
+            );
+        }
+        Ok(writers)
+    }
+}

@@ -1,0 +1,199 @@
+//! What a member says, and which of their answers is in force.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+
+use super::{CallId, SafetyCallError};
+
+pub(super) const NOTE_BYTES_MAX: usize = 500;
+/// A step is about a metre.
+const STEPS_IN_DEGREE: i32 = 100_000;
+/// Of one person's answers to one call: how many may stand side by side, and how many one may name.
+const STANDING_MAX: usize = 16;
+const NAMES_MAX: usize = 32;
+
+/// A place, in degrees.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// North of the equator.
+    #[serde(deserialize_with = "any_number")]
+    pub latitude: f64,
+    /// East of Greenwich.
+    #[serde(deserialize_with = "any_number")]
+    pub longitude: f64,
+}
+
+/// JSON writes 29.0 as a whole number, which CBOR does not take for a fraction.
+fn any_number<'a, D: serde::Deserializer<'a>>(from: D) -> Result<f64, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Any {
+        Number(f64),
+    }
+    Any::deserialize(from).map(|Any::Number(number)| number)
+}
+
+/// A person's answer to a roll call. The field names are its JSON.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// Otherwise they are safe.
+    pub needs_help: bool,
+    /// As they wrote it: escape it before showing it. It may be empty.
+    #[serde(default)]
+    pub note: String,
+    /// Present only if they chose to give it.
+    pub position: Option<Position>,
+}
+
+/// A notice to the caller. Without an answer it is a receipt.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub(super) call: CallId,
+    pub(super) given: Option<Given>,
+}
+
+/// An [`Answer`], as it travels and rests.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Given {
+    pub needs_help: bool,
+    pub at: WallTime,
+    /// A random name and a turn, for itself and each answer that its author knew of. Its own turn is the highest.
+    turns: BTreeMap<u32, u64>,
+    note: String,
+    position: Option<[i32; 2]>,
+}
+
+impl Given {
+    pub fn check(&self) -> Result<(), SafetyCallError> {
+        let is_within = |steps: i32, degrees: i32| steps.unsigned_abs() <= (degrees * STEPS_IN_DEGREE) as u32;
+        if self.note.len() > NOTE_BYTES_MAX || self.turns.len() > NAMES_MAX {
+            Err(SafetyCallError::LongNote)
+        } else if self.position.is_none_or(|[north, east]| is_within(north, 90) && is_within(east, 180)) {
+            Ok(())
+        } else {
+            Err(SafetyCallError::BadPosition)
+        }
+    }
+
+    pub fn answer(&self) -> Answer {
+        let degrees =
+            self.position.map(|both| both.map(|steps| f64::from(steps) / f64::from(STEPS_IN_DEGREE)));
+        let position = degrees.map(|[latitude, longitude]| Position { latitude, longitude });
+        Answer { needs_help: self.needs_help, note: self.note.clone(), position }
+    }
+
+    pub fn has_details(&self) -> bool {
+        !self.note.is_empty() || self.position.is_some()
+    }
+
+    pub fn without_details(&self) -> Self {
+        Self { note: String::new(), position: None, ..self.clone() }
+    }
+
+    pub fn turn_and_name(&self) -> Option<(u64, u32)> {
+        self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
+    }
+
+    /// Whether release 0.5.0 may have given it. That counts turns from 0, and later ones from 1.
+    pub fn may_be_released(&self) -> bool {
+        self.turns.values().any(|turn| *turn == 0)
+    }
+
+    /// Whether its author knew of the other, which may be an answer to another call.
+    pub fn knows_of(&self, other: &Self) -> bool {
+        other.turn_and_name().is_some_and(|(_, name)| self.turns.contains_key(&name))
+    }
+
+    /// No clock has a say, and nor has the device, which may be a copy.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.turn_and_name() > other.turn_and_name()
+            && other.turn_and_name().is_some_and(|(turn, name)| self.turns.get(&name) >= Some(&turn))
+    }
+}
+
+/// Those of one person's answers that no other has replaced. They come to the same in any order.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Answers(pub Vec<Given>);
+
+impl<'a> FromIterator<&'a Given> for Answers {
+    /// In the order of their turns, since an answer names only so many of those before it.
+    fn from_iter<T: IntoIterator<Item = &'a Given>>(all: T) -> Self {
+        let (mut all, mut answers) = (Vec::from_iter(all), Self::default());
+        all.sort_by_cached_key(|given| given.turn_and_name());
+        all.into_iter().for_each(|given| answers.add(given.clone()));
+        answers
+    }
+}
+
+impl Answers {
+    /// Where two devices answered apart, a call for help stands.
+    pub fn in_force(&self) -> Option<&Given> {
+        self.0.last()
+    }
+
+    pub fn needs_help(&self) -> bool {
+        self.in_force().is_some_and(|given| given.needs_help)
+    }
+
+    /// Whether another device said "safe" without knowing of that call.
+    pub fn is_disputed(&self) -> bool {
+        self.needs_help() && !self.0[0].needs_help
+    }
+
+    pub fn add(&mut self, new: Given) {
+        if new.check().is_err() {
+            return;
+        }
+        self.0.retain(|old| !new.replaces(old));
+        if !self.0.iter().any(|old| *old == new || old.replaces(&new)) {
+            self.0.insert(self.0.partition_point(|old| *old < new), new);
+            self.0.drain(..self.0.len().saturating_sub(STANDING_MAX));
+        }
+    }
+
+    pub fn without_details(&self) -> Self {
+        Self::from_iter(&Vec::from_iter(self.0.iter().map(Given::without_details)))
+    }
+
+    /// A bare call for help that stands just behind the one in force. So it hides no note, and outlasts a "safe" that
+    /// knows only of that one.
+    pub fn seconded(&self, name: u32) -> Option<Given> {
+        let (need, others) = self.0.split_last().filter(|(last, _)| last.needs_help)?;
+        let bare = Answer { needs_help: true, ..Answer::default() };
+        Self(others.into()).next(&bare, name, WallTime(need.at.0.saturating_sub(1))).ok()
+    }
+
+    /// What replaces them all.
+    pub fn next(&self, answer: &Answer, name: u32, at: WallTime) -> Result<Given, SafetyCallError> {
+        let mut turns = BTreeMap::new();
+        for (name, turn) in self.0.iter().flat_map(|given| &given.turns) {
+            turns.insert(*name, *turn.max(turns.get(name).unwrap_or(turn)));
+        }
+        let mut latest = Vec::from_iter(turns);
+        latest.sort_by_key(|(_, turn)| std::cmp::Reverse(*turn));
+        let own = (name, latest.first().map_or(1, |(_, last)| last.saturating_add(1)));
+        let turns = latest.into_iter().take(NAMES_MAX - 1).chain([own]).collect();
+        let steps = |degrees: f64| match degrees.is_finite() {
+            true => (degrees * f64::from(STEPS_IN_DEGREE)).round() as i32,
+            false => i32::MAX,
+        };
+        let position = answer.position.map(|it| [it.latitude, it.longitude].map(steps));
+        let given =
+            Given { needs_help: answer.needs_help, at, turns, note: answer.note.trim().into(), position };
+        given.check().map(|()| given)
+    }
+}
+
+impl Reply {
+    /// See [`crate::social::testing::safety_reply`].
+    pub(crate) fn made_up(
+        label: &str,
+        answer: Option<&Answer>,
+        at: WallTime,
+    ) -> Result<Self, SafetyCallError> {
+        let (call, _) = super::named_by(Some(label)).ok_or(SafetyCallError::BadOrder)?;
+        Ok(Self { call, given: answer.map(|answer| Answers::default().next(answer, 0, at)).transpose()? })
+    }
+}

@@ -1,0 +1,180 @@
+//! How posts leave and arrive. In the outbox a post waits under its group's key, and is sealed for the record in force.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::{MailboxId, PublicKey, SigningKey};
+use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
+use swarmpost_group::Secret;
+use swarmpost_group::tracker::{Tracker, View};
+use swarmpost_wire::mail::{Item, Op, Refusal};
+use swarmpost_wire::record::{Known, RecordId};
+
+use super::{Groups, Kept};
+use crate::Result;
+use crate::social::Membership;
+
+const UNMOVED: &str = "the group's admin has not connected with this release yet. If they never will, give the list from `group members` to `group create --from`, and send the posts there with `group move-posts`";
+const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has run `group vouch`, or you go on with `group join`";
+pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let a removed person back in, and posts wait for you as its admin. Sync any of your other devices that has changed it, check its members, and run `group vouch`";
+const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
+const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out, or you go on with `group join`";
+const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
+const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, unless they are urgent or you go on with `group join`";
+const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
+
+/// What is to be done with a group's queued posts.
+pub(crate) enum Route {
+    /// Seal them with these keys, name this record, and sign with this key.
+    Open(GroupKeys, RecordId, SigningKey),
+    /// The device is busy with the group's record.
+    Wait,
+    /// They cannot go, for this reason, unless the worker's mail says otherwise.
+    Held(String),
+}
+
+impl Groups<'_> {
+    /// The way out for the posts that wait under `queue`, or `None` if that is a mailbox and no group.
+    pub(crate) fn route(self, queue: &MailboxId) -> Result<Option<Route>> {
+        let held = |reason: &str| Ok(Some(Route::Held(reason.to_owned())));
+        let Some(kept) = self.get(&queue.0)? else {
+            return match self.0.group(&queue.0)?.map(|group| group.membership) {
+                None if !self.is_lost(&queue.0)? => Ok(None),
+                Some(Membership::Removed | Membership::Closed) => held("you are no longer in the group"),
+                Some(_) if self.has_epochs(&queue.0)? => held(UNMOVED),
+                _ => held("this device has lost the group's keys, and fetches them when it syncs"),
+            };
+        };
+        let tracker = &kept.tracker;
+        if self.are_admins_revoked(&kept)? {
+            return held(ADMINS_REVOKED);
+        }
+        if let Some(question) = self.question_of_posts(&kept)?
+            && tracker.posting().is_some_and(View::may_post)
+        {
+            return held(&format!("posts wait for your answer, since {question}"));
+        }
+        if self.awaits_sign_outs(&queue.0)? {
+            return if self.is_checking_locks(&queue.0)? { Ok(Some(Route::Wait)) } else { held(LOCK_UNREAD) };
+        }
+        if let Some((view, (number, key))) = tracker.posting().zip(tracker.keys.last()) {
+            let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
+            return match view.post_key() {
+                Some(signer) => {
+                    let wait = self.is_checking_locks(&queue.0)?.then_some(Route::Wait);
+                    Ok(self.unproved_route(&kept)?.or(wait).or(Some(Route::Open(
+                        keys,
+                        view.known.id,
+                        signer,
+                    ))))
+                }
+                None if view.state.closed => held("the group is closed"),
+                None => held("only the group's admins may post"),
+            };
+        }
+        match tracker {
+            Tracker { view: None, .. } if tracker.can_get_keys() && kept.must_move => {
+                held("the group is from an earlier release, and this device has yet to carry it over")
+            }
+            Tracker { trouble: Some(trouble), .. } => held(&trouble.to_string()),
+            Tracker { readmitted, .. } if tracker.can_get_keys() => {
+                match (readmitted.first(), self.decisions(&queue.0)?.failed_removal()) {
+                    (Some(person), _) => held(&self.undone_removal(person)?),
+                    (_, Some(removal)) => {
+                        held(&format!("posts wait for your answer, since {}", self.0.question_text(removal)?))
+                    }
+                    _ if !tracker.waits_for_admin() || tracker.is_busy() => Ok(Some(Route::Wait)),
+                    _ if !tracker.awaits_admins() => held(LEAVER_HAS_KEY),
+                    _ if self.awaits_own_word(&kept)? => held(OWN_WORD),
+                    _ if tracker.is_disputed() => held(DISPUTED),
+                    _ => held(UNVOUCHED),
+                }
+            }
+            _ => held("you are no longer in the group"),
+        }
+    }
+
+    /// Whether the worker could post, and nobody is left who would put the revoked out.
+    pub(super) fn are_admins_revoked(self, kept: &Kept) -> Result<bool> {
+        let view = kept.tracker.view.as_ref().filter(|view| kept.tracker.is_in() && view.may_post());
+        let admins = view.map_or(&[][..], |view| &view.state.admins);
+        for admin in admins {
+            if !self.is_revoked(&admin.address)? {
+                return Ok(false);
+            }
+        }
+        Ok(!admins.is_empty())
+    }
+
+    /// Has the posts looked at again that may have waited since one of `people` was a revoked admin.
+    pub(crate) fn hear_of_return(self, people: &BTreeSet<Address>) -> Result<()> {
+        for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
+            let mut admins = kept.tracker.view.iter().flat_map(|view| &view.state.admins);
+            if admins.any(|admin| people.contains(&admin.address)) {
+                self.0.changes.borrow_mut().outbox.push(MailboxId(kept.key()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a group's posts cannot go, if that will last.
+    pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
+        Ok(match self.route(&MailboxId(*key))? {
+            Some(Route::Held(reason)) => Some(reason),
+            _ => self.awaits_news(key)?.then(|| NEWS_LATE.to_owned()),
+        })
+    }
+
+    /// Has a group's record fetched again. Returns whether that can bring new keys.
+    pub(crate) fn doubt(self, key: &PublicKey) -> Result<bool> {
+        let is_in = self.get(key)?.is_none_or(|kept| kept.tracker.can_get_keys());
+        if is_in { self.update(key, |kept| kept.tracker.doubt()).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Hears why the posts under `queue` were refused. Returns whether that only calls for the record to be fetched.
+    pub fn take_as_news(self, queue: &MailboxId, refusal: &Refusal) -> Result<bool> {
+        match refusal {
+            Refusal::Stale => self.doubt(&queue.0),
+            Refusal::Lost(era) => self.hear_refusal(&queue.0, *era),
+            _ => Ok(false),
+        }
+    }
+
+    /// The request that posts `items`, which are sealed for `record`.
+    pub(crate) fn post(self, queue: &MailboxId, record: RecordId, items: Vec<Item>) -> Result<Op> {
+        let tracker = self.get(&queue.0)?.map(|kept| kept.tracker);
+        let era = tracker.as_ref().map(Tracker::era).unwrap_or_default();
+        // An admin who steps down keeps the posting key for a while.
+        let is_exact = tracker.and_then(|tracker| tracker.view).is_none_or(|view| view.state.announce);
+        Ok(Op::PostIn { era, record, is_exact, items })
+    }
+
+    /// The key that fetches a group's mail, and the record that it is of.
+    pub(crate) fn reader(self, key: &PublicKey) -> Result<Option<(SigningKey, Known)>> {
+        Ok(self.get(key)?.and_then(|kept| kept.tracker.view).map(|view| (view.read_key(), view.known)))
+    }
+
+    /// Every key that a group's posts may be sealed with. Each opens only those of its members.
+    pub(crate) fn opening_keys(self, key: &PublicKey) -> Result<Vec<MailboxKeys>> {
+        let Some(tracker @ Tracker { view: Some(view), keys, entry, .. }) =
+            &self.get(key)?.map(|kept| kept.tracker)
+        else {
+            return Ok(Vec::new());
+        };
+        let (read, authors) = (view.read_key(), self.authors(tracker)?);
+        let opening = |&(epoch, ref key): &(u32, Secret)| {
+            let (keys, authors) =
+                (GroupKeys::of_record(entry.charter.mailbox, read.clone(), epoch, key.0), authors.clone());
+            MailboxKeys::Group(
+                keys.only_from(move |author| authors.as_ref().is_none_or(|all| all.include(author, epoch))),
+            )
+        };
+        Ok(keys.iter().rev().map(opening).collect())
+    }
+
+    fn undone_removal(self, person: &Address) -> Result<String> {
+        let name = self.0.name_or_address(person)?;
+        Ok(format!(
+            "the group's swarm lost the removal of {name}, and an admin must make it again, unless you go on with `group join`"
+        ))
+    }
+}

@@ -1,0 +1,331 @@
+//! Keeping this device in step with the book: a worker reads it, and the registrar also writes what it lacks.
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_group::tracker::is_time_to_repeat;
+use swarmpost_staff::sheet::fold;
+use swarmpost_staff::{BookKey, Entry, Registry, Rows, hints};
+use swarmpost_store::Setting;
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::Op;
+use swarmpost_wire::record::{Known, Put, RecordId, RecordPage, Shelves};
+
+use super::teams::all_staff;
+use super::{PEOPLE, Staff};
+use crate::Result;
+use crate::social::{Task, TaskName, Urgency};
+use crate::table::{Kind, Table};
+
+/// The IDs of rows of which the book lacks something.
+pub(super) const UNPUBLISHED: Table<String> = Table::new(Kind::Unpublished);
+const STATE: Setting<State> = Setting::new("state of the book");
+/// It may be megabytes, so it is loaded only when it has changed.
+const RECORD: Setting<Held> = Setting::new("record of the book");
+/// Present once what 0.5.0 kept out of the book is bound for it.
+const HAS_OLD_ROWS: Setting<bool> = Setting::new("unused invites and hints are published");
+/// Present while a worker has read the book since the all-staff list last changed.
+const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
+/// More than fit one record.
+const WRITTEN_AT_ONCE: u32 = 256;
+/// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
+const WITNESSES: u64 = 64;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct State {
+    /// It is fetched until an answer comes to a request that was made after the last doubt.
+    doubts: u32,
+    doubts_answered: u32,
+    /// The record that is held.
+    id: RecordId,
+    /// The last of its ancestors whose entries have been taken in.
+    opened: u32,
+    /// The highest epoch that has been seen.
+    epoch: u32,
+    /// For a registrar: whether it is sealed for an earlier key of the all-staff list, or has lost shelves.
+    is_outdated: bool,
+    renewed_at: WallTime,
+}
+
+impl Staff<'_> {
+    /// Has the book fetched, if this device is to have one.
+    pub(crate) fn read_book_again(self) -> Result<()> {
+        let Some(by) = self.organisation()? else { return Ok(()) };
+        if self.is_registrar()? || !self.0.groups().post_keys(&all_staff(&by))?.is_empty() {
+            self.change_book(|state| state.doubts = state.doubts.wrapping_add(1))?;
+        }
+        self.want_dates_again()
+    }
+
+    /// Hears that a group has another record. That is how readers who stay connected learn that the book has changed.
+    pub(crate) fn hear_of_record(self, group: &PublicKey, has_new_key: bool) -> Result<()> {
+        self.expect(*group, [])?;
+        match self.organisation()? {
+            None if *group == self.own_list() => self.become_registrar(),
+            None => Ok(()),
+            Some(by) if *group != all_staff(&by) => Ok(()),
+            Some(_) if self.is_registrar()? => {
+                self.seek_strays()?;
+                self.change_book(|state| state.is_outdated |= has_new_key)
+            }
+            Some(_) => {
+                self.0.db.remove_setting(IS_AS_NEW_AS_LIST)?;
+                self.read_book_again()
+            }
+        }
+    }
+
+    /// Has the book fetched, with the key that opens it for a worker.
+    pub(crate) fn ask_for_revocations(self) -> Result<()> {
+        let Some(by) = self.organisation()? else { return Ok(()) };
+        if !self.is_registrar()? {
+            self.0.groups().doubt(&all_staff(&by))?;
+        }
+        self.read_book_again()
+    }
+
+    /// Whether that has yet to be answered. No revocation is in force until the list has changed after the book. So a
+    /// list that is as it was answers for a book that `is_late`.
+    pub(crate) fn are_revocations_coming(self, is_late: bool) -> Result<bool> {
+        let Some(by) = self.organisation()? else { return Ok(false) };
+        if self.is_registrar()? {
+            return self.is_book_in_doubt();
+        }
+        let (groups, list) = (self.0.groups(), all_staff(&by));
+        let is_same = is_late && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some() && groups.is_sure_of(&list)?;
+        // Whoever is out of the list cannot open the book.
+        Ok(groups.is_member(&list)? && self.is_book_coming()? && !is_same)
+    }
+
+    /// Where it is, if this device can open it.
+    pub(crate) fn open_book(self) -> Result<Option<MailboxId>> {
+        let Some(by) = self.organisation()? else { return Ok(None) };
+        Ok((self.is_registrar()? || self.0.groups().is_member(&all_staff(&by))?).then_some(by.book))
+    }
+
+    pub(crate) fn is_book_in_doubt(self) -> Result<bool> {
+        self.book_state().map(|state| state.doubts != state.doubts_answered)
+    }
+
+    /// Whether it is being found or fetched, or is here and waits for the list's new key.
+    pub(super) fn is_book_coming(self) -> Result<bool> {
+        let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(false) };
+        let groups = self.0.groups();
+        let is_shut = state.opened != state.id.number && groups.is_member(&all_staff(&by))?;
+        // A restored device finds the list in its list of groups, and asks for the book once it has that one's key.
+        let is_unasked =
+            state.doubts == 0 && (groups.is_list_in_doubt()? || groups.is_unread(&all_staff(&by))?);
+        Ok(self.is_book_in_doubt()? || is_shut || is_unasked)
+    }
+
+    /// A worker's mail never waits for the book's swarm, if that is down.
+    pub(super) fn book_urgency(self) -> Result<Option<Urgency>> {
+        if !self.is_registrar()? {
+            return Ok(self.is_book_in_doubt()?.then_some(Urgency::Optional));
+        }
+        Ok((self.is_book_in_doubt()? || self.is_book_behind()?).then_some(Urgency::Plain))
+    }
+
+    fn is_book_behind(self) -> Result<bool> {
+        let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(false) };
+        let is_old = state.is_outdated || is_time_to_repeat(state.renewed_at, self.0.wall());
+        Ok((is_old && state.id.number > 0 || !UNPUBLISHED.is_empty(self.0)?)
+            && !self.0.groups().post_keys(&all_staff(&by))?.is_empty())
+    }
+
+    pub(crate) fn book_task(self) -> Result<Option<Task>> {
+        let (tx, state) = (self.0, self.book_state()?);
+        let Some(by) = self.organisation()? else { return Ok(None) };
+        let task = |op, key| Task::other(TaskName::Book, by.book, op, key, state.doubts);
+        if self.is_book_in_doubt()? {
+            return Ok(Some(task(Op::GetRecord(Known { id: state.id, shelves: Shelves::ALL }), None)));
+        }
+        let is_due = self.is_registrar()? && self.is_book_behind()?;
+        let Some(list_key) = tx.groups().post_keys(&all_staff(&by))?.pop().filter(|_| is_due) else {
+            return Ok(None);
+        };
+        let mut entries = Vec::new();
+        for id in UNPUBLISHED.some(tx, WRITTEN_AT_ONCE)? {
+            match self.person(&id)? {
+                Some(person) => entries.push(person.entry),
+                // A repair has lost it.
+                None => UNPUBLISHED.remove(tx, fold(&id).as_bytes())?,
+            }
+        }
+        let (registry, held) = (Registry::of(tx.identity()), self.book_record()?);
+        let put = registry
+            .with(&held, &list_key, state.epoch, &entries)
+            .upload(held.id().number, Shelves::default());
+        Ok(put.into_iter().next().map(|put| task(Op::PutRecord(put.into()), Some(registry.admin().clone()))))
+    }
+
+    pub(crate) fn book_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
+        let next = self.book_record()?.followed_by(put.record.clone(), put.slots.clone());
+        if !is_taken || next.lacking() != Shelves::default() {
+            return self.read_book_again();
+        }
+        self.change_book(|state| state.renewed_at = self.0.wall())?;
+        self.adopt_book(&next)
+    }
+
+    /// The swarm's book stands, even if it is older than the one held. Entries merge, so nothing known is lost by that.
+    pub(crate) fn take_book(self, doubts: u32, known: Known, pages: Vec<RecordPage>) -> Result<()> {
+        let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(()) };
+        let (record, lacking) =
+            pages.first().map(|page| (page.record.clone(), page.lacking)).unwrap_or_default();
+        if known.id != state.id {
+            return Ok(());
+        }
+        let is_same = record.as_ref().map(|it| it.id()).unwrap_or_default() == state.id;
+        if !is_same || lacking != Shelves::default() || state.opened != state.id.number {
+            let held = self.book_record()?;
+            let slots = pages.into_iter().flat_map(|page| page.slots);
+            let next = record.map(|record| held.clone().followed_by(record, slots)).unwrap_or_default();
+            let is_whole = next.lacking() == Shelves::default() && lacking == Shelves::default();
+            if state.id.number > 0
+                && !(is_whole && next.id().number >= state.id.number && next.record().is_some())
+            {
+                return self.start_book_again();
+            }
+            if next.is_signed(&by.book) {
+                self.adopt_book(&next)?;
+            }
+        }
+        let state = self.book_state()?;
+        if state.opened != state.id.number {
+            self.0.db.remove_setting(IS_AS_NEW_AS_LIST)?;
+            // The list may have been read before it had the book's new key.
+            self.0.groups().doubt(&all_staff(&by))?;
+        } else if state.doubts == doubts && self.0.setting(IS_AS_NEW_AS_LIST)?.is_none() {
+            self.0.set_setting(IS_AS_NEW_AS_LIST, &true)?;
+        }
+        self.change_book(|state| state.doubts_answered = doubts)
+    }
+
+    /// For a book that its swarm has lost some of, or a device that has.
+    pub(super) fn start_book_again(self) -> Result<()> {
+        if self.organisation()?.is_none() {
+            return Ok(());
+        }
+        self.0.db.remove_setting(RECORD)?;
+        self.change_book(|state| (state.id, state.opened) = (RecordId::default(), 0))?;
+        if self.is_registrar()? {
+            let mut all = PEOPLE.all(self.0)?.into_iter();
+            all.try_for_each(|person| self.publish(&person.entry))?;
+            self.0.locks().look_at(|_| true)?;
+        }
+        self.read_book_again()
+    }
+
+    pub(super) fn publish(self, entry: &Entry) -> Result<()> {
+        self.0.changes.borrow_mut().groups = true;
+        UNPUBLISHED.put(self.0, fold(&entry.id).as_bytes(), &entry.id)
+    }
+
+    /// The registrar's other devices can withdraw only the invites that the book has, and outsiders go by its hints.
+    pub(super) fn publish_old_rows(self) -> Result<()> {
+        if self.0.setting(HAS_OLD_ROWS)?.is_some() {
+            return Ok(());
+        }
+        let (held, entries) =
+            (self.book_record()?, PEOPLE.all(self.0)?.into_iter().map(|person| person.entry));
+        let mut lacking = entries.filter(|entry| entry.is_only_invited() || !hints::agree(&held, entry));
+        lacking.try_for_each(|entry| self.publish(&entry))?;
+        self.0.set_setting(HAS_OLD_ROWS, &true)
+    }
+
+    /// Stores a record, and takes in its new entries if the device has the key.
+    fn adopt_book(self, held: &Held) -> Result<()> {
+        let (tx, state, is_registrar) = (self.0, self.book_state()?, self.is_registrar()?);
+        if held.id() != state.id {
+            tx.set_setting(RECORD, held)?;
+            self.change_book(|state| state.id = held.id())?;
+        }
+        let list_keys =
+            self.organisation()?.map_or(Ok(Vec::new()), |by| tx.groups().post_keys(&all_staff(&by)))?;
+        let key = list_keys.iter().rev().find_map(|key| BookKey::of(held, key));
+        let Some(key) = key.or_else(|| is_registrar.then(|| Registry::of(tx.identity()).key(held))) else {
+            return Ok(());
+        };
+        let is_outdated = list_keys.last().is_none_or(|key| BookKey::of(held, key).is_none())
+            || key.epoch < state.epoch
+            || held.lacking() != Shelves::default();
+        self.change_book(|state| {
+            (state.opened, state.epoch, state.is_outdated) =
+                (held.id().number, state.epoch.max(key.epoch), is_outdated)
+        })?;
+        let was_writing = !UNPUBLISHED.is_empty(tx)?;
+        let (Rows { entries, former_names }, mut changed) = (key.rows(held, state.opened), Vec::new());
+        for entry in &entries {
+            let old = self.person(&entry.id)?;
+            let merged = match &old {
+                None => entry.clone(),
+                Some(old) if self.is_in_book(&entry.id)? => old.entry.merged(entry),
+                Some(old) => self.uphold_order(&old.entry, old.entry.merged(entry))?,
+            };
+            if is_registrar && merged == *entry && hints::agree(held, entry) {
+                UNPUBLISHED.remove(tx, fold(&entry.id).as_bytes())?;
+            } else if is_registrar {
+                self.publish(&merged)?;
+                // Another home may have put them in teams from an older spreadsheet.
+                if merged.details != entry.details && entry.holder.is_some() {
+                    self.unsettle(&merged, true)?;
+                }
+            }
+            if old.as_ref().is_none_or(|old| old.entry != merged) {
+                self.put(old.as_ref(), &self.with_entry(old.clone().unwrap_or_default(), merged.clone()))?;
+                changed.push((old.map(|old| old.entry), merged));
+            }
+        }
+        former_names.iter().try_for_each(|(id, name)| self.index(id, name, true))?;
+        if is_registrar && !changed.is_empty() {
+            // Another of its devices wrote them, or this one before its backup was restored.
+            self.doubt_teams(true)?;
+            changed.iter().try_for_each(|(old, new)| self.enforce(old.as_ref(), new))?;
+        }
+        if is_registrar {
+            entries.iter().try_for_each(|entry| self.end_order(&entry.id))?;
+        }
+        self.follow(&changed)?;
+        // Readers are told once, when all has been written. The answer to the last write may have been lost.
+        if let Some(by) = self.organisation()?.filter(|_| was_writing)
+            && UNPUBLISHED.is_empty(tx)?
+        {
+            tx.groups().renew(&all_staff(&by))?;
+        }
+        self.witness(&changed)
+    }
+
+    /// Has this device's share of the locks that have changed fetched, and so kept. A newcomer is spared the past.
+    fn witness(self, changed: &[(Option<Entry>, Entry)]) -> Result<()> {
+        let (tx, mut people) = (self.0, Vec::new());
+        for (old, new) in changed.iter().filter_map(|(old, new)| Some((old.as_ref()?, new))) {
+            let has_moved = old.active() == new.active() && old.holder != new.holder;
+            people.extend(old.active().filter(|_| has_moved || old.active() != new.active()));
+        }
+        let staff = if people.is_empty() { 0 } else { PEOPLE.count(tx)? };
+        for person in people.into_iter().filter(|person| *person != tx.identity().address()) {
+            if tx.random(|random| random.random_range(0..=staff)) <= WITNESSES
+                && !tx.locks().is_open(&person)?
+            {
+                tx.locks().look(person)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn book_state(self) -> Result<State> {
+        Ok(self.0.setting(STATE)?.unwrap_or_default())
+    }
+
+    fn book_record(self) -> Result<Held> {
+        Ok(self.0.setting(RECORD)?.unwrap_or_default())
+    }
+
+    fn change_book(self, change: impl FnOnce(&mut State)) -> Result<()> {
+        let mut state = self.book_state()?;
+        change(&mut state);
+        self.0.changes.borrow_mut().groups = true;
+        self.0.set_setting(STATE, &state)
+    }
+}

@@ -1,0 +1,116 @@
+//! What the registrar has ordered for one person, from the command until the book and the lock have both shown it.
+//!
+//! Another of its devices may have ruled on that person unseen, by a clock that is ahead. A revocation is then made again
+//! above that ruling. Any other order fails, since it may be from an old backup, and must undo no revocation.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_envelope::Address;
+use swarmpost_staff::Entry;
+use swarmpost_staff::sheet::fold;
+use swarmpost_wire::lock::{Lock, Ruling};
+
+use super::book::UNPUBLISHED;
+use super::names::in_full;
+use super::{Failure, Person, Staff};
+use crate::Result;
+use crate::table::{Kind, Table};
+
+/// By folded ID.
+const ORDERS: Table<Order> = Table::new(Kind::Order);
+/// Likewise. Each stays until the next order for that person, or the next import.
+pub(super) const FAILED: Table<Failure> = Table::new(Kind::FailedOrder);
+
+const OVERTAKEN: &str = "another of the registrar's devices has revoked or replaced them meanwhile";
+const TEAMS_UNKNOWN: &str =
+    "this device does not know their teams. Import the spreadsheet to bring those back";
+
+/// New variants go at the end.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Order {
+    Revoke,
+    Reinstate,
+    Replace,
+}
+
+impl Staff<'_> {
+    pub(super) fn note_order(self, id: &str, order: Order) -> Result<()> {
+        FAILED.remove(self.0, fold(id).as_bytes())?;
+        ORDERS.put(self.0, fold(id).as_bytes(), &order)
+    }
+
+    /// What is to stand of a row that was `own`, and is `merged` with rulings that were made in ignorance of its order.
+    pub(super) fn uphold_order(self, own: &Entry, mut merged: Entry) -> Result<Entry> {
+        match ORDERS.get(self.0, fold(&own.id).as_bytes())? {
+            Some(Order::Revoke) if own.ruling.is_revoked && !merged.ruling.is_revoked => {
+                merged.ruling = self.next_ruling(&merged, true)
+            }
+            Some(Order::Reinstate | Order::Replace)
+                if merged.ruling.is_revoked || merged.generation != own.generation =>
+            {
+                self.fail_order(own, OVERTAKEN)?
+            }
+            _ => {}
+        }
+        Ok(merged)
+    }
+
+    /// Takes into its owner's row the ruling of the `lock` in force. The book may lack it, or be shut to this device.
+    pub(super) fn take_ruling(self, address: &Address, lock: &Lock) -> Result<()> {
+        let Some(old) = self.person_at(address)? else { return Ok(()) };
+        let (ruling, known) = (lock.ruling(), old.entry.ruling_for(address));
+        if ruling <= known || old.entry.former.contains(address) || lock.employer() != self.organisation()? {
+            return Ok(());
+        }
+        let mut entry = old.entry.clone();
+        if ruling.serial < Ruling::FOR_GOOD {
+            entry.ruling = ruling;
+        } else if self.is_registrar()? {
+            // Only the book can say what has become of their invite.
+            let is_undone = ORDERS.get(self.0, fold(&entry.id).as_bytes())? == Some(Order::Reinstate);
+            return if is_undone { self.fail_order(&entry, OVERTAKEN) } else { Ok(()) };
+        } else {
+            entry.holder = None;
+            entry.former.insert(*address);
+        }
+        let undoes_order = ruling.serial == known.serial + 1 && self.is_in_book(&entry.id)?;
+        if !undoes_order {
+            entry = self.uphold_order(&old.entry, entry)?;
+        }
+        let new = Person { entry, ..old.clone() };
+        if self.is_registrar()? { self.decide(Some(&old), &new) } else { self.put(Some(&old), &new) }?;
+        self.follow(&[(Some(old.entry), new.entry)])
+    }
+
+    /// Ends a row's order, if it has one that the book and the locks have shown.
+    pub(super) fn end_order(self, id: &str) -> Result<()> {
+        let Some(order) = ORDERS.get(self.0, fold(id).as_bytes())? else { return Ok(()) };
+        let Some(Person { entry, teams, .. }) = self.person(id)? else { return Ok(()) };
+        let holder = entry.holder.as_ref().map(|holder| holder.address);
+        if !self.is_in_book(id)? || holder.map_or(Ok(false), |holder| self.0.locks().is_open(&holder))? {
+            return Ok(());
+        }
+        let lacks_teams = holder.is_some() && teams.is_none() && !self.has_teams(&entry, &Default::default());
+        if order == Order::Reinstate && lacks_teams {
+            return self.fail_order(&entry, TEAMS_UNKNOWN);
+        }
+        ORDERS.remove(self.0, fold(id).as_bytes())
+    }
+
+    pub(crate) fn has_order_for(self, address: &Address) -> Result<bool> {
+        let Some(Person { entry, .. }) = self.person_at(address)? else { return Ok(false) };
+        Ok(ORDERS.get(self.0, fold(&entry.id).as_bytes())?.is_some())
+    }
+
+    pub(super) fn is_in_book(self, id: &str) -> Result<bool> {
+        Ok(UNPUBLISHED.get(self.0, fold(id).as_bytes())?.is_none())
+    }
+
+    fn fail_order(self, entry: &Entry, why: &str) -> Result<()> {
+        let (tx, subject) = (self.0, fold(&entry.id));
+        let is_replacement = ORDERS.get(tx, subject.as_bytes())? == Some(Order::Replace);
+        let what = if is_replacement { "replacing" } else { "reinstating" };
+        let text = format!("{what} {} is not done: {why}", in_full(entry));
+        ORDERS.remove(tx, subject.as_bytes())?;
+        FAILED.put(tx, subject.as_bytes(), &Failure { id: entry.id.clone(), text })
+    }
+}

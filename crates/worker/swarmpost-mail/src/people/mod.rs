@@ -1,0 +1,9 @@
+//! Whom mail is from and to: contacts, names, and the locks of mailboxes.
+
+pub(crate) mod account;
+pub(crate) mod addresses;
+pub(crate) mod contacts;
+pub(crate) mod locks;
+pub(crate) mod name_checks;
+pub(crate) mod name_flags;
+pub(crate) mod names;

@@ -1,0 +1,118 @@
+//! The kinds of row in the store's table of people, each with the type of its values.
+
+use std::marker::PhantomData;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Result, Tx};
+
+/// Values of one kind, by subject. Their encoding is a stored format, so another type takes another kind.
+pub(crate) struct Table<T>(Kind, Option<[u8; 16]>, PhantomData<T>);
+
+/// New variants go at the end.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Person,
+    IdOfAddress,
+    IdsOfName,
+    Unpublished,
+    Unsettled,
+    Applicant,
+    Lock,
+    Errand,
+    Moves,
+    Timer,
+    Timed,
+    Unstarted,
+    SavedNotices,
+    DoubtedNotices,
+    DoubtedGroup,
+    Dates,
+    Undated,
+    OwedCopy,
+    TimerSubject,
+    SafetyCall,
+    UnsentReply,
+    HeardReply,
+    InNeed,
+    NeedTakenBack,
+    MissedBeforeCall,
+    TimerSetters,
+    UndatedReplies,
+    Untimed,
+    Order,
+    FailedOrder,
+    Unmet,
+    TimerChecked,
+    UnqueuedTimer,
+    TimerAnnounced,
+    NameCheck,
+    ErasedUnsaved,
+    LongText,
+    ShownAs,
+    LockPostmarks,
+    TimerEndorsers,
+    NewKeys,
+    SavedReplies,
+    Asker,
+    RepliesUnchecked,
+    TurnedDown,
+    AwaitedDate,
+    Endorsers,
+}
+
+impl<T: Serialize + DeserializeOwned> Table<T> {
+    pub const fn new(kind: Kind) -> Self {
+        Self(kind, None, PhantomData)
+    }
+
+    /// The part of it that belongs to one `owner`, as a table of its own.
+    pub fn within(&self, tx: &Tx, owner: &[u8]) -> Self {
+        Self(self.0, Some(blind(tx, owner)), PhantomData)
+    }
+
+    pub fn clear(&self, tx: &Tx) -> Result<()> {
+        Ok(tx.db.people().remove_under(&self.prefix())?)
+    }
+
+    pub fn get(&self, tx: &Tx, subject: &[u8]) -> Result<Option<T>> {
+        Ok(tx.db.people().get(&self.key(tx, subject))?)
+    }
+
+    pub fn put(&self, tx: &Tx, subject: &[u8], value: &T) -> Result<()> {
+        Ok(tx.db.people().put(&self.key(tx, subject), value)?)
+    }
+
+    pub fn remove(&self, tx: &Tx, subject: &[u8]) -> Result<()> {
+        Ok(tx.db.people().remove(&self.key(tx, subject))?)
+    }
+
+    /// Up to `limit` of them, in no order that means anything.
+    pub fn some(&self, tx: &Tx, limit: u32) -> Result<Vec<T>> {
+        Ok(tx.db.people().under(&self.prefix(), limit)?)
+    }
+
+    pub fn all(&self, tx: &Tx) -> Result<Vec<T>> {
+        self.some(tx, u32::MAX)
+    }
+
+    pub fn is_empty(&self, tx: &Tx) -> Result<bool> {
+        Ok(self.some(tx, 1)?.is_empty())
+    }
+
+    pub fn count(&self, tx: &Tx) -> Result<u64> {
+        Ok(tx.db.people().count_under(&self.prefix())?)
+    }
+
+    fn key(&self, tx: &Tx, subject: &[u8]) -> Vec<u8> {
+        [&self.prefix()[..], &blind(tx, subject)].concat()
+    }
+
+    fn prefix(&self) -> Vec<u8> {
+        [self.0 as u8].into_iter().chain(self.1.into_iter().flatten()).collect()
+    }
+}
+
+fn blind(tx: &Tx, subject: &[u8]) -> [u8; 16] {
+    *tx.identity().derive_secret("swarmpost 5 people", subject).first_chunk().expect("a secret has 32 bytes")
+}
