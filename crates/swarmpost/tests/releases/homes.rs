@@ -106,7 +106,8 @@ fn assert_that_bob_gets_everything(folder: &TempDir) {
 
 #[test]
 fn queued_half_sent_held_and_waiting_mail_all_arrives_once_after_the_upgrade() {
-    for release in ["0.1.0-homes", "0.2.0-homes", "0.3.0-homes", "0.4.0-homes", "0.5.0-homes"] {
+    for release in ["0.1.0-homes", "0.2.0-homes", "0.3.0-homes", "0.4.0-homes", "0.5.0-homes", "0.6.0-homes"]
+    {
         assert_that_bob_gets_everything(&unpack(release));
     }
 }

@@ -204,9 +204,14 @@ impl Nodes {
 /// The index of 0.1.0 has wall-clock times, so it is built again from the logs.
 #[test]
 fn every_storage_node_starts_from_its_old_index_if_that_is_of_todays_format() {
-    for (release, is_used) in
-        [("0.1.0", false), ("0.2.0", true), ("0.3.0", true), ("0.4.0", true), ("0.5.0", true)]
-    {
+    for (release, is_used) in [
+        ("0.1.0", false),
+        ("0.2.0", true),
+        ("0.3.0", true),
+        ("0.4.0", true),
+        ("0.5.0", true),
+        ("0.6.0", true),
+    ] {
         let folder = crate::unpack(release);
         let nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
         for member in nodes.all() {

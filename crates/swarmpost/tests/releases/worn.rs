@@ -16,7 +16,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn compacted_and_patched_logs_serve_their_mail_and_tombstones_stay() {
-    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"] {
         let folder = unpack(&format!("{release}-worn"));
         let network = folder.path().join("network");
         let named = |part: &str| {

@@ -97,7 +97,7 @@ fn state(worker: &Worker, name: &str) -> (String, u64) {
 #[test]
 fn groups_with_records_keep_their_posts_and_queued_changes() {
     std::thread::scope(|scope| {
-        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
+        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"] {
             scope.spawn(|| assert_that_posts_and_changes_are_kept(release));
         }
     });

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use super::{state, unpack, upgraded};
 use crate::harness::*;
 
-const ARCHIVES: [&str; 2] = ["0.4.0-seasoned", "0.5.0-seasoned"];
+const ARCHIVES: [&str; 3] = ["0.4.0-seasoned", "0.5.0-seasoned", "0.6.0-seasoned"];
 const DEVICES: [&str; 5] = ["ann", "spare", "bob", "carol", "dan"];
 
 fn device(folder: &TempDir, name: &str) -> Worker {
@@ -75,7 +75,11 @@ fn assert_that_devices_show_the_same(archive: &str) {
 
 #[test]
 fn a_released_backup_brings_back_the_saved_mail_and_the_contacts() {
-    let folder = unpack("0.5.0-seasoned");
+    ["0.5.0-seasoned", "0.6.0-seasoned"].into_iter().for_each(assert_that_the_backup_restores);
+}
+
+fn assert_that_the_backup_restores(archive: &str) {
+    let folder = unpack(archive);
     let path = |name: &str| folder.path().join(name);
     let restored = Worker { home: path("restored"), ..device(&folder, "ann") };
     let (phrase, backup) = (fs::read_to_string(path("ann.phrase")).unwrap(), path("ann.backup"));
