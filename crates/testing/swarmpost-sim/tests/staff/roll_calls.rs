@@ -628,3 +628,19 @@ fn a_copy_brings_a_deleted_board_back_only_by_a_call_for_help_that_was_not_delet
     [laptop, phone].into_iter().for_each(|device| org.visit(device));
     assert!(initials(org.board_on(phone)).contains(&('B', NeedsHelp)));
 }
+
+#[test]
+fn a_reminder_from_a_device_that_is_behind_leaves_the_later_words_in_force() {
+    let (mut org, [amina]) = Org::of(110, 1);
+    let registrar = org.registrar;
+    org.call_roll();
+    let phone = link(&mut org, registrar).unwrap();
+    org.visit(phone);
+    org.order(|tx| tx.safety_calls().remind(1, Some("not north")));
+    org.world.set_device_clock(phone, clock(&org.world) + Duration::from_mins(5));
+    org.world.command(phone, |tx| tx.safety_calls().remind(1, None)).unwrap();
+    for device in [phone, registrar, amina] {
+        org.visit(device);
+        assert_eq!(org.calls(device)[0].text.as_deref(), Some("not north"));
+    }
+}

@@ -150,10 +150,17 @@ impl SafetyCalls<'_> {
     /// Posts the order again, or a new `text`. Devices that have answered pass it over.
     pub fn remind(self, number: u32, text: Option<&str>) -> Result<()> {
         let call = self.own(number)?;
-        let order = Some(self.describe(&call)?).filter(|it| !it.is_cancelled()).and_then(|it| it.text);
+        let (row, order) = Some(self.describe(&call)?)
+            .filter(|it| !it.is_cancelled())
+            .and_then(|it| it.row.zip(it.text))
+            .unzip();
+        // Copied words keep their place, since another device may have replaced them.
+        let place = match row.filter(|_| text.is_none()) {
+            Some(row) => place_of(&self.0.listed(row)?.record).0,
+            None => call.posts.last().map_or(0, |(last, _)| last.0.saturating_add(1)).max(self.0.wall().0),
+        };
         let text = text.map(str::to_owned).or(order).ok_or(SafetyCallError::OrderGone)?;
         let [id, end] = [&call.id.0[..], &self.0.random_id().0[..4]].map(|bytes| HEXLOWER.encode(bytes));
-        let place = call.posts.last().map_or(0, |(last, _)| last.0.saturating_add(1)).max(self.0.wall().0);
         self.post(&call.group, format!("{LABEL}{id}-{end}@{place:x}"), &text)
     }
 
