@@ -7,12 +7,6 @@ use swarmpost_map::{EpochName, Epochs};
 use swarmpost_replica::{History, TERM_JUMP_MIN};
 use swarmpost_wire::{keeping::Age, mail::LossMark};
 
-/// Earlier releases could neither apply its entries nor read extras.
-pub const FEATURE_LEVEL_MIN: u32 = 2;
-
-/// From this level, a log has the time of its mail, and members pass on replies that have all the epochs.
-pub const FULL_RECORD_LEVEL: u32 = 5;
-
 /// No loss changes so much of a shard's key.
 pub const LASTING_BYTES: usize = 16;
 

@@ -15,9 +15,6 @@ use crate::custody::Custody;
 use crate::ledger::Ledger;
 use crate::note::Note;
 
-/// Earlier releases keep no deposits, and could not apply the entries that bring them back.
-pub const FEATURE_LEVEL_MIN: u32 = 5;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     /// The last age in which the directory and the mirrors have given back all that they had.
@@ -33,12 +30,10 @@ pub fn age(network: &Network, replicas: &Replicas, shard: ShardId) -> Age {
 }
 
 /// Whether some lock may still be missing.
-pub fn is_unsettled(network: &Network, age: Age, ledger: &Ledger) -> bool {
-    let level =
-        ledger.rules().map_or(0, |rules| rules.feature_level).max(network.roster.policy.feature_level);
+pub fn is_unsettled(age: Age, ledger: &Ledger) -> bool {
     // This node's map may be behind its leader's.
     let maps = ledger.custody().map_or(0, |custody| custody.age.maps).max(age.maps);
-    level >= FEATURE_LEVEL_MIN && (has_own_loss(age, ledger) || ledger.recovery().settled_in.maps < maps)
+    has_own_loss(age, ledger) || ledger.recovery().settled_in.maps < maps
 }
 
 /// Whether that is for an accepted loss, and not only for a restore of every node.

@@ -20,7 +20,6 @@ use swarmpost_wire::report::{
 use crate::checked;
 use crate::circuit::{self, Circuit};
 use crate::command;
-use crate::custody;
 use crate::errands::Errands;
 use crate::hand_over::HandOver;
 use crate::index::Index;
@@ -218,14 +217,10 @@ impl Member {
         };
         let circuit = Circuit { key, writer, arrived: place.arrived, extras: Extras::default() };
         // Whoever carries a request out checks it again. This only spares the leader what is plainly malformed.
-        let mut unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked))
-        {
+        let unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked)) {
             Ok(unchecked) => unchecked,
             Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
         };
-        if cx.network.roster.policy.feature_level < custody::FEATURE_LEVEL_MIN {
-            unchecked.extras = Extras::default();
-        }
         let mailbox = unchecked.request.mailbox;
         let shard = cx.network.map.shard_of(&mailbox);
         self.shards.count_request(shard);

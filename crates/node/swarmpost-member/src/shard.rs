@@ -185,7 +185,7 @@ impl Shard {
         let has_borrowed = self.loan.as_ref().is_some_and(|loan| loan.age == age && loan.is_complete);
         self.ledger.as_ref().is_some_and(|ledger| {
             let is_behind = ledger.custody().is_some_and(|custody| custody.age.maps > age.maps);
-            locks::is_unsettled(network, age, ledger)
+            locks::is_unsettled(age, ledger)
                 && (!has_borrowed || is_behind || locks::has_own_loss(age, ledger))
         })
     }

@@ -270,9 +270,7 @@ impl Shards {
     fn borrow_deposits(&mut self, cx: &mut Context<'_>, id: ShardId) {
         let Some(shard) = self.held.get_mut(&id).filter(|shard| shard.serving().is_some()) else { return };
         let mut is_unfinished = shard.awaits_locks(id, cx.network, &self.replicas);
-        if self.replicas.has_full_voter(id)
-            && cx.network.roster.policy.feature_level >= locks::FEATURE_LEVEL_MIN
-        {
+        if self.replicas.has_full_voter(id) {
             let age = locks::age(cx.network, &self.replicas, id);
             shard.loan.take_if(|loan| loan.age != age);
             let loan =

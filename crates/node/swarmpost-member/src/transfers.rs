@@ -22,7 +22,7 @@ const PIECE_BYTES: usize = 64 << 10;
 const OFFERS_MAX: usize = 2;
 const DAMAGED_MAX: usize = 1 << 16;
 const ASK_AGAIN: Duration = Duration::from_millis(500);
-/// A peer that cannot help says nothing, like one of an earlier release.
+/// A peer that cannot help says nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const OFFER_KEPT_FOR: Duration = Duration::from_secs(5);
 /// How long an image waits for this member's log to reach it.

@@ -52,16 +52,15 @@ struct Peer {
     sent_at: Option<Moment>,
     /// Whether the next flush sends a frame, with whatever notes are waiting.
     pulse_due: bool,
-    /// They must arrive first, and in a frame of their own, which earlier releases drop.
+    /// They must arrive first.
     line_notes: Vec<Note>,
     live_notes: Vec<Note>,
-    recent_kind_notes: Vec<Note>,
     copy_notes: Vec<Note>,
 }
 
 impl Peer {
     fn has_notes(&self) -> bool {
-        !self.line_notes.is_empty() || !self.live_notes.is_empty() || !self.recent_kind_notes.is_empty()
+        !self.line_notes.is_empty() || !self.live_notes.is_empty()
     }
 }
 
@@ -219,7 +218,6 @@ impl Peers {
         let peer = self.peers.entry(to).or_default();
         let notes = match &note.body {
             Body::Line { .. } => &mut peer.line_notes,
-            body if body.is_recent_kind() => &mut peer.recent_kind_notes,
             _ => &mut peer.live_notes,
         };
         notes.push(note);
@@ -250,21 +248,12 @@ impl Peers {
                 disk_full: self.disk_full,
             };
             if peer.pulse_due {
-                // An empty frame is only for the release that drops the other, and it needs no more than pulses.
-                let is_pulse_recent = peer.sent_at.is_some_and(|sent_at| now.moment - sent_at < TICK / 2);
-                let skips_pulse =
-                    is_pulse_recent && peer.live_notes.is_empty() && !peer.recent_kind_notes.is_empty();
                 peer.pulse_due = false;
                 if !peer.line_notes.is_empty() {
                     send_frames(*to, Channel::Live, header, &mut peer.line_notes, out);
                 }
-                if !skips_pulse {
-                    peer.sent_at = Some(now.moment);
-                    send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
-                }
-                if !peer.recent_kind_notes.is_empty() {
-                    send_frames(*to, Channel::Live, header, &mut peer.recent_kind_notes, out);
-                }
+                peer.sent_at = Some(now.moment);
+                send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
             }
             if !peer.copy_notes.is_empty() {
                 send_frames(

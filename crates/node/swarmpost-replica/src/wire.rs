@@ -308,11 +308,6 @@ fn decode_append<'a>(frame: &Bytes, bytes: &'a [u8]) -> Result<(Note, &'a [u8]),
 }
 
 impl Body {
-    /// Whether it goes in a frame of its own, which a release that does not know it drops.
-    pub fn is_recent_kind(&self) -> bool {
-        self.is_for_readers() || matches!(self, Self::Gaps { .. } | Self::Hole(_))
-    }
-
     /// Whether its sender leads, or wants to.
     pub fn is_bid(&self) -> bool {
         matches!(self, Self::Heartbeat(_) | Self::Append(_) | Self::SnapshotPart(_) | Self::Canvass(_))

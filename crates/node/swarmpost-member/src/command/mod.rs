@@ -182,6 +182,11 @@ impl Rules {
         }
     }
 
+    /// Whether the log gives the time of the mail that follows these. Logs from before 0.6.0 do not.
+    pub fn dates_mail(&self) -> bool {
+        self.feature_level >= 5
+    }
+
     /// Whether these are newer than `other`, and say something else.
     pub fn supersede(&self, other: &Self) -> bool {
         self.network_version > other.network_version

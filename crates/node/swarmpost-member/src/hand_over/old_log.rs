@@ -13,7 +13,7 @@ use swarmpost_wire::mail::{ItemId, Lane};
 use super::OldMail;
 use crate::checkpoints::{seal, unseal};
 use crate::command::{Command, Lanes};
-use crate::custody::{Custody, FULL_RECORD_LEVEL};
+use crate::custody::Custody;
 use crate::ledger;
 
 const SCAN_BYTES: usize = 4 << 20;
@@ -223,9 +223,7 @@ impl OldLog {
                     self.has_guessed |= epochs.after(saved.epoch).is_none();
                 }
             }
-            Ok(Command::Rules(rules)) => {
-                self.served = (rules.feature_level >= FULL_RECORD_LEVEL).then_some(ServedTime(0))
-            }
+            Ok(Command::Rules(rules)) => self.served = rules.dates_mail().then_some(ServedTime(0)),
             Ok(Command::Expire(through)) => raise(&mut self.expired, through),
             Ok(Command::Put { mailbox, put, .. } | Command::Copy { mailbox, put, .. }) if put.last => {
                 let id = put.record.id();

@@ -13,7 +13,7 @@ use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply}
 
 use super::{Desk, Leader};
 use crate::command::Command;
-use crate::custody::{Custody, FEATURE_LEVEL_MIN, FULL_RECORD_LEVEL, LASTING_BYTES};
+use crate::custody::{Custody, LASTING_BYTES};
 use crate::ledger::Fault;
 
 const SPENT_MAX: usize = 64;
@@ -48,10 +48,9 @@ impl Desk<'_> {
 
     /// Whether mail may have been lost since the last epoch began.
     pub fn is_epoch_due(&self) -> bool {
-        match self.custody() {
-            None => self.published.feature_level.max(self.rules().feature_level) >= FEATURE_LEVEL_MIN,
-            Some(last) => last.term_in_epoch(self.leader.term).is_none() || self.age_after(last) != last.age,
-        }
+        self.custody().is_none_or(|last| {
+            last.term_in_epoch(self.leader.term).is_none() || self.age_after(last) != last.age
+        })
     }
 
     /// This node's map may be behind that of the leader before.
@@ -94,9 +93,6 @@ impl Desk<'_> {
                 loss: (age != custody.age || ends_restore).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
-            if self.rules().feature_level < FULL_RECORD_LEVEL {
-                custody.epochs = custody.epochs.abridged();
-            }
             custody.mark.take_if(|_| age.history != custody.age.history);
             if age != custody.age {
                 // This loss covers every stub so far, which must not prove it a second time after the next election.
@@ -159,7 +155,7 @@ impl Desk<'_> {
     /// So that a member which is away for long can tell which of its mail has expired since.
     pub(super) fn log_served_time(&mut self) -> Result<(), Refusal> {
         let time = self.custody().map(|custody| self.served_time(custody)).unwrap_or_default();
-        if time != self.leader.draft.served && self.rules().feature_level >= FULL_RECORD_LEVEL {
+        if time != self.leader.draft.served {
             self.propose(&Command::Served(time))?;
         }
         Ok(())

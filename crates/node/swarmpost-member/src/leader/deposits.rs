@@ -14,7 +14,7 @@ use swarmpost_wire::record::Put;
 
 use super::{Chores, Desk};
 use crate::command::Command;
-use crate::locks::{self, FEATURE_LEVEL_MIN, with_deposits};
+use crate::locks::{self, with_deposits};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
 /// After a restore of every node. The operator has just given a majority all that is known to be missing.
@@ -88,9 +88,6 @@ fn wants(stock: &Stock, deposit: &Deposit) -> bool {
 impl Desk<'_> {
     /// Does what is due.
     pub fn tend_deposits(&mut self) -> Result<Chores, Refusal> {
-        if !self.keeps_deposits() {
-            return Ok(Chores::Done);
-        }
         let (now, age, applied) = (self.now.moment, self.age(), self.ledger.applied());
         let own = &mut self.leader.depositor;
         if own.version.replace(self.network.version) != own.version
@@ -109,7 +106,7 @@ impl Desk<'_> {
         }
         let has_majority = own.stocks().count() >= self.network.signers().majority();
         own.majority_since = has_majority.then(|| own.majority_since.unwrap_or(now));
-        let is_unsettled = locks::is_unsettled(self.network, age, self.ledger);
+        let is_unsettled = locks::is_unsettled(age, self.ledger);
         if applied < own.last_recovery {
             return Ok(Chores::Unfinished);
         } else if now >= own.next_review {
@@ -131,15 +128,11 @@ impl Desk<'_> {
     /// Whether a mailbox's record is a lock that most directory nodes lack.
     pub(super) fn awaits_deposit(&self, mailbox: &MailboxId) -> bool {
         let held = self.held(mailbox);
-        held.record().filter(|_| held.is_lock() && self.keeps_deposits()).is_some_and(|record| {
+        held.record().filter(|_| held.is_lock()).is_some_and(|record| {
             let deposit = Deposit::new(mailbox, record);
             let content = self.leader.depositor.stocks().filter(|stock| !wants(stock, &deposit));
             content.count() < self.network.signers().majority()
         })
-    }
-
-    fn keeps_deposits(&self) -> bool {
-        self.published.feature_level.max(self.rules().feature_level) >= FEATURE_LEVEL_MIN
     }
 
     /// A lock may be on a bare majority, of which one may have an old or a new disk. So after the shard's own loss, no

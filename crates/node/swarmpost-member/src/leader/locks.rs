@@ -9,15 +9,12 @@ use swarmpost_wire::postmarks::Postmark;
 use super::{Desk, Verdict};
 use crate::locks::{is_unsettled, may_be_behind, postmark_key};
 
-/// Below this, a member might come to lead that takes a lock for a plain record, and lets the address key drop mail.
-const FEATURE_LEVEL_MIN: u32 = 3;
-
 impl Desk<'_> {
     /// Brings back any lock that a loss has taken from a mailbox. While one may be missing, only mail goes in.
     pub(super) fn settle_lock(&mut self, mailbox: &MailboxId, op: &Op) -> Result<(), Refusal> {
         let is_mail = matches!(op, Op::Send(_) | Op::PostIn { .. } | Op::Probe(_) | Op::Find(_));
         if !is_mail
-            && is_unsettled(self.network, self.age(), self.ledger)
+            && is_unsettled(self.age(), self.ledger)
             && may_be_behind(self.held(mailbox), self.age(), self.ledger)
         {
             return Err(Refusal::AwaitsLocks);
@@ -31,10 +28,6 @@ impl Desk<'_> {
         offer: (&Lock, Option<Postmark>),
         by: Option<PublicKey>,
     ) -> Verdict {
-        // These rules are in the log ahead of the lock, and a member that does not know their level stops there.
-        if self.rules().feature_level < FEATURE_LEVEL_MIN {
-            return Verdict::Now(Reply::Declined(Refusal::NotUpgraded));
-        }
         let mut held = self.held(mailbox).clone();
         match held.put_postmarked(
             mailbox,

@@ -1,4 +1,4 @@
-//! Storage nodes on a virtual clock and network. The test itself plays the guard and the middle.
+//! Storage nodes on a virtual clock and network. The test itself plays the guard, the middle and the directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -6,18 +6,20 @@ use std::{sync::Arc, time::Duration};
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SwarmId, WallTime};
 use swarmpost_disk::MemoryDisk;
-use swarmpost_map::testing::TestNetwork;
-use swarmpost_map::{Map, Placement, Roster};
+use swarmpost_map::testing::{TestNetwork, node_record};
+use swarmpost_map::{Map, NodeRole, Placement, Roster};
 use swarmpost_member::{Member, MemoryIndex};
 use swarmpost_onion::Keyring;
 use swarmpost_replica::Settings;
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Role};
+use swarmpost_wire::deposits::{Change, Slip, Stock};
 use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
 use crate::worker::Streams;
 
 pub const MIDDLE: NodeId = NodeId(1000);
+const DIRECTORY: [NodeId; 3] = [NodeId(2000), NodeId(2001), NodeId(2002)];
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_hours(24);
 const LATENCY: Duration = Duration::from_millis(1);
@@ -40,6 +42,8 @@ pub struct Fleet {
     pub uninformed: BTreeSet<NodeId>,
     queue: BTreeMap<(Moment, u64), (NodeId, u64, Work)>,
     queued: u64,
+    /// The locks that each directory node keeps for each shard.
+    stocks: BTreeMap<(NodeId, ShardId), Stock>,
 }
 
 enum Work {
@@ -84,7 +88,15 @@ impl Fleet {
     pub fn with_shards(node_count: u32, shard_count: u32) -> Self {
         let mut random = Random::seed_from_u64(1);
         let mut signed = TestNetwork::new(4, node_count / 5, 5, shard_count);
-        signed.change(|map, _| map.shards.iter_mut().for_each(|shard| shard.leader = NodeId(1)));
+        let signers = signed.network.signers().keys.clone();
+        signed.change(|map, roster| {
+            map.shards.iter_mut().for_each(|shard| shard.leader = NodeId(1));
+            for (node, key) in DIRECTORY.into_iter().zip(signers) {
+                let mut record = node_record(node, NodeRole::Directory);
+                record.contact.key = key;
+                roster.nodes.insert(node, record);
+            }
+        });
         let mut keyring = || Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
         let streams = Streams::new(keyring());
         let node = |id| {
@@ -123,6 +135,7 @@ impl Fleet {
             uninformed,
             queue,
             queued: 0,
+            stocks: BTreeMap::new(),
             aged: Duration::ZERO,
         };
         (1..=node_count).for_each(|id| fleet.start(NodeId(id)));
@@ -314,6 +327,14 @@ impl Fleet {
                 if let Some(credit) = self.streams.receive(circuit, back) {
                     self.post(from, Event::Peer(MIDDLE, PeerFrame::Forward(circuit, credit)));
                 }
+            }
+            Action::Send(to, _, PeerFrame::Deposits(slip)) => {
+                let Slip { shard, ticket, body: Change { add, remove } } = Slip::decode(&slip).unwrap();
+                let stock = self.stocks.entry((to, shard)).or_default();
+                stock.deposits.0.retain(|deposit| !remove.contains(deposit));
+                stock.deposits.0.extend(add);
+                let answer = Slip { shard, ticket, body: stock.clone() };
+                self.post(from, Event::Peer(to, answer.frame()));
             }
             // What the map's middles are told, which have no part here.
             Action::Send(to, _, PeerFrame::Member(_)) if !self.nodes.contains_key(&to) => {}

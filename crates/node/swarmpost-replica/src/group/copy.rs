@@ -350,8 +350,8 @@ impl ShardCopy {
             }
         };
         // A voter that has missed one frame's worth should not wait for a second connection to open.
-        // A hole has nothing in flight to overtake, and must share no frame that an older release needs.
-        let channel = if (is_short && !copy.has_begun) || body.is_recent_kind() {
+        // A hole has nothing in flight to overtake.
+        let channel = if (is_short && !copy.has_begun) || matches!(body, Body::Hole(_)) {
             Channel::Live
         } else {
             Channel::Copy

@@ -17,7 +17,7 @@ const SAMPLE_ENTRIES: usize = 32;
 const VETTED_ENTRIES_MAX: usize = 256;
 /// Shorter entries, such as settings, may be the same in two networks.
 const TELLING_BYTES_MIN: usize = 32;
-/// A group that has had a leader for this long, and has not cleared this log, refills it. Earlier releases send no samples.
+/// A group that has had a leader for this long, and has not cleared this log, refills it.
 const LED_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

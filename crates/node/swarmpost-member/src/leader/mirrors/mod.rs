@@ -21,8 +21,6 @@ use super::{Asker, Chores, Desk};
 use crate::note::{self, Mirror};
 use crate::peer::Outcome;
 
-/// Earlier releases could not apply the entries that mirrors need.
-const FEATURE_LEVEL_MIN: u32 = 2;
 const MIRRORS: usize = 2;
 /// The shards among which mirrors are chosen never change, so a shard that has lost everything knows whom to ask.
 const CANDIDATES: usize = 16;
@@ -93,18 +91,13 @@ impl Desk<'_> {
             .outcomes
             .extend(over.map(|removal| (removal.asker, Outcome::Done(Reply::RecordPut, removal.extras))));
 
-        if self.follow_network() {
-            for mailbox in
-                Vec::from_iter(self.leader.mirrors.unreviewed.iter().copied().take(REVIEWS_AT_ONCE))
-            {
-                if self.review(&mailbox) == Ok(Chores::Done) {
-                    self.leader.mirrors.unreviewed.remove(&mailbox);
-                }
+        self.follow_network();
+        for mailbox in Vec::from_iter(self.leader.mirrors.unreviewed.iter().copied().take(REVIEWS_AT_ONCE)) {
+            if self.review(&mailbox) == Ok(Chores::Done) {
+                self.leader.mirrors.unreviewed.remove(&mailbox);
             }
-            Vec::from_iter(self.leader.mirrors.peers.keys().copied())
-                .into_iter()
-                .for_each(|peer| self.ask(peer));
         }
+        Vec::from_iter(self.leader.mirrors.peers.keys().copied()).into_iter().for_each(|peer| self.ask(peer));
         let Mirrors { peers, unreviewed, removals, .. } = &self.leader.mirrors;
         let is_done = unreviewed.is_empty() && removals.is_empty() && peers.values().all(Peer::is_idle);
         if is_done { Chores::Done } else { Chores::Unfinished }
@@ -157,11 +150,8 @@ impl Desk<'_> {
         self.now.moment < self.leader.mirrors.patient_until
     }
 
-    /// Chooses mirrors by the newest map. Returns whether the network has any use for them yet.
-    fn follow_network(&mut self) -> bool {
-        if self.published.feature_level.max(self.rules().feature_level) < FEATURE_LEVEL_MIN {
-            return false;
-        }
+    /// Chooses mirrors by the newest map.
+    fn follow_network(&mut self) {
         let (now, age, era, network) = (self.now.moment, self.age(), self.era(), self.network);
         let mirrors = &mut self.leader.mirrors;
         if mirrors.version.is_none() {
@@ -183,7 +173,6 @@ impl Desk<'_> {
             let all = self.ledger.leases().map(|(mailbox, _)| mailbox);
             mirrors.unreviewed.extend(all.filter(|mailbox| network.map.shard_of(mailbox) == self.shard));
         }
-        true
     }
 }
 

@@ -55,9 +55,7 @@ impl Desk<'_> {
 
     /// Whether posts and changes must wait, because the shard has had a loss and a mirror may have a later record.
     pub(in crate::leader) fn is_recovering(&mut self, mailbox: &MailboxId) -> bool {
-        if !self.follow_network() {
-            return false;
-        }
+        self.follow_network();
         let mirrors = &self.leader.mirrors;
         self.mirror_ahead(mailbox).is_some()
             || self.is_patient()
@@ -68,7 +66,8 @@ impl Desk<'_> {
 
     /// Hears that a worker has changed a record.
     pub(in crate::leader) fn note_change(&mut self, mailbox: &MailboxId) {
-        if self.follow_network() && self.leader.draft.lease(mailbox).is_some() {
+        self.follow_network();
+        if self.leader.draft.lease(mailbox).is_some() {
             self.leader.mirrors.unreviewed.insert(*mailbox);
             // The review tries again.
             _ = self.write_note(mailbox);
