@@ -17,6 +17,7 @@ mod store;
 mod table;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};

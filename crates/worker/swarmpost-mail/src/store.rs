@@ -121,6 +121,7 @@ impl Store {
         if store.read(WallTime(0), |tx| tx.safety_calls().has_released_boards())? {
             store.write(WallTime(0), |tx| tx.safety_calls().adopt_boards())?;
         }
+        store.upgrade()?;
         Ok(store)
     }
 
@@ -349,6 +350,7 @@ impl Tx<'_> {
     pub fn create(&self) -> Result<()> {
         self.db.create()?;
         self.set_setting(DERIVED, &())?;
+        self.note_upgraded()?;
         self.groups().adopt_leaves()?;
         self.groups().start_account()?;
         self.start_afresh()

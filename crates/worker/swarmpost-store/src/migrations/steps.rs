@@ -19,6 +19,8 @@ pub(crate) const STEPS: &[Step] = &[
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
     // So does version 9.
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
+    // And version 10.
+    Step { schema: "", tallied: &[], convert: |_| Ok(()) },
 ];
 
 /// That of a store which has taken so many steps.
@@ -26,7 +28,8 @@ pub(crate) const fn version_after(steps: usize) -> u32 {
     match steps {
         ..=8 => 7,
         9 => 8,
-        _ => 9,
+        10 => 9,
+        _ => 10,
     }
 }
 

@@ -24,8 +24,8 @@ use crate::{Error, Result, Row};
 pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
 
 const MAGIC: &[u8] = b"swarmpost backup\0";
-/// Version 1 has no [`owners_mark`]. Earlier programs would pass over the boards of 3, and the withheld answers of 4.
-const VERSION: u8 = 4;
+/// Version 1 has no [`owners_mark`]. Each later one has changes that an earlier program would pass over.
+const VERSION: u8 = 5;
 const MARK_BYTES: usize = 32;
 /// A frame ends with the change that passes this.
 const FRAME_BYTES: usize = 128 * 1024;
