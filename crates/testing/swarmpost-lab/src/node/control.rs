@@ -1,6 +1,6 @@
 //! What the lab and one of its node processes tell each other: JSON lines on the node's standard input and output.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, ShardId};
@@ -27,6 +27,8 @@ pub struct Setting {
     /// Whether to keep what a power loss would need undone.
     pub may_lose_power: bool,
     pub has_cheap_disk: bool,
+    /// The file that holds the queue of that disk, if the host's nodes share it.
+    pub disk_queue: Option<PathBuf>,
     /// The cores that it keeps to, if not the lab's own.
     pub cores: Option<Vec<usize>>,
     pub conditions: Conditions,
@@ -43,7 +45,12 @@ impl Setting {
             sites: plan.fleet.nodes.iter().filter_map(|node| node.site).collect(),
             rtt: (rtt.low, rtt.high),
             may_lose_power: plan.strikes.iter().any(|strike| strike.action == FaultAction::PowerLoss),
-            has_cheap_disk: stores && plan.scenario.fleet.disk.is_some(),
+            has_cheap_disk: stores && plan.scenario.fleet.disk_limits().is_some(),
+            disk_queue: plan
+                .scenario
+                .fleet
+                .host_disk
+                .map(|_| context.brief.out.join(format!("nodes/host-{}.queue", plan.fleet.nodes[me].host))),
             cores: context.storage_cores.clone().filter(|_| stores),
             conditions,
         }

@@ -4,6 +4,7 @@ mod cheap_disk;
 mod control;
 mod degradation;
 mod disk;
+mod disk_queue;
 mod hops;
 mod journal;
 mod power;
@@ -68,7 +69,7 @@ fn run(folder: &Path) -> Result<Exit> {
     };
     let (keys, data) = (config.keys_folder(), config.data_folder());
     if setting.has_cheap_disk {
-        cheap_disk::install(&[&keys, &data], conditions.clone())?;
+        cheap_disk::install(&[&keys, &data], setting.disk_queue.as_deref(), conditions.clone())?;
     }
     let seams = Seams {
         disks: Box::new(move |disks| {

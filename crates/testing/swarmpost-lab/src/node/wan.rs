@@ -277,6 +277,7 @@ mod tests {
             rtt: (0.1, 0.1),
             may_lose_power: false,
             has_cheap_disk: false,
+            disk_queue: None,
             cores: None,
             conditions,
         });

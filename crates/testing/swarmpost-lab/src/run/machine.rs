@@ -115,7 +115,7 @@ impl Machine {
         }
         feed.pass(Stage::Founded).await?;
         feed.pass(Stage::Stored).await?;
-        let is_cooled = context.plan.scenario.fleet.disk.is_some();
+        let is_cooled = context.plan.scenario.fleet.disk_limits().is_some();
         if is_cooled && !resumed {
             self.say("restarting the storage nodes, so that their mail is cold");
             let stores = self.nodes.values().filter(|node| context.stores(node.index));

@@ -240,7 +240,7 @@ impl Node {
     fn conditions(&self) -> Conditions {
         let state = self.state.borrow();
         let hop_failure = if state.hops_fail { self.context.plan.scenario.fleet.hop_failure } else { 0.0 };
-        let disk = self.context.plan.scenario.fleet.disk.filter(|_| state.is_disk_limited);
+        let disk = self.context.plan.scenario.fleet.disk_limits().filter(|_| state.is_disk_limited);
         let mut conditions = Conditions { hop_failure, disk, ..Conditions::default() };
         for hold in state.holds.values() {
             match hold {

@@ -72,10 +72,13 @@ pub struct FleetSpec {
     pub damage_smallest: bool,
     /// How many cores a machine's storage nodes share, with nothing else of the run on them.
     pub storage_cores: Option<usize>,
+    /// Each storage node's own disk.
     pub disk: Option<DiskSpec>,
+    /// The one disk that a host's storage nodes share.
+    pub host_disk: Option<DiskSpec>,
 }
 
-/// The limits of each storage node's disk.
+/// The limits of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DiskSpec {
@@ -84,6 +87,11 @@ pub struct DiskSpec {
 }
 
 impl FleetSpec {
+    /// Those of `disk` or `host_disk`.
+    pub fn disk_limits(&self) -> Option<DiskSpec> {
+        self.disk.or(self.host_disk)
+    }
+
     /// The hosts that hold a node at the start.
     pub fn hosts(&self) -> usize {
         self.hosts.unwrap_or(self.nodes).min(self.nodes)

@@ -65,9 +65,10 @@ impl Scenario {
         ensure!((3..=7).contains(&fleet.directory_nodes), "`directory_nodes` must be from 3 to 7");
         ensure!(fleet.shards != Some(0), "`shards` must be above 0");
         ensure!(fleet.storage_cores != Some(0), "`storage_cores` must be above 0");
+        ensure!(fleet.disk.and(fleet.host_disk).is_none(), "give `disk` or `host_disk`, but not both");
         ensure!(
-            fleet.disk.is_none_or(|disk| disk.iops >= 1.0 && disk.mb_per_second >= 0.01),
-            "`disk` needs `iops` of at least 1, and `mb_per_second` of at least 0.01"
+            fleet.disk_limits().is_none_or(|disk| disk.iops >= 1.0 && disk.mb_per_second >= 0.01),
+            "`disk` or `host_disk` needs `iops` of at least 1, and `mb_per_second` of at least 0.01"
         );
         wait("rtt", fleet.rtt)?;
         within("hop_failure", fleet.hop_failure, 1.0)?;
