@@ -1,6 +1,7 @@
 //! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
 
 mod seasoned;
+mod staffed;
 
 use std::net::SocketAddr;
 use std::path::Path;

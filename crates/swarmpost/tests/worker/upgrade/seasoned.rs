@@ -14,14 +14,15 @@ use crate::harness::*;
 const ARCHIVES: [&str; 3] = ["0.4.0-seasoned", "0.5.0-seasoned", "0.6.0-seasoned"];
 const DEVICES: [&str; 5] = ["ann", "spare", "bob", "carol", "dan"];
 
-fn device(folder: &TempDir, name: &str) -> Worker {
-    let passphrase_file = (name == "bob").then(|| folder.path().join("passphrase").display().to_string());
+pub(super) fn device(folder: &TempDir, name: &str) -> Worker {
+    let passphrase = folder.path().join("passphrase");
+    let passphrase_file = (name == "bob" && passphrase.exists()).then(|| passphrase.display().to_string());
     let home = folder.path().join(name);
     let worker = Worker { home, address: String::new(), passphrase_file, environment: Vec::new() };
     Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
 }
 
-fn running(archive: &str) -> (TempDir, TempDir, LocalNetwork) {
+pub(super) fn running(archive: &str) -> (TempDir, TempDir, LocalNetwork) {
     let (folder, memory) = (unpack(archive), TempDir::new_in("/dev/shm").unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let network = runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), false));
@@ -33,12 +34,12 @@ fn operate(folder: &Path, command: &str) -> Output {
     program.arg("--json").args(command.split_whitespace()).env("SWARMPOST_OPERATOR", folder).output().unwrap()
 }
 
-fn lines(text: &[u8]) -> Vec<Value> {
+pub(super) fn lines(text: &[u8]) -> Vec<Value> {
     serde_json::Deserializer::from_slice(text).into_iter().map(Result::unwrap).collect()
 }
 
 /// Every fact in `then` must be in `now`. Fields may be added, and the program's own sentences reworded.
-fn assert_kept(then: &Value, now: &Value, place: &str) {
+pub(super) fn assert_kept(then: &Value, now: &Value, place: &str) {
     match (then, now) {
         (Value::Object(fields), _) => {
             let is_sentence = |name: &str| name == "reason" || name == "text" && !fields.contains_key("row");
