@@ -29,12 +29,14 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 /// Keys are pinned, so the name is never looked at. An address keeps it off the wire.
 pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
+/// That of [`Purpose::Level`]. It never changes.
+pub const LEVEL_NAME: &[u8] = b"sp-level";
 pub(crate) const HTTP_3: &[u8] = b"h3";
 /// What a browser offers over TCP.
 const HTTPS: [&[u8]; 2] = [b"h2", b"http/1.1"];
 /// What a worker offers over QUIC.
 pub(crate) const QUIC_NAMES: [&[u8]; 2] = [HTTP_3, b"h3-29"];
-/// A guard chooses a worker's second name to give the all-clear. Earlier releases always choose the first.
+/// A guard chooses a worker's second name to give the all-clear.
 pub(crate) const ALL_CLEAR_NAMES: [&[u8]; 2] = [QUIC_NAMES[1], HTTPS[1]];
 
 pub(crate) const ANOTHER_KEY: &str = "another key answers at this address";
@@ -50,7 +52,7 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// What a connection is for. It is named by ALPN, with the wire version.
+/// What a connection is for. It is named by ALPN, with the level of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// What nodes wait for from each other.
@@ -63,25 +65,22 @@ pub enum Purpose {
     Call,
     /// A worker's link.
     Worker,
+    /// A node that has no other of the dialler's names says its level in one byte, and hangs up.
+    Level,
 }
 
 impl Purpose {
-    /// Its name.
-    pub fn alpn(self) -> Vec<u8> {
+    /// All that a node answers to. A worker uses the web's names, which say nothing to a filter.
+    pub fn names(self) -> Vec<Vec<u8>> {
         let name = match self {
             Self::Live => "live",
             Self::Copy => "copy",
             Self::Who => "who",
             Self::Call => "call",
-            Self::Worker => "worker",
+            Self::Worker => return [HTTP_3, HTTPS[0], HTTPS[1]].map(<[u8]>::to_vec).into(),
+            Self::Level => return vec![LEVEL_NAME.to_vec()],
         };
-        format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
-    }
-
-    /// All that a node answers to. A worker uses the web's names, which say nothing to a filter, unless it is of 0.4.0.
-    pub fn names(self) -> Vec<Vec<u8>> {
-        let common: &[&[u8]] = if self == Self::Worker { &[HTTP_3, HTTPS[0], HTTPS[1]] } else { &[] };
-        [self.alpn()].into_iter().chain(common.iter().map(|name| name.to_vec())).collect()
+        vec![format!("sp{}-{name}", swarmpost_wire::LEVEL).into_bytes()]
     }
 }
 
@@ -136,7 +135,7 @@ pub fn client_config(
     };
     config.alpn_protocols = match purpose {
         Purpose::Worker => HTTPS.map(<[u8]>::to_vec).into(),
-        _ => vec![purpose.alpn()],
+        _ => [purpose.names(), Purpose::Level.names()].concat(),
     };
     config.resumption = Resumption::disabled();
     Arc::new(config)

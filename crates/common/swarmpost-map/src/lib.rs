@@ -43,7 +43,7 @@ pub use swarmpost_base::Extras;
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use web_key::WebKey;
-pub use worker::{WorkerMap, without_annex};
+pub use worker::WorkerMap;
 
 /// The version of updates, stored maps, invites, cards and the network file. See [`encode_with_tail`] for the next.
 pub const FORMAT: u8 = 2;

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NetworkId;
-use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::codec::DecodeError;
 
 use crate::changes::{AnnexPatch, MapPatch};
 use crate::trust::{Trust, digest, statement, with_tail};
@@ -36,16 +35,6 @@ pub(crate) struct WorkerTail {
     pub annex: AnnexPatch,
     /// Stands for the roster and the annex, if that has rows.
     pub whole_digest: Option<[u8; 32]>,
-}
-
-/// The same update for a worker of 0.4.0 or earlier, which cannot read an annex. Its signatures still hold.
-pub fn without_annex(update: Bytes) -> Bytes {
-    match decode_with_tail(FORMAT, &update) {
-        Ok((body, WorkerTail { whole_digest: Some(rest_digest), .. })) => {
-            codec::encode_versioned(FORMAT, &WorkerUpdate { rest_digest, ..body }).into()
-        }
-        _ => update,
-    }
 }
 
 impl WorkerMap {

@@ -80,12 +80,9 @@ impl MiddleCircuit {
     }
 
     /// [`MiddleFailure::Unreachable`], and that the middle reaches no member of that swarm which has a quorum.
-    /// It says whether it `will_tell` the guards when that ends.
-    pub fn fail_for_swarm(self, map_version: u64, will_tell: bool) -> Bytes {
-        self.end(
-            MiddleFailure::Unreachable,
-            &[&map_version.to_le_bytes()[..], &[SWARM_OUT, will_tell.into()]].concat(),
-        )
+    /// It tells the guards when that ends.
+    pub fn fail_for_swarm(self, map_version: u64) -> Bytes {
+        self.end(MiddleFailure::Unreachable, &[&map_version.to_le_bytes()[..], &[SWARM_OUT]].concat())
     }
 
     fn end(mut self, failure: MiddleFailure, news: &[u8]) -> Bytes {

@@ -131,7 +131,6 @@ pub struct ReplyReader {
     ended: bool,
     is_queued: bool,
     is_swarm_out: bool,
-    will_tell: bool,
     map_version: u64,
     epoch: [u8; 4],
     extras: Extras,
@@ -157,7 +156,6 @@ impl ReplyReader {
             ended: false,
             is_queued: false,
             is_swarm_out: false,
-            will_tell: false,
             map_version: 0,
             epoch: [0; 4],
             extras: Extras::default(),
@@ -190,7 +188,6 @@ impl ReplyReader {
         if kind != FROM_MEMBER {
             self.map_version = version_in(inner);
             self.is_swarm_out = inner.get(size_of::<u64>()) == Some(&SWARM_OUT);
-            self.will_tell = inner.get(size_of::<u64>() + 1) == Some(&1);
             return Err(MiddleFailure::from_kind(kind).map_or(ReadError::Damaged, ReadError::Middle));
         }
         let (prefix, rest) =
@@ -219,11 +216,6 @@ impl ReplyReader {
     /// Whether the middle, with its failure, said that it reaches no member of that swarm which has a quorum.
     pub fn is_swarm_out(&self) -> bool {
         self.is_swarm_out
-    }
-
-    /// Whether that middle will tell the guards when the swarm is back.
-    pub fn will_tell(&self) -> bool {
-        self.will_tell
     }
 
     /// The version of the map at the node that wrote the last frame, or 0 if that did not say.

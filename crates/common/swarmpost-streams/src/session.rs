@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_wire::link::{Breakage, Down, Hello, MapStart, Notice, Obstacle, Onion, Priority, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Greeting, Hello, Notice, Obstacle, Onion, Priority, StreamId};
 
 use crate::frame::Deframer;
 use crate::{CONTROL_STREAM, Class, MuxEvent, Outbox};
@@ -76,10 +76,7 @@ pub struct Session<C> {
 impl<C: Carrier> Session<C> {
     /// Says `hello`, and asks only for the rest of the update that begins with `map_start`.
     pub fn new(mut wire: C, hello: Hello, map_start: Bytes) -> Self {
-        match hello.map_version {
-            None => wire.outbox().push(CONTROL_STREAM, Class::Text, &hello, 0),
-            Some(_) => wire.outbox().push(CONTROL_STREAM, Class::Text, &(hello, MapStart::of(&map_start)), 0),
-        }
+        wire.outbox().push(CONTROL_STREAM, Class::Text, &Greeting::new(hello, &map_start), 0);
         Self { wire, streams: HashMap::new(), notices: Deframer::default(), map_start, told_bytes: 0 }
     }
 
@@ -112,7 +109,7 @@ impl<C: Carrier> Session<C> {
         notices.feed(bytes, NOTICE_BYTES_MAX, |notice| {
             *told_bytes = 0;
             let notice = if let Notice::MapRest(rest) = notice { Notice::Map(joined(&rest)) } else { notice };
-            news.push(GuardEvent::Notice(notice.into_meant()));
+            news.push(GuardEvent::Notice(notice));
         })?;
         if let Some((is_rest, so_far)) = Notice::map_so_far(notices.unfinished())
             && so_far.len() >= *told_bytes + MAP_STEP_BYTES.max(*told_bytes / 16)

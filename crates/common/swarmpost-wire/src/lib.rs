@@ -24,5 +24,8 @@ pub mod record;
 pub mod report;
 pub mod testimony;
 
-/// The version of these formats. Links negotiate it by ALPN, and each onion's payload starts with it.
+/// The level of the protocol. Every program on a network speaks the same one, and links refuse any other.
+pub const LEVEL: u8 = 8;
+
+/// The byte with which onions' payloads, and nodes' frames, begin.
 pub const VERSION: u8 = 2;

@@ -1,6 +1,6 @@
 //! What a worker and its guard say to each other.
 //!
-//! A link starts with a [`Hello`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
+//! A link starts with a [`Greeting`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
 
 use std::cmp::Ordering;
 use std::net::SocketAddr;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, codec};
 use swarmpost_map::{Contact, Duty, Pass};
 
+use crate::LEVEL;
 use crate::mail::Op;
 
 /// How often a guard shows that it is there, while one of the link's onions is open. Mail must be visible within 5 s, and
@@ -102,6 +103,11 @@ pub enum Obstacle {
     /// The link works, and this is what the swarm answers.
     #[error("{}. If that lasts, tell the operator", crate::mail::Refusal::AwaitsLocks)]
     AwaitsLocks,
+    /// The guard speaks a lower level of the protocol.
+    #[error(
+        "the network's relays run an older Swarmpost than this device. Mail waits here until the operator updates them"
+    )]
+    OlderGuard,
 }
 
 /// One of a process's worker links. The number means nothing outside that process.
@@ -142,33 +148,69 @@ pub struct Hello {
     pub map_version: Option<u64>,
 }
 
-/// May follow a [`Hello`] in its frame. It names the start of an update that an earlier link brought before it was cut.
+/// A link's first frame.
+///
+/// Its layout never changes, so that a guard of any level can refuse it in words that the worker knows. A guard from
+/// before 0.7.0 reads a hello with a wrong pass, and so carries none of the onions that follow. Whatever a later level
+/// adds goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    inverted_pass: [u8; 16],
+    duty: Duty,
+    map_version: Option<u64>,
+    /// With [`Self::HAS_LEVEL`] set.
+    start_bytes: u32,
+    level: u8,
+    start_hash: [u8; 15],
+}
+
+impl Greeting {
+    const HAS_LEVEL: u32 = 1 << 28;
+
+    /// Says `hello`, and asks only for the rest of the update that begins with `map_start`.
+    pub fn new(hello: Hello, map_start: &[u8]) -> Self {
+        let (Hello { pass, duty, map_version }, start) = (hello, MapStart::of(map_start));
+        Self {
+            inverted_pass: pass.0.map(|byte| !byte),
+            duty,
+            map_version,
+            start_bytes: start.bytes | Self::HAS_LEVEL,
+            level: LEVEL,
+            start_hash: start.hash,
+        }
+    }
+
+    /// What a first frame says, or the refusal that its sender will understand.
+    pub fn read(frame: &[u8]) -> Result<(Hello, MapStart), Notice> {
+        let greeting = codec::decode_prefix::<Self>(frame).ok().map(|(greeting, _)| greeting);
+        let it = greeting.filter(|it| it.start_bytes & Self::HAS_LEVEL != 0).ok_or(Notice::NoLevel)?;
+        if it.level != LEVEL {
+            return Err(Notice::OtherLevel(LEVEL));
+        }
+        let pass = Pass(it.inverted_pass.map(|byte| !byte));
+        let start = MapStart { bytes: it.start_bytes & !Self::HAS_LEVEL, hash: it.start_hash };
+        Ok((Hello { pass, duty: it.duty, map_version: it.map_version }, start))
+    }
+}
+
+/// Names the start of an update that an earlier link brought before it was cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MapStart {
     bytes: u32,
-    hash: [u8; 16],
+    hash: [u8; 15],
 }
 
 impl MapStart {
-    /// Set in `bytes`. To a guard of 0.4.0 it is the start of some other update.
-    const READS_ANNEX: u32 = 1 << 27;
-
-    /// Whether the worker can read a map's annex. If so, it sends this with every hello that asks for a map.
-    pub fn reads_annex(self) -> bool {
-        self.bytes & Self::READS_ANNEX != 0
-    }
-
-    /// Names these bytes.
-    pub fn of(start: &[u8]) -> Self {
-        let mut hash = [0; 16];
+    fn of(start: &[u8]) -> Self {
+        let mut hash = [0; 15];
         blake3::Hasher::new().update(start).finalize_xof().fill(&mut hash);
-        Self { bytes: start.len() as u32 | Self::READS_ANNEX, hash }
+        Self { bytes: start.len() as u32, hash }
     }
 
     /// Leaves out of an update what the worker has of it, if it has any.
     pub fn shorten(self, notice: Notice) -> Notice {
-        let bytes = (self.bytes & !Self::READS_ANNEX) as usize;
-        let is_start = |start: &[u8]| bytes > 0 && Self::of(start).hash == self.hash;
+        let bytes = self.bytes as usize;
+        let is_start = |start: &[u8]| bytes > 0 && Self::of(start) == self;
         match notice {
             Notice::Map(update) if update.get(..bytes).is_some_and(is_start) => {
                 Notice::MapRest(update.slice(bytes..))
@@ -188,8 +230,8 @@ pub enum Notice {
     },
     /// A signed update from the worker's version to the guard's.
     Map(Bytes),
-    /// The pass is unknown or revoked. The link closes.
-    BadPass,
+    /// One end is from before 0.7.0, and takes this for a bad pass. The link closes. Its place never changes.
+    NoLevel,
     /// The guard is full or stopping. Use another, or come back later.
     GoAway {
         /// The least wait before dialling this guard again.
@@ -201,6 +243,10 @@ pub enum Notice {
     Idle,
     /// In place of a [`Notice::Map`] that begins with the worker's [`MapStart`]: the rest of it.
     MapRest(Bytes),
+    /// The guard speaks this level, and the worker another. The link closes. Its place never changes.
+    OtherLevel(u8),
+    /// The pass is unknown or revoked. The link closes.
+    BadPass,
     /// Whether the guard is cut off from most of the network, or in a slow site. It still takes onions, but another may
     /// do better. A new link is told before its [`Notice::Welcome`].
     Hampered(bool),
@@ -215,41 +261,6 @@ pub enum Notice {
 }
 
 impl Notice {
-    /// On the wire, [`Notice::Hampered`] is a welcome with one of these versions, which a worker of 0.4.0 takes no harm from.
-    const HAMPERED: u64 = u64::MAX;
-    const UNHAMPERED: u64 = u64::MAX - 1;
-    /// So is [`Notice::Started`], with its time added to this.
-    const STARTED: u64 = u64::MAX - (1 << 17);
-    /// And [`Notice::AllClear`].
-    const ALL_CLEAR: u64 = Self::STARTED - 1;
-    const NOT_ALL_CLEAR: u64 = Self::STARTED - 2;
-
-    /// The form in which a guard sends it.
-    pub fn into_sent(self) -> Self {
-        match self {
-            Self::Hampered(true) => Self::Welcome { map_version: Self::HAMPERED },
-            Self::Hampered(false) => Self::Welcome { map_version: Self::UNHAMPERED },
-            Self::Started { ago_ms } => Self::Welcome { map_version: Self::STARTED + u64::from(ago_ms) },
-            Self::AllClear(true) => Self::Welcome { map_version: Self::ALL_CLEAR },
-            Self::AllClear(false) => Self::Welcome { map_version: Self::NOT_ALL_CLEAR },
-            other => other,
-        }
-    }
-
-    /// Undoes [`Notice::into_sent`].
-    pub fn into_meant(self) -> Self {
-        match self {
-            Self::Welcome { map_version: Self::HAMPERED } => Self::Hampered(true),
-            Self::Welcome { map_version: Self::UNHAMPERED } => Self::Hampered(false),
-            Self::Welcome { map_version: Self::ALL_CLEAR } => Self::AllClear(true),
-            Self::Welcome { map_version: Self::NOT_ALL_CLEAR } => Self::AllClear(false),
-            Self::Welcome { map_version: version @ Self::STARTED.. } => {
-                Self::Started { ago_ms: (version - Self::STARTED).try_into().unwrap_or(u16::MAX) }
-            }
-            other => other,
-        }
-    }
-
     /// If `encoded` is the start of a notice with an update: whether that is only its rest, and its bytes so far.
     pub fn map_so_far(encoded: &[u8]) -> Option<(bool, &[u8])> {
         const MAP_VARIANT: u32 = 1;
@@ -412,4 +423,33 @@ pub enum Breakage {
     },
     /// The payload left the guard, and then the middle failed or fell silent.
     Lost,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HELLO: Hello = Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(3) };
+    /// A hello and the start of an update, as 0.6.0 writes and reads them.
+    type WithoutLevel = ([u8; 16], Duty, Option<u64>, u32, [u8; 16]);
+
+    #[test]
+    fn a_guard_from_before_levels_reads_a_hello_with_a_wrong_pass() {
+        let frame = codec::encode(&Greeting::new(HELLO, b"start"));
+        let (pass, ..) = codec::decode::<WithoutLevel>(&frame).unwrap();
+        assert_ne!(pass, HELLO.pass.0);
+        assert_eq!(Greeting::read(&frame), Ok((HELLO, MapStart::of(b"start"))));
+    }
+
+    #[test]
+    fn each_other_level_gets_the_refusal_that_it_knows() {
+        let refusal = |frame: Vec<u8>| codec::encode(&Greeting::read(&frame).unwrap_err());
+        let old: WithoutLevel = (HELLO.pass.0, Duty::Read, Some(3), 1 << 27, [LEVEL; 16]);
+        assert_eq!(refusal(codec::encode(&old)), [2]);
+        assert_eq!(refusal(codec::encode(&(HELLO.pass, Duty::Send, None::<u64>))), [2]);
+        for level in [LEVEL - 1, LEVEL + 1] {
+            let other = Greeting { level, ..Greeting::new(HELLO, &[]) };
+            assert_eq!(refusal(codec::encode(&(other, "and more"))), [7, LEVEL]);
+        }
+    }
 }

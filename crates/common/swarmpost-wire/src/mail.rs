@@ -581,7 +581,7 @@ pub enum Refusal {
     /// The mailbox's [`Lock`] has a ruling against it.
     #[error("the recipient's organisation has revoked that address")]
     Revoked,
-    /// The network's feature level is too low for a [`Lock`].
+    /// No swarm gives this any more. Stores of earlier releases may hold it.
     #[error("the network's nodes have not all been upgraded")]
     NotUpgraded,
     /// The shard has had a loss, and has yet to hear whether the mailbox had a [`Lock`].

@@ -41,9 +41,9 @@ pub enum FrameOf<P> {
     Member(P),
     /// Maps, reports and orders, in the encoding of [`crate::report`].
     Control(P),
-    /// From a middle to a guard, from feature level 2.
+    /// From a middle to a guard.
     Reach(Reach),
-    /// A [`crate::deposits::Slip`] between a shard's leader and a directory node, from feature level 5.
+    /// A [`crate::deposits::Slip`] between a shard's leader and a directory node.
     Deposits(P),
 }
 
@@ -103,7 +103,7 @@ pub enum Reach {
     /// A majority of the members, in half of the swarms or more.
     #[default]
     Most,
-    /// In every swarm, a majority that have not said that they lack a quorum. From feature level 4.
+    /// In every swarm, a majority that have not said that they lack a quorum.
     All,
 }
 

@@ -13,7 +13,7 @@ pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame, testimony::Silence};
 
 /// The highest feature level that this release has.
-pub const FEATURE_LEVEL: u32 = 7;
+pub const FEATURE_LEVEL: u32 = crate::LEVEL as u32;
 /// See [`Control::Deposits`].
 pub const WRAPPED_DEPOSITS_LEVEL: u32 = 7;
 

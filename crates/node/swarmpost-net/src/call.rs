@@ -47,7 +47,7 @@ pub async fn call_at(
     let mut stream = within(CONNECT_WAIT, async {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        tls::connect(config, socket).await
+        crate::level::connect(config, socket).await
     })
     .await?;
     within(ANSWER_WAIT, async {

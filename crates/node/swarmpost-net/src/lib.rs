@@ -9,6 +9,7 @@
 mod call;
 mod lag;
 mod lanes;
+mod level;
 mod listener;
 mod lobby;
 mod nap;

@@ -15,7 +15,7 @@ use crate::lobby::Lobby;
 use crate::rtc::{self, RtcStream};
 use crate::tcp::Tcp;
 use crate::tls::{self, Identity, Purpose};
-use crate::{Calls, PeerLinks, WebIdentity, WorkerLinks, peer, violation};
+use crate::{Calls, PeerLinks, WebIdentity, WorkerLinks, level, peer, violation};
 
 const BACKLOG: u32 = 4096;
 /// The wait after `accept` fails, as it does when file handles run out.
@@ -24,7 +24,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A bound port.
 pub struct Listener(TcpListener);
 
-/// Who takes each kind of connection. A kind without a taker is turned away before the handshake.
+/// Who takes each kind of connection. A kind without a taker is turned away.
 pub struct Services {
     /// Other nodes.
     pub peers: PeerLinks,
@@ -51,7 +51,7 @@ impl Listener {
     /// Accepts for ever, with at most `greetings_max` connections that have yet to say who they are.
     pub async fn serve(self, key: SigningKey, services: Services, greetings_max: usize) {
         let identity = Identity::new(&key);
-        let offers = [Purpose::Live, Purpose::Copy, Purpose::Who]
+        let offers = [Purpose::Live, Purpose::Copy, Purpose::Who, Purpose::Level]
             .into_iter()
             .chain(services.workers.is_some().then_some(Purpose::Worker))
             .chain(services.calls.is_some().then_some(Purpose::Call))
@@ -115,6 +115,7 @@ impl Door {
             (Purpose::Call, Services { calls: Some(calls), .. }) => {
                 calls.serve(tls::proven_key(session)?, stream).await
             }
+            (Purpose::Level, _) => level::tell(stream).await,
             (Purpose::Who, Services { peers, .. }) => peers.introduce(stream).await,
             (_, Services { peers, .. }) => {
                 peer::keep_alive(socket, *purpose)?;

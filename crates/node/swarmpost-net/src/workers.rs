@@ -13,13 +13,15 @@ use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
 use swarmpost_link::GuardTls;
-use swarmpost_link::frame::{self, Deframer};
+use swarmpost_link::frame::Deframer;
 use swarmpost_link::transport::{
     CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire,
     quic::{Arrears, Port},
 };
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX};
+use swarmpost_wire::link::{
+    Down, Greeting, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX,
+};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -199,9 +201,21 @@ impl WorkerLinks {
         handles: Option<&Arc<Semaphore>>,
     ) -> io::Result<()> {
         let stalls = self.stalls.count();
-        let (hello, early) = read_hello(&mut wire).await?;
+        let (greeting, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
         let handle = handle.transpose().map_err(io::Error::other)?;
+        let hello = match greeting {
+            Ok(hello) => hello,
+            Err(refusal) => {
+                let place = self.lingering_strangers.clone().try_acquire_owned().map_err(io::Error::other)?;
+                wire.outbox.push(CONTROL_STREAM, Class::Notice, &refusal, 0);
+                tokio::spawn(async move {
+                    linger(wire).await;
+                    drop((place, handle));
+                });
+                return Ok(());
+            }
+        };
         let (sender, actions) = mpsc::unbounded_channel();
         let id = {
             let mut table = lock(&self.table);
@@ -220,11 +234,11 @@ impl WorkerLinks {
         id: LinkId,
         mut session: Session,
         mut actions: mpsc::UnboundedReceiver<LinkAction>,
-        (hello, mut map_start): Greeting,
+        (hello, map_start): (Hello, MapStart),
         mut happened: Vec<MuxEvent>,
         stalls: u64,
     ) {
-        let reads_annex = map_start.is_some_and(MapStart::reads_annex);
+        let mut map_start = Some(map_start);
         let mut news = vec![LinkEvent::Opened(hello)];
         let mut is_welcome = false;
         let close_gently = loop {
@@ -252,15 +266,11 @@ impl WorkerLinks {
                             is_welcome = true;
                             session.wire.mux.welcome();
                         }
-                        let notice = match notice {
-                            Notice::Map(update) if !reads_annex => Notice::Map(swarmpost_map::without_annex(update)),
-                            notice => notice,
-                        };
                         let notice = match map_start.take_if(|_| matches!(notice, Notice::Map(_))) {
                             Some(start) => start.shorten(notice),
                             None => notice,
                         };
-                        session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice.into_sent(), 0);
+                        session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice, 0);
                         Vec::new()
                     }
                     Some(LinkAction::Down(stream, down)) => {
@@ -317,7 +327,7 @@ async fn linger(mut wire: Wire) {
 /// A way in for fuzzers: what a guard hears of `bytes` over TCP, until they end or break a rule.
 pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
     let mut wire = swarmpost_link::testing::wire(bytes, End::Guard);
-    let Ok(((hello, _), mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
+    let Ok((Ok((hello, _)), mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
     let (mut session, mut news) =
         (Session::new(wire, Partial::new(LinkId(0), Arc::default()), None), vec![LinkEvent::Opened(hello)]);
     while happened.into_iter().try_for_each(|event| session.handle(event, &mut news)).is_ok()
@@ -328,16 +338,8 @@ pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
     news
 }
 
-/// What a worker's first frame holds.
-type Greeting = (Hello, Option<MapStart>);
-
-fn decode_greeting(bytes: &[u8]) -> io::Result<Greeting> {
-    let with_start = |_| frame::decode(bytes).map(|(hello, start)| (hello, Some(start)));
-    frame::decode(bytes).map(|hello| (hello, None)).or_else(with_start)
-}
-
-/// Returns the hello, and whatever overtook it.
-async fn read_hello(wire: &mut Wire) -> io::Result<(Greeting, Vec<MuxEvent>)> {
+/// Returns the hello or its refusal, and whatever overtook it.
+async fn read_hello(wire: &mut Wire) -> io::Result<(Result<(Hello, MapStart), Notice>, Vec<MuxEvent>)> {
     let (mut deframer, mut hello) = (Deframer::default(), None);
     let (mut early, mut early_bytes) = (Vec::new(), 0);
     loop {
@@ -345,7 +347,8 @@ async fn read_hello(wire: &mut Wire) -> io::Result<(Greeting, Vec<MuxEvent>)> {
             match event {
                 MuxEvent::Data(CONTROL_STREAM, bytes) => {
                     deframer.cut(&bytes, HELLO_BYTES_MAX, |first| {
-                        decode_greeting(&first).map(|it| hello = Some(it))
+                        hello = Some(Greeting::read(&first));
+                        Ok(())
                     })?;
                 }
                 other => {

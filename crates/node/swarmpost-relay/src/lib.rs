@@ -162,14 +162,14 @@ impl Relay {
             tracing::info!(?reach, "how much of the storage this middle reaches has changed");
         }
         // The same word again says that some swarm is back.
-        if has_changed || !were_out.is_subset(&self.swarms_out) && reach::is_spoken(cx) {
+        if has_changed || !were_out.is_subset(&self.swarms_out) {
             cx.network.map.relays.keys().for_each(|&node| reach::tell(cx, node, reach));
         }
     }
 
     /// A middle keeps its reach fresh, and a guard passes it on. Returns when to call again.
     fn review_all_clear(&mut self, cx: &mut Context<'_>) -> Moment {
-        if cx.network.roster.duty(cx.me) == Some(Duty::Middle) && reach::can_say_all(cx) {
+        if cx.network.roster.duty(cx.me) == Some(Duty::Middle) {
             return self.roll_call.call_quiet_swarms(cx, &mut self.peers, cx.network.map.swarms.values());
         }
         if let Some(is_given) = self.all_clear.review(cx.now.moment) {

@@ -206,7 +206,7 @@ impl Middle {
 
     fn report_swarm(&mut self, cx: &mut Context<'_>, guard: Leg, layer: MiddleCircuit) {
         self.failed_total += 1;
-        let sealed = layer.fail_for_swarm(cx.network.map.version, reach::is_spoken(cx));
+        let sealed = layer.fail_for_swarm(cx.network.map.version);
         back(cx, guard, Back::Reply { sealed, last: true });
     }
 

@@ -11,9 +11,6 @@ use swarmpost_wire::peer::{PeerFrame, Reach};
 
 use crate::peers::Peers;
 
-const FEATURE_LEVEL_MIN: u32 = 2;
-const ALL_CLEAR_LEVEL_MIN: u32 = 4;
-
 /// Those to whom this relay passes onions.
 pub fn next_hops(cx: &Context<'_>) -> Vec<NodeId> {
     let map = &cx.network.map;
@@ -21,16 +18,6 @@ pub fn next_hops(cx: &Context<'_>) -> Vec<NodeId> {
         Some(Duty::Middle) => map.swarms.values().flatten().copied().collect(),
         _ => map.relays_with(Duty::Middle).map(|(node, _)| node).collect(),
     }
-}
-
-/// Whether every guard can read a middle's word of it.
-pub fn is_spoken(cx: &Context<'_>) -> bool {
-    cx.network.roster.policy.feature_level >= FEATURE_LEVEL_MIN
-}
-
-/// Whether every guard can read [`Reach::All`].
-pub fn can_say_all(cx: &Context<'_>) -> bool {
-    cx.network.roster.policy.feature_level >= ALL_CLEAR_LEVEL_MIN
 }
 
 /// Whether a middle hears no member of a swarm that has a quorum.
@@ -51,9 +38,9 @@ pub fn of_middle(cx: &Context<'_>, peers: &Peers) -> Reach {
         let serving = members.iter().filter(|&&member| peers.is_heard(member) && !peers.is_isolated(member));
         serving.count() >= (members.len() / 2 + 1).max(ACK_COPIES_MIN)
     };
-    if can_say_all(cx) && !swarms.is_empty() && swarms.values().all(|members| is_whole(members)) {
+    if !swarms.is_empty() && swarms.values().all(|members| is_whole(members)) {
         Reach::All
-    } else if 2 * out <= swarms.len() || !is_spoken(cx) {
+    } else if 2 * out <= swarms.len() {
         Reach::Most
     } else if swarms.values().any(|members| heard(members) > 0) {
         Reach::Little

@@ -261,6 +261,9 @@ impl Prober {
                     bail!("the guard at {at} could not use {middle}: {why:?}")
                 }
                 GuardEvent::Notice(Notice::BadPass) => bail!("the guard at {at} refused the pass"),
+                GuardEvent::Notice(Notice::NoLevel | Notice::OtherLevel(_)) => {
+                    bail!("the guard at {at} runs another release than this program")
+                }
                 GuardEvent::Closed(error) => bail!("the guard at {at}: {error}"),
                 _ => {}
             }

@@ -192,7 +192,9 @@ async fn catch_up(client: &Handle, key: PublicKey, error: &InputError, delivery:
 async fn flush(client: &Handle, output: Output, key: &PublicKey, delivery: &Delivery) -> anyhow::Result<()> {
     let attempt = async |limit| {
         match tokio::time::timeout(limit, owed::flush(client, key)).await {
-            Ok(Err(Error::BadPass)) => output.note(format!("Warning: {}.", words::bad_pass())),
+            Ok(Err(error)) if let Some(why) = words::turned_away(&error) => {
+                output.note(format!("Warning: {why}."))
+            }
             Ok(flushed) => flushed?,
             Err(_) => {}
         }

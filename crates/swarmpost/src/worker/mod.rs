@@ -247,7 +247,7 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::NoInvite
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),
-        Some(Error::BadPass) => Exit::Refused.because(words::bad_pass()),
+        Some(error) if let Some(why) = words::turned_away(error) => Exit::Refused.because(why),
         Some(Error::Declined(_) | Error::LeftInSwarm(_) | Error::ListRefused(_)) => {
             Exit::Refused.because(error)
         }

@@ -101,7 +101,7 @@ struct Tried {
     /// As it was when it had just been queued.
     line: Line,
     group: Option<PublicKey>,
-    is_turned_away: bool,
+    turned_away: Option<String>,
 }
 
 pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
@@ -216,7 +216,7 @@ async fn try_to_send(
         return Err(Error::NoMessage.into());
     }
     let is_unsent = lines.iter().any(|line| line.latest_state().is_unsent());
-    let mut is_turned_away = false;
+    let mut turned_away = None;
     if is_unsent || owed()?.iter().any(|one| !one.held) {
         let wait = async |limit: Duration| {
             let began = Instant::now();
@@ -232,12 +232,12 @@ async fn try_to_send(
                         .await;
             }
             let link = tokio::time::timeout(Duration::ZERO, client.connected()).await;
-            is_turned_away = matches!(link, Ok(Err(Error::BadPass)));
+            turned_away = link.ok().and_then(Result::err).as_ref().and_then(words::turned_away);
             Ok(())
         };
         delivery.attempt(client, wait).await?;
     }
-    Ok(lines.into_iter().map(|line| Tried { line, group, is_turned_away }).collect())
+    Ok(lines.into_iter().map(|line| Tried { line, group, turned_away: turned_away.clone() }).collect())
 }
 
 /// An owner may have committed just before it was lost.
@@ -251,7 +251,7 @@ pub fn doubt_queueing(error: Error) -> anyhow::Error {
 }
 
 fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyhow::Result<()> {
-    let Tried { line: queued @ Line { row, .. }, group, is_turned_away } = tried;
+    let Tried { line: queued @ Line { row, .. }, group, turned_away } = tried;
     let line = match client.call(ask::GetLine { row }) {
         // Its timer has run out while the others went.
         Err(Error::NoMessage) if client.call(ask::GetOutcome { row })? == State::Saved => {
@@ -293,11 +293,11 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
             Err(Exit::Failed.because("the message was damaged on this device; send it again"))
         }
         // Not a refusal: an attempt from before the pass was revoked may have arrived.
-        LineState::Queued | LineState::Unknown if is_turned_away && send.delivery.wait => {
-            Err(Exit::Unknown.because(words::bad_pass()))
+        LineState::Queued | LineState::Unknown if let Some(why) = &turned_away && send.delivery.wait => {
+            Err(Exit::Unknown.because(why.clone()))
         }
-        state if state.is_unsent() && is_turned_away && !send.delivery.wait => {
-            session.output.note(format!("Warning: {}.", words::bad_pass()));
+        state if state.is_unsent() && let Some(why) = &turned_away && !send.delivery.wait => {
+            session.output.note(format!("Warning: {why}."));
             Ok(())
         }
         _ if !send.delivery.wait => Ok(()),

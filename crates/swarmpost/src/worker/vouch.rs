@@ -33,7 +33,9 @@ pub async fn vouch(client: &Handle, output: Output, name: &str, delivery: Delive
     };
     let attempt = async |limit| {
         match tokio::time::timeout(limit, hear).await {
-            Ok(Err(Error::BadPass)) => output.note(format!("Warning: {}.", words::bad_pass())),
+            Ok(Err(error)) if let Some(why) = words::turned_away(&error) => {
+                output.note(format!("Warning: {why}."))
+            }
             Ok(heard) => heard?,
             Err(_) => {}
         }

@@ -83,8 +83,13 @@ fn latest_state(line: &Line) -> String {
     .to_owned()
 }
 
-pub fn bad_pass() -> String {
-    format!("{}, and give it to `swarmpost rejoin`", Error::BadPass)
+/// What to say, if `error` means that the guards do not let this device in.
+pub fn turned_away(error: &Error) -> Option<String> {
+    match error {
+        Error::BadPass => Some(format!("{error}, and give it to `swarmpost rejoin`")),
+        Error::Outdated => Some(error.to_string()),
+        _ => None,
+    }
 }
 
 /// In the device's time zone. A sender's clock may say anything.

@@ -387,7 +387,7 @@ impl Network {
     }
 
     pub(crate) fn refusal(&self) -> Option<Error> {
-        self.slots.is_pass_refused().then_some(Error::BadPass)
+        self.slots.refusal()
     }
 
     pub(crate) fn is_cut_off(&self) -> bool {

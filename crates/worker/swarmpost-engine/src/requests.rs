@@ -358,7 +358,7 @@ impl Requests {
                     ReadError::Middle(_)
                         if flight.request.is_read && flight.request.reader.is_swarm_out() =>
                     {
-                        Failure::Swarm { will_tell: flight.request.reader.will_tell() }
+                        Failure::Swarm
                     }
                     ReadError::Middle(
                         MiddleFailure::Unreachable | MiddleFailure::Lost | MiddleFailure::Reset,

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use swarmpost_base::Moment;
+use swarmpost_mail::Error;
 use swarmpost_map::Duty;
+use swarmpost_wire::LEVEL;
 use swarmpost_wire::link::{LinkId, Notice, Obstacle};
 
 use crate::context::Context;
@@ -37,7 +39,8 @@ pub(crate) struct GuardSlots {
     timer: Option<Moment>,
     /// Why the last dial failed, until a guard lets the worker in.
     pub obstacle: Option<Obstacle>,
-    bad_passes: u32,
+    /// How many guards in a row have refused the device, and whether the last did so for its program and not its pass.
+    refusals: (u32, bool),
     /// Whether no relay answers, though links may still be open.
     pub is_cut_off: bool,
 }
@@ -59,7 +62,7 @@ impl GuardSlots {
             spare_link_at: None,
             timer: None,
             obstacle: None,
-            bad_passes: 0,
+            refusals: (0, false),
             is_cut_off: false,
         }
     }
@@ -89,8 +92,9 @@ impl GuardSlots {
         !self.is_cut_off && send.into_iter().chain(read).filter_map(|link| link.all_clear).min() == Some(true)
     }
 
-    pub(crate) fn is_pass_refused(&self) -> bool {
-        self.bad_passes >= REFUSALS_TO_BELIEVE
+    pub(crate) fn refusal(&self) -> Option<Error> {
+        let (count, is_outdated) = self.refusals;
+        (count >= REFUSALS_TO_BELIEVE).then_some(if is_outdated { Error::Outdated } else { Error::BadPass })
     }
 
     pub(crate) fn set_online(&mut self, cx: &mut Context, online: bool) {
@@ -151,7 +155,7 @@ impl GuardSlots {
                     cx.memory.map_checked_at = Some(cx.now);
                 }
                 (link.is_welcome, cx.memory.used_tcp) = (true, link.tcp);
-                (self.bad_passes, self.obstacle) = (0, None);
+                (self.refusals, self.obstacle) = ((0, false), None);
             }
             Notice::GoAway { retry_after_ms } => {
                 link.leaving = true;
@@ -175,8 +179,12 @@ impl GuardSlots {
                 self.spare_link_at = Some(Moment(u64::MAX));
                 self.on_closed(cx, id, Obstacle::HungUp);
             }
-            Notice::BadPass => {
-                self.bad_passes += 1;
+            Notice::NoLevel | Notice::OtherLevel(..=LEVEL) => {
+                self.obstacle = Some(Obstacle::OlderGuard);
+                self.on_closed(cx, id, Obstacle::HungUp);
+            }
+            Notice::BadPass | Notice::OtherLevel(_) => {
+                self.refusals = (self.refusals.0 + 1, *notice != Notice::BadPass);
                 self.on_closed(cx, id, Obstacle::HungUp);
             }
             Notice::Map(_) | Notice::MapRest(_) => {}

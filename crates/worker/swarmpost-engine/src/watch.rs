@@ -14,7 +14,7 @@ pub(crate) enum Watch {
     Closed,
     Asked(StreamId),
     Kept(StreamId),
-    /// The guard is of an earlier release.
+    /// The guard did not take it.
     Refused,
 }
 

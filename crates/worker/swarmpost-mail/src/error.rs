@@ -113,6 +113,11 @@ pub enum Error {
     /// Guards do not accept the invite's pass.
     #[error("the network no longer accepts this invite; ask the operator for a new one")]
     BadPass,
+    /// Guards speak a later level of the protocol.
+    #[error(
+        "the network now needs a newer Swarmpost. Update this program; queued mail is kept, and goes after that"
+    )]
+    Outdated,
     /// A swarm said no, and trying again will not help.
     #[error("the swarm declined: {0}")]
     Declined(Refusal),

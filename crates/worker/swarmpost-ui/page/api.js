@@ -127,6 +127,7 @@ import { shell } from "./shell.js";
  * @property {boolean} online
  * @property {string | null} obstacle What keeps mail from moving, besides the link.
  * @property {boolean} needs_invite Whether that is the invite.
+ * @property {boolean} needs_update Whether it is that the network needs a newer program.
  * @property {Progress} progress
  * @property {Conversation[]} conversations
  *

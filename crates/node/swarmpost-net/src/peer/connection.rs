@@ -160,7 +160,7 @@ impl Link {
         socket.set_nodelay(true)?;
         keep_alive(&socket, purpose)?;
         let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
-        let stream = within(HANDSHAKE_WAIT, tls::connect(config, Tcp::new(socket))).await?;
+        let stream = within(HANDSHAKE_WAIT, crate::level::connect(config, Tcp::new(socket))).await?;
         Ok((Box::new(stream.into()), contact.address))
     }
 

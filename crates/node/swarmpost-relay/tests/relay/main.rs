@@ -719,7 +719,6 @@ fn a_read_guard_that_has_just_started_says_so_before_its_welcome() {
     bench.wait(1510);
     let notices = bench.greet(2, bench.network.invite.pass, Duty::Read, None).notices;
     assert!(matches!(notices[..], [Notice::Started { ago_ms: 1500 }, Notice::Welcome { .. }]));
-    assert_eq!(notices[0].clone().into_sent().into_meant(), notices[0]);
 }
 
 #[test]
@@ -739,9 +738,8 @@ fn a_watch_ends_when_a_middle_has_news_or_is_lost_and_only_a_read_guard_keeps_on
 }
 
 #[test]
-fn a_middle_says_that_it_reaches_all_only_while_it_does_and_every_guard_can_read_that() {
+fn a_middle_says_that_it_reaches_all_only_while_it_does() {
     let mut bench = Bench::new();
-    bench.network.change(|_, roster| roster.policy.feature_level = 3);
     bench.set_duties([Duty::Middle, Duty::Middle, Duty::Middle, Duty::Send]);
     let told = |output: Output| {
         output
@@ -749,9 +747,8 @@ fn a_middle_says_that_it_reaches_all_only_while_it_does_and_every_guard_can_read
             .into_iter()
             .find_map(|it| if let PeerFrame::Reach(reach) = it.1 { Some(reach) } else { None })
     };
-    assert!((1..=3).all(|node| told(bench.event(Event::PeerUp(NodeId(node)))).is_none()));
-    bench.network.change(|_, roster| roster.policy.feature_level = 4);
-    assert_eq!(told(bench.step(|relay, cx| relay.network_changed(cx))), Some(Reach::All));
+    assert!((1..=2).all(|node| told(bench.event(Event::PeerUp(NodeId(node)))).is_none()));
+    assert_eq!(told(bench.event(Event::PeerUp(NodeId(3)))), Some(Reach::All));
     assert_eq!(told(bench.event(Event::PeerUp(NodeId(9)))), Some(Reach::All));
     // The other two have never connected.
     assert_eq!(told(bench.event(Event::PeerDown(NodeId(1)))), Some(Reach::Most));
@@ -781,21 +778,8 @@ fn a_guard_gives_the_all_clear_by_most_middles_and_not_again_soon_after_taking_i
 }
 
 #[test]
-fn the_all_clear_crosses_a_link_as_a_welcome_that_earlier_workers_ignore() {
-    for (is_given, first) in [(true, 0xfe), (false, 0xfd)] {
-        let sent = Notice::AllClear(is_given).into_sent();
-        assert_eq!(
-            swarmpost_base::codec::encode(&sent),
-            [0, first, 255, 0xf7, 255, 255, 255, 255, 255, 255, 1]
-        );
-        assert_eq!(sent.into_meant(), Notice::AllClear(is_given));
-    }
-}
-
-#[test]
 fn a_middle_tells_the_guards_when_a_swarm_that_it_called_out_is_back() {
     let mut bench = Bench::new();
-    bench.network.change(|_, roster| roster.policy.feature_level = 2);
     bench.set_duties([Duty::Middle, Duty::Read, Duty::Read, Duty::Read]);
     let isolated = |node, it| {
         Event::Peer(NodeId(node), PeerFrame::Member(swarmpost_base::codec::encode(&Isolated(it)).into()))
@@ -805,7 +789,7 @@ fn a_middle_tells_the_guards_when_a_swarm_that_it_called_out_is_back() {
     assert!((2..=5).all(|node| told(bench.event(isolated(node, true))) == 0));
     let (output, mut reader) = bench.offer_onion(7, 1, false);
     failure_in(&output, &mut reader);
-    assert!(reader.is_swarm_out() && reader.will_tell());
+    assert!(reader.is_swarm_out());
     assert_eq!(told(bench.event(isolated(2, false))), 3);
     assert_eq!(told(bench.event(isolated(3, false))), 0);
 }

@@ -11,8 +11,7 @@ const MEMBERS: std::ops::Range<u32> = 100..1600;
 /// Returns whom the middle pinged, and what it told its guards within 3 s.
 fn lose_first_member(is_alive: impl Fn(u32) -> bool) -> (BTreeSet<u32>, Option<Reach>) {
     let mut bench = middle_for(Duty::Read);
-    bench.network.change(|map, roster| {
-        roster.policy.feature_level = 2;
+    bench.network.change(|map, _| {
         MEMBERS.for_each(|member| map.swarms.entry(SwarmId(member / 5)).or_default().push(NodeId(member)));
     });
     let (mut pinged, mut told) = (BTreeSet::new(), None);

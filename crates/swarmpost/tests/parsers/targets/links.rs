@@ -9,7 +9,7 @@ use swarmpost_link::testing::read_as_worker;
 use swarmpost_map::{Duty, Pass};
 use swarmpost_net::{ChannelStep, read_as_guard, rehearse_channel};
 use swarmpost_service::LinkEvent;
-use swarmpost_wire::link::{Down, Hello, Notice, Onion, Priority, Route, StreamId};
+use swarmpost_wire::link::{Down, Greeting, Hello, Notice, Onion, Priority, Route, StreamId};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Target, script, steps};
@@ -39,7 +39,7 @@ pub struct LinkFrames;
 impl Target for LinkFrames {
     fn samples() -> Vec<Vec<u8>> {
         let (hello, cancel, ping) = (
-            Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(1) },
+            Greeting::new(Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(1) }, &[]),
             frame(&(1u8, 1u64)),
             frame(&2u8),
         );
@@ -49,7 +49,7 @@ impl Target for LinkFrames {
             [data(1, true, &onion()), data(0, false, &hello), data(2, true, &onion()), cancel, ping].concat(),
             [
                 read,
-                data(0, false, &Notice::AllClear(true).into_sent()),
+                data(0, false, &Notice::AllClear(true)),
                 data(0, false, &Notice::Map("map".into())),
                 data(1, false, &Down::Spare),
                 data(1, true, &reply),

@@ -8,6 +8,7 @@ use swarmpost_base::Now;
 use swarmpost_envelope::Address;
 use swarmpost_mail::social::{Conversation, Need, Progress, SafetyCall, Unqueued};
 use swarmpost_mail::{Error, Result, Setting, Tx};
+use swarmpost_wire::link::Obstacle;
 
 use super::{ChangeGroup, MovePosts};
 use crate::request::{commands, controls, queries};
@@ -29,6 +30,8 @@ pub struct Overview {
     pub obstacle: Option<String>,
     /// Whether that is the invite.
     pub needs_invite: bool,
+    /// Whether it is that the network needs a newer program.
+    pub needs_update: bool,
     /// Where the device stands with its mailbox and its organisation.
     pub standing: super::Standing,
     /// What is queued, waiting and used.
@@ -59,6 +62,11 @@ controls!(
     /// One consistent view of the store and the link.
     fn GetOverview((core, now): (&mut Core, Now)) -> Result<Overview> {
         let (online, health) = (core.engine.link().is_some(), core.engine.check_health().err());
+        let older = core
+            .engine
+            .obstacle()
+            .filter(|&it| !online && *it == Obstacle::OlderGuard)
+            .map(Obstacle::to_string);
         core.read(now.wall, |tx| {
             let addressed = |message: Unqueued| {
                 let key = data_encoding::HEXLOWER.encode(&message.conversation.0);
@@ -69,7 +77,10 @@ controls!(
                 address: tx.own_address_text()?,
                 online,
                 needs_invite: matches!(health, Some(Error::BadPass)),
-                obstacle: health.map(|error| format!("Mail has stopped: {error}")).or(crowded),
+                needs_update: matches!(health, Some(Error::Outdated)),
+                obstacle: (health.map(|error| error.to_string()).or(older))
+                    .map(|why| format!("Mail has stopped: {why}"))
+                    .or(crowded),
                 standing: super::Standing::of(tx)?,
                 progress: tx.progress()?,
                 conversations: tx.conversations()?,

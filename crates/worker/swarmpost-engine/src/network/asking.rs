@@ -249,7 +249,7 @@ impl Network {
     ) {
         tracing::debug!(%failure, %middle, %member, "a request failed");
         let is_promised = match failure {
-            Failure::Swarm { will_tell } => *will_tell,
+            Failure::Swarm => true,
             Failure::Middle => self.slots.link(Duty::Read).is_some_and(|link| link.is_hampered),
             _ => false,
         };
@@ -262,17 +262,14 @@ impl Network {
         // Whoever waits for a verdict may have one, if other work has been waiting on this probe.
         self.revision += u64::from(was_probe);
         // What a member says is sealed, and must not show in the choice of middles.
-        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm { .. } | Failure::Silence) {
+        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm | Failure::Silence) {
             retry.note_middle(middle);
         }
         match failure {
             Failure::Middle => self.paths.shun(now, middle),
             // One silence is most likely chance.
             Failure::Silence if retry.silences() < 2 && !was_probe => {}
-            Failure::Silence
-            | Failure::Member
-            | Failure::Swarm { .. }
-            | Failure::Declined(Refusal::NoQuorum) => {
+            Failure::Silence | Failure::Member | Failure::Swarm | Failure::Declined(Refusal::NoQuorum) => {
                 self.paths.shun(now, member);
                 retry.pass_over(member);
             }

@@ -17,11 +17,8 @@ pub(crate) enum Failure {
     Middle,
     /// The middle could not reach the member, or lost it.
     Member,
-    /// The middle reaches no member that has a quorum. Only a read is told so.
-    Swarm {
-        /// Whether the middle will tell the guards when that ends.
-        will_tell: bool,
-    },
+    /// The middle reaches no member that has a quorum, and will tell the guards when that ends. Only a read is told so.
+    Swarm,
     /// The guard pushed back.
     GuardBusy(Duration),
     /// The middle pushed back, or a member that had not opened the onion.
@@ -39,7 +36,7 @@ impl fmt::Display for Failure {
             Self::LinkLost => "the link to the guard ended",
             Self::Middle => "the middle relay failed",
             Self::Member => "the swarm member is unreachable",
-            Self::Swarm { .. } => return Refusal::NoQuorum.fmt(f),
+            Self::Swarm => return Refusal::NoQuorum.fmt(f),
             Self::GuardBusy(_) | Self::Busy(_) => "a node is busy",
             Self::Declined(refusal) => return refusal.fmt(f),
             Self::Unsettled => "the answer was unusable",
@@ -55,7 +52,7 @@ impl Failure {
 
     /// Whether the swarm could not be reached, or not enough of it.
     pub(super) fn is_unreached(&self) -> bool {
-        matches!(self, Self::Silence | Self::Member | Self::Swarm { .. } | Self::Declined(Refusal::NoQuorum))
+        matches!(self, Self::Silence | Self::Member | Self::Swarm | Self::Declined(Refusal::NoQuorum))
     }
 
     /// Whether one member is out, and the next may not be.

@@ -10,7 +10,7 @@ use crate::budget::Budget;
 use crate::timing::FOLLOWER_GAP_MAX;
 
 const SECOND: Duration = Duration::from_secs(1);
-const OUT: Failure = Failure::Swarm { will_tell: true };
+const OUT: Failure = Failure::Swarm;
 
 /// Some pieces of work for one swarm, each with a mailbox of its own.
 struct Bench {

@@ -10,9 +10,10 @@ import { serveRtc } from "./wasm/rtc.js";
 const [chosen, again] = [find("input", "new-passphrase"), find("input", "new-passphrase-again")];
 
 /** @param {import("../api.js").State} state */
-export function showAccount({ needs_invite, standing }) {
+export function showAccount({ needs_invite, needs_update, standing }) {
   find("button", "show-phrase").hidden = !standing.holds_phrase;
   find("div", "invite-notice").hidden = !needs_invite;
+  find("div", "outdated-notice").hidden = !needs_update;
 }
 
 async function showLock() {
