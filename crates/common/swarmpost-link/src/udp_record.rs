@@ -145,7 +145,9 @@ impl UdpRecord {
         tracing::debug!(?strain, ?outcome, "TCP has been timed");
         let cost =
             if outcome == Outcome::Unconnected { 0 } else { 1 + usize::from(strain.shared_rtt.is_none()) };
-        let gap = RACE_GAPS[cost] * (1 << self.lost_races[cost].min(6));
+        // A sender that has backed off from a policer loses nothing for a while, so a true win can go unconfirmed.
+        let gap_max = if outcome == Outcome::Won { CONFIRMED_WITHIN } else { Duration::MAX };
+        let gap = RACE_GAPS[cost].min(gap_max) * (1 << self.lost_races[cost].min(6));
         self.race_at = Some(Instant::now() + gap.min(SHUNNED_FOR));
         self.lost_races[cost] += 1;
         match outcome {

@@ -55,6 +55,7 @@ struct Lane {
     /// What is left of a run of losses.
     losing: u32,
     policer: Policer,
+    udp_policer: Policer,
     udp_throttle: Throttle,
     last_udp_arrival: Instant,
 }
@@ -96,6 +97,7 @@ impl Shaper {
             is_dark: false,
             losing: 0,
             policer: Policer::default(),
+            udp_policer: Policer::default(),
             udp_throttle: Throttle::default(),
             last_udp_arrival: now,
         };
@@ -164,8 +166,12 @@ impl Shaper {
     }
 
     fn offer_throttled(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
-        let lane = &mut self.lanes[direction as usize];
-        let Some(departure) = lane.udp_throttle.departure(bytes, self.spec.udp_kbit * 125.0, now) else {
+        let (lane, rate) = (&mut self.lanes[direction as usize], self.spec.udp_kbit * 125.0);
+        let departure = match self.spec.udp_policed {
+            true => lane.udp_policer.passes(bytes, rate, self.spec.mtu(), now).then_some(now),
+            false => lane.udp_throttle.departure(bytes, rate, now),
+        };
+        let Some(departure) = departure else {
             lane.carried_bytes += bytes as u64;
             return None;
         };

@@ -28,6 +28,8 @@ pub struct LinkSpec {
     pub queue: Option<Span>,
     /// The rate of UDP alone, each way.
     pub udp_kbit: f64,
+    /// Whether UDP over that rate is dropped at once, after a burst, in place of waiting in a short queue.
+    pub udp_policed: bool,
     /// A UDP flow goes silent once it has carried this much, both ways together.
     pub udp_flow_bytes: Option<u64>,
     /// The same for a TCP connection.
@@ -127,6 +129,7 @@ impl Profile {
             reorder: Span::fixed(0.0),
             queue: None,
             udp_kbit: 0.0,
+            udp_policed: false,
             udp_flow_bytes: None,
             tcp_flow_bytes: None,
             loss_bursts: None,

@@ -105,6 +105,13 @@ fn udp_that_works_badly_is_left_for_tcp() {
 }
 
 #[test]
+fn udp_that_is_policed_is_left_for_tcp() {
+    let link = LinkSpec { udp_kbit: 32.0, udp_policed: true, ..slow(0.1, 4000.0, 0.5) };
+    let took = on_seeds(0..200, |seed| come_back(seed, link, true, [200_000, 500_000], Receive::Manual).took);
+    assert_spread(took.iter().map(Duration::as_secs_f64), 13.0, &[(45.0, 0)]);
+}
+
+#[test]
 fn udp_that_barely_moves_is_found_out_by_its_handshake() {
     let runs = returns("8 kbit/s", LinkSpec { udp_kbit: 8.0, ..CELL }, true, [0, 300_000]);
     assert_spread(runs.iter().map(|run| run.took.as_secs_f64()), 22.0, &[]);
