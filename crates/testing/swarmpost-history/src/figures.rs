@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::Spread;
+use crate::check::followers::{Push, pushes};
 use crate::history::{History, Mailbox, Name, Send, Spell, TEXT_BYTES_MAX, Worker};
 use crate::record::{Run, SendResult};
 
@@ -55,6 +56,10 @@ pub struct ClassFigures {
     pub wire_bytes_per_byte: Option<f64>,
     /// Bytes for an hour online with nothing to send or receive.
     pub idle_bytes_per_hour: Option<f64>,
+    /// Packets towards the guards in each spell online.
+    pub packets_up_per_spell: Option<f64>,
+    /// The same from the guards.
+    pub packets_down_per_spell: Option<f64>,
 }
 
 #[derive(Default)]
@@ -65,6 +70,7 @@ struct Samples {
     attempts: Ratio,
     wire: Ratio,
     idle: Ratio,
+    packets: [Ratio; 2],
 }
 
 impl Samples {
@@ -128,6 +134,7 @@ impl Figures {
         let mut measurer = Measurer { history, run, classes: BTreeMap::new() };
         measurer.sends(&mut figures);
         measurer.availability(&mut figures);
+        measurer.follower_waits();
         for (client, activity) in activities(history) {
             let (Some(worker), Some(spells)) = (history.workers.get(&client), history.spells.get(&client))
             else {
@@ -403,6 +410,16 @@ impl Measurer<'_> {
         }
     }
 
+    fn follower_waits(&mut self) {
+        for Push { worker, mailbox: (_, mailbox), acked, shown, left, .. } in pushes(self.history, self.run) {
+            if shown <= left {
+                // A push can be quicker than the sender's acknowledgment.
+                let wait = (shown - acked).max(0.0);
+                self.classes.entry(worker.class).or_default().wait("follower_wait", mailbox.swarm, wait);
+            }
+        }
+    }
+
     fn link_bytes(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {
         let size = |(name, id): &(Name, Name)| {
             self.history.mailboxes[name].messages.get(id).map_or(0, |message| message.bytes)
@@ -418,6 +435,9 @@ impl Measurer<'_> {
                 .map(|(bytes, _)| bytes)
                 .sum();
             samples.wire.add(spell.bytes as f64, plaintext as f64);
+            for (ratio, packets) in samples.packets.iter_mut().zip(spell.packets.into_iter().flatten()) {
+                ratio.add(packets as f64, 1.0);
+            }
             if let (0, Some((since, bytes))) = (plaintext, spell.settled) {
                 samples.idle.add(spell.bytes.saturating_sub(bytes) as f64, (spell.end - since) / 3600.0);
             }
@@ -437,6 +457,8 @@ fn summarize(history: &History, samples: Samples) -> ClassFigures {
         attempts_per_acknowledged: samples.attempts.value(),
         wire_bytes_per_byte: samples.wire.value(),
         idle_bytes_per_hour: samples.idle.value(),
+        packets_up_per_spell: samples.packets[0].value(),
+        packets_down_per_spell: samples.packets[1].value(),
         ..ClassFigures::default()
     };
     for (name, waits) in samples.waits {

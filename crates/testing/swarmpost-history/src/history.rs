@@ -60,12 +60,14 @@ pub struct Worker {
     pub up_kbit: f64,
     pub down_kbit: f64,
     pub polls: bool,
+    pub is_steady: bool,
 }
 
 pub struct Spell {
     pub start: f64,
     pub end: f64,
     pub bytes: u64,
+    pub packets: Option<[u64; 2]>,
     pub settled: Option<(f64, u64)>,
 }
 
@@ -142,10 +144,19 @@ impl History {
         match record {
             Record::Run(run) => self.run = Some(run),
             Record::Worker(record::Worker {
-                client, class, mailbox, rtt, up_kbit, down_kbit, polls, ..
+                client,
+                class,
+                mailbox,
+                rtt,
+                up_kbit,
+                down_kbit,
+                polls,
+                steady: is_steady,
+                ..
             }) => {
                 let [client, class, mailbox] = [client, class, mailbox].map(|text| self.names.number(&text));
-                self.workers.insert(client, Worker { class, mailbox, rtt, up_kbit, down_kbit, polls });
+                self.workers
+                    .insert(client, Worker { class, mailbox, rtt, up_kbit, down_kbit, polls, is_steady });
             }
             Record::Send(send) => self.add_send(send),
             Record::Fetch(fetch) => self.add_fetch(fetch),
@@ -166,8 +177,8 @@ impl History {
                     end,
                 });
             }
-            Record::Online(record::Online { client, start, end, up_bytes, down_bytes, settled }) => {
-                let spell = Spell { start, end, bytes: up_bytes + down_bytes, settled };
+            Record::Online(record::Online { client, start, end, up_bytes, down_bytes, packets, settled }) => {
+                let spell = Spell { start, end, bytes: up_bytes + down_bytes, packets, settled };
                 self.spells.entry(self.names.number(&client)).or_default().push(spell);
             }
             Record::Path(path) => self.paths.push(path),

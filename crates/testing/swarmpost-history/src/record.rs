@@ -77,6 +77,9 @@ pub struct Worker {
     /// Whether it reads by any means other than push.
     #[serde(default, skip_serializing_if = "is_false")]
     pub polls: bool,
+    /// Whether it never crashes, and its link has no trouble but a little loss.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub steady: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -181,6 +184,9 @@ pub struct Online {
     pub end: f64,
     pub up_bytes: u64,
     pub down_bytes: u64,
+    /// Up and down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packets: Option<[u64; 2]>,
     /// When the first connection was set up, and the bytes both ways until then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled: Option<(f64, u64)>,

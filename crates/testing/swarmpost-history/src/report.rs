@@ -107,6 +107,8 @@ impl Report {
                 (figures.attempts_per_acknowledged, 3, "attempts for each acknowledged send"),
                 (figures.wire_bytes_per_byte, 3, "wire bytes for each plaintext byte"),
                 (figures.idle_bytes_per_hour, 0, "bytes for an idle hour"),
+                (figures.packets_up_per_spell, 1, "packets up in a spell"),
+                (figures.packets_down_per_spell, 1, "down"),
             ];
             let ratios: Vec<_> = ratios
                 .iter()

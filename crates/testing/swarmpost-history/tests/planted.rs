@@ -339,3 +339,45 @@ fn the_newest_and_live_mail_are_timed_until_they_are_shown() {
         [(1, 2.0), (1, 10.0), (1, 10.0), (1, 1.0), (1, 0.5)]
     );
 }
+
+/// The follower `b` has caught up at 21 s. `z` is saved at `sent + 0.5`, and pushed to it a second after `pushed`.
+fn with_push(sent: f64, pushed: f64, faults: &[Value]) -> Vec<Value> {
+    let mut lines = history(&["x", "y", "z"]);
+    lines.retain(|line| !(line["client"] == "b" && line["final"] == true));
+    lines.extend([send("z", sent, "acked")].into_iter().chain(faults.iter().cloned()));
+    let mut push = read("b", 2, &["z"], pushed);
+    push[0]["push"] = json!(true);
+    lines.extend(push.into_iter().chain(read("b", 3, &[], 100.0)));
+    (lines[2]["steady"], lines[2]["down_kbit"]) = (json!(true), json!(4000));
+    lines
+}
+
+#[test]
+fn ordered_fails_if_a_follower_waits_over_five_seconds_beside_its_links_time() {
+    // Eight round trips and the bytes add 2.3 s.
+    let timely = report(with_push(22.0, 28.5, &[]));
+    assert!(timely.passed, "{timely}");
+    assert_eq!(timely.figures.classes["b"].waits["follower_wait"].max, 7.0);
+    assert_breaks(Promise::Ordered, with_push(22.0, 29.0, &[]));
+    // It was still catching up, and then the swarm was unreachable until 50 s.
+    assert!(report(with_push(20.0, 35.0, &[])).passed);
+    assert!(report(with_push(38.0, 56.0, &[])).passed);
+    assert_breaks(Promise::Ordered, with_push(38.0, 57.0, &[]));
+}
+
+#[test]
+fn only_faults_beyond_two_deaths_excuse_a_followers_wait() {
+    let passes = |action: &str, nodes: &[&str]| {
+        let fault = json!({"op": "fault", "action": action, "nodes": nodes, "start": 21.0, "end": 30.0});
+        report(with_push(22.0, 33.0, &[fault])).passed
+    };
+    assert!(!passes("kill", &["n1", "n2"]) && !passes("clock", &["n1", "n2", "n3"]));
+    assert!(passes("kill", &["n1", "n2", "n3"]) && passes("partition", &["n1"]));
+}
+
+#[test]
+fn packets_are_counted_for_each_spell() {
+    let spell = |start: f64, packets| json!({"op": "online", "client": "b", "start": start, "end": start + 1.0, "up_bytes": 0, "down_bytes": 0, "packets": packets});
+    let reader = &report(sound_with([spell(0.0, [10, 40]), spell(0.2, [20, 50])])).figures.classes["b"];
+    assert_eq!((reader.packets_up_per_spell, reader.packets_down_per_spell), (Some(15.0), Some(45.0)));
+}

@@ -99,7 +99,8 @@ impl Corpus {
     pub fn message(&self, send: &PlannedSend, writer: &str) -> Result<(usize, Packed)> {
         Ok(match self.content(send, writer) {
             Content::Random(bytes) => {
-                (bytes.len(), Packed::new(&Message { data: bytes.into(), ..Message::default() })?)
+                let message = Message { data: bytes.into(), urgent: send.is_urgent, ..Message::default() };
+                (message.data.len(), Packed::new(&message)?)
             }
             Content::Text(text) => {
                 (text.len(), Packed::new(&Message { urgent: send.is_urgent, ..Message::text(text) })?)
@@ -218,6 +219,15 @@ mod tests {
         let first_language_writers =
             (0..40).filter(|writer| is_first_language(&sends[0], &format!("w{writer}")));
         assert!((1..40).contains(&first_language_writers.count()));
+    }
+
+    #[test]
+    fn random_bodies_are_urgent_as_asked_and_files_cannot_be() {
+        let (corpus, sends) = load("{ bytes = '40..400', urgent = 0.5 }").unwrap();
+        let is_urgent = |send: &&PlannedSend| corpus.message(send, "w").unwrap().1.message().urgent;
+        assert!((30..70).contains(&(100 * sends.iter().filter(is_urgent).count() / sends.len())));
+        let refusal = load("{ bytes = '2..9', body = 'report', urgent = 0.5 }").err().unwrap();
+        assert!(format!("{refusal:#}").contains("a report cannot be `urgent`"));
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod process;
 mod rehearsal;
 mod run;
 mod scenario;
+mod starving;
 mod unreachable;
 mod workers;
 

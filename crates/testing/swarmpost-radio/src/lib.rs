@@ -132,6 +132,11 @@ impl Link {
         self.state().shaper.carried_bytes()
     }
 
+    /// Every packet so far, up and down.
+    pub fn carried_packets(&self) -> [u64; 2] {
+        self.state().shaper.carried_packets()
+    }
+
     fn new_flow(&self, is_udp: bool) -> Path {
         Path { link: self.clone(), flow: Arc::new(Flow::new(is_udp)) }
     }

@@ -51,6 +51,7 @@ struct Lane {
     queued_bytes: usize,
     last_arrival: Instant,
     carried_bytes: u64,
+    carried_packets: u64,
     is_dark: bool,
     /// What is left of a run of losses.
     losing: u32,
@@ -58,6 +59,13 @@ struct Lane {
     udp_policer: Policer,
     udp_throttle: Throttle,
     last_udp_arrival: Instant,
+}
+
+impl Lane {
+    fn count(&mut self, bytes: usize) {
+        self.carried_bytes += bytes as u64;
+        self.carried_packets += 1;
+    }
 }
 
 /// Something that comes and goes.
@@ -94,6 +102,7 @@ impl Shaper {
             queued_bytes: 0,
             last_arrival: now,
             carried_bytes: 0,
+            carried_packets: 0,
             is_dark: false,
             losing: 0,
             policer: Policer::default(),
@@ -146,6 +155,11 @@ impl Shaper {
         [self.lanes[0].carried_bytes, self.lanes[1].carried_bytes]
     }
 
+    /// The same in packets.
+    pub fn carried_packets(&self) -> [u64; 2] {
+        [self.lanes[0].carried_packets, self.lanes[1].carried_packets]
+    }
+
     /// Offers a packet of `bytes`, headers included. Returns its arrival, or `None` if it is dropped or lost.
     pub fn offer_in(
         &mut self,
@@ -172,7 +186,7 @@ impl Shaper {
             false => lane.udp_throttle.departure(bytes, rate, now),
         };
         let Some(departure) = departure else {
-            lane.carried_bytes += bytes as u64;
+            lane.count(bytes);
             return None;
         };
         let arrival = self.offer(direction, bytes, now)? + (departure - now);
@@ -227,7 +241,7 @@ impl Shaper {
         self.change_rate(now);
         let rate = self.bytes_per_second(direction) * self.rate_factor.0;
         let lane = &mut self.lanes[direction as usize];
-        lane.carried_bytes += bytes as u64;
+        lane.count(bytes);
         let mut departure = now;
         if rate > 0.0 && self.spec.queue.is_some_and(|queue| queue.high == 0.0) {
             lane.policer.passes(bytes, rate, self.spec.mtu(), now).then_some(())?;

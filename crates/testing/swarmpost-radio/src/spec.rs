@@ -160,6 +160,13 @@ impl LinkSpec {
         })
     }
 
+    /// Whether it has no trouble but its round trip, its rates, jitter, and no more loss than a satellite's.
+    pub fn is_steady(&self) -> bool {
+        let Self { rtt, up_kbit, down_kbit, loss, jitter, .. } = *self;
+        loss <= Profile::GEO.loss
+            && *self == Self { rtt, up_kbit, down_kbit, loss, jitter, ..Self::default() }
+    }
+
     /// The largest IP packet that passes.
     pub fn mtu(&self) -> usize {
         self.mtu.unwrap_or(1500)

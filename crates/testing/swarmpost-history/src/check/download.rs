@@ -46,7 +46,6 @@ impl<'a> Downloads<'a> {
     pub fn had_time(&self, mailbox: &Mailbox, page: &Page, expiry: f64) -> bool {
         // The final drain runs on `lan`, and fresh readers have no other link.
         let worker = self.history.workers.get(&page.client).filter(|_| !page.last_drain);
-        let kbit = worker.map(|worker| worker.down_kbit).filter(|&kbit| kbit > 0.0).unwrap_or(LAN_KBIT);
         let start_seconds = START_SECONDS + START_ROUND_TRIPS * worker.map_or(0.0, |worker| worker.rtt);
 
         let (away, no_path) = (self.away(page.client), self.relay_faults.without_path.clone());
@@ -59,7 +58,7 @@ impl<'a> Downloads<'a> {
         let wanted = self.wanted[&page.client].iter();
         let meanwhile = wanted.filter(|&&(_, (from, to))| from <= expiry && page.end <= to);
         let bytes: u64 = meanwhile.map(|(bytes, _)| bytes).sum();
-        seconds * kbit * 125.0 * USEFUL_SHARE > bytes as f64
+        seconds > seconds_on_link(bytes, worker.map_or(0.0, |worker| worker.down_kbit))
     }
 
     /// The gaps between its spells online. After the last it stays online, for the final drain.
@@ -69,6 +68,11 @@ impl<'a> Downloads<'a> {
         spells.sort_by(|a, b| a.0.total_cmp(&b.0));
         spells.array_windows().map(|[first, second]| (first.1, second.0)).collect()
     }
+}
+
+/// What `bytes` may take on a link of `kbit`, where 0 is no limit.
+pub fn seconds_on_link(bytes: u64, kbit: f64) -> f64 {
+    bytes as f64 / (if kbit > 0.0 { kbit } else { LAN_KBIT } * 125.0 * USEFUL_SHARE)
 }
 
 /// What is left of `whole`.

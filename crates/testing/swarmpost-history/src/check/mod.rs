@@ -1,6 +1,7 @@
 //! A checker for each of the five promises.
 
 mod download;
+pub(crate) mod followers;
 mod kept;
 mod layout;
 mod order;
@@ -86,6 +87,7 @@ pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
         checker.readers(&|page, expiry| downloads.had_time(mailbox, page, expiry));
         checker.honest_outcomes();
     }
+    followers::check(history, run, &mut verdicts);
     every_worker_drains(history, &mut verdicts);
     unlinked(history, &mut verdicts);
     verdicts.0

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::{MailboxChecker, Promise};
 use crate::history::{Name, TEXT_BYTES_MAX};
 
-const VISIBLE_WITHIN_SECONDS: f64 = 5.0;
+pub(super) const VISIBLE_WITHIN_SECONDS: f64 = 5.0;
 
 impl MailboxChecker<'_> {
     /// Every reader saw the same message at each position, and each message at one position.

@@ -3,14 +3,13 @@
 //! The load obeys push-back as a worker does: a link that is told to wait asks nothing until then.
 
 use std::{
-    sync::{Arc, Mutex, mpsc},
-    thread,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use rand::RngExt;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Pid;
 use swarmpost_base::system_random;
 use swarmpost_history::Spread;
 use swarmpost_local::Plan;
@@ -22,11 +21,8 @@ use super::{
     load::{Answer, Link, Pace, STREAMS_MAX, Target, Work},
     rig,
 };
-use crate::{lock, process};
+use crate::{lock, starving::Ration};
 
-const LOOK_GAP: Duration = Duration::from_millis(3);
-/// A starved process may save up its share of this long.
-const SAVED_SECONDS_MAX: f64 = 0.1;
 const IN_FLIGHT: usize = 1024;
 const RATE_PER_LINK: f64 = 25.0;
 /// Of the peak rate, before and after the surge.
@@ -121,23 +117,14 @@ pub async fn main(Arguments { tier, percent, times, polls, rig, bench }: Argumen
     Ok(true)
 }
 
-/// Stops each of `processes` whenever it has used more than its `share` of a core, until the result is dropped.
-fn starve(processes: Vec<Pid>, share: f64) -> mpsc::Sender<()> {
-    let (keeping, kept) = mpsc::channel();
-    thread::spawn(move || {
-        let mut allowed = Vec::from_iter(processes.iter().copied().map(process::exact_cpu_seconds));
-        let mut looked_at = Instant::now();
-        while kept.recv_timeout(LOOK_GAP) == Err(mpsc::RecvTimeoutError::Timeout) {
-            let earned = std::mem::replace(&mut looked_at, Instant::now()).elapsed().as_secs_f64() * share;
-            for (&process, allowed) in processes.iter().zip(&mut allowed) {
-                let used = process::exact_cpu_seconds(process);
-                *allowed = (*allowed + earned).min(used + SAVED_SECONDS_MAX * share);
-                _ = kill_process(process, if used > *allowed { Signal::STOP } else { Signal::CONT });
-            }
-        }
-        processes.into_iter().for_each(|process| _ = kill_process(process, Signal::CONT));
-    });
-    keeping
+/// Holds each of `processes` to its own `share` of a core, until the result is dropped.
+fn starve(processes: Vec<Pid>, share: f64) -> Vec<Ration> {
+    let hold = |process| {
+        let ration = Ration::new(share, None);
+        ration.hold(0, process);
+        ration
+    };
+    processes.into_iter().map(hold).collect()
 }
 
 async fn load_link(

@@ -51,7 +51,7 @@ impl Setting {
                 .fleet
                 .host_disk
                 .map(|_| context.brief.out.join(format!("nodes/host-{}.queue", plan.fleet.nodes[me].host))),
-            cores: context.storage_cores.clone().filter(|_| stores),
+            cores: if stores { &context.storage_cores } else { &context.relay_cores }.clone(),
             conditions,
         }
     }

@@ -35,8 +35,7 @@ impl PlannedSend {
         let resend_after = random.random_bool(resend).then(|| RESEND_SECONDS_MAX * random.random::<f64>());
         let (bytes, tag): (_, [u8; 16]) = (size.draw(random), random.random());
         // It takes no draw of its own, so that marking some mail changes nothing else in a run.
-        let is_urgent =
-            body == Body::Text && f64::from(u16::from_le_bytes([tag[14], tag[15]])) < urgent * 65536.0;
+        let is_urgent = f64::from(u16::from_le_bytes([tag[14], tag[15]])) < urgent * 65536.0;
         Self { due, to, body, size, bytes, tag, is_urgent, resend_after }
     }
 }

@@ -51,6 +51,8 @@ pub struct Context {
     pub genesis: Genesis,
     /// The cores set aside for this machine's storage nodes. Only the process that starts them knows.
     pub storage_cores: Option<Vec<usize>>,
+    /// The same, for its other nodes.
+    pub relay_cores: Option<Vec<usize>>,
     /// The same, for the workers who are not in a waking crowd.
     pub sheltered_cores: Vec<usize>,
 }
@@ -73,26 +75,34 @@ impl Context {
             operator,
             genesis,
             storage_cores: None,
+            relay_cores: None,
             sheltered_cores: Vec::new(),
         })
     }
 
-    /// Sets cores aside for the storage nodes and for sheltered workers, and keeps this process and its other children
+    /// Sets cores aside for the nodes and for sheltered workers, and keeps this process and its other children
     /// off them.
     pub fn share_cores(&mut self) -> Result<()> {
         let local =
             Vec::from_iter((0..self.places.len()).filter(|&node| self.places[node].0 == self.brief.index));
         let mut cores = process::allowed_cores()?;
-        if let Some(wanted) = self.plan.scenario.fleet.storage_cores
-            && local.iter().any(|&node| self.stores(node))
-        {
+        let mut set_aside = |key, wanted: Option<usize>, stores| {
+            let Some(wanted) = wanted.filter(|_| local.iter().any(|&node| self.stores(node) == stores))
+            else {
+                return Ok(None);
+            };
             ensure!(
                 wanted < cores.len(),
-                "`storage_cores` is {wanted}, and leaves none of this machine's {}",
+                "`{key}` is {wanted}, and leaves none of this machine's {}",
                 cores.len()
             );
-            self.storage_cores = Some(cores.split_off(cores.len() - wanted));
-        }
+            Ok(Some(cores.split_off(cores.len() - wanted)))
+        };
+        let fleet = &self.plan.scenario.fleet;
+        (self.storage_cores, self.relay_cores) = (
+            set_aside("storage_cores", fleet.storage_cores, true)?,
+            set_aside("relay_cores", fleet.relay_cores, false)?,
+        );
         // Runs beside this one must not all choose the same.
         let first = usize::from(self.fingerprint()[0] & !1) % cores.len();
         cores.rotate_left(first);

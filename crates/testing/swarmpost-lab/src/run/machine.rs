@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use swarmpost_base::codec;
 use swarmpost_history::{Record, record::Cost};
+use swarmpost_map::Duty;
 use swarmpost_node::files::{NETWORK_FILE, write_text};
 use tokio::{
     io::AsyncWriteExt,
@@ -20,6 +21,7 @@ use crate::{
     files::remove_tree,
     plan::Process,
     process,
+    starving::Ration,
     workers::Share,
 };
 
@@ -142,12 +144,13 @@ impl Machine {
             measure_from,
             since,
         );
-        tokio::join!(
+        let ((), (), noted, starved) = tokio::join!(
             faults,
             self.measure_cost(measure_from, measure_to),
-            self.note_full_cores(measure_from, measure_to)
-        )
-        .2?;
+            self.note_full_cores(measure_from, measure_to),
+            self.starve_read_guards(measure_from, measure_to)
+        );
+        noted.and(starved)?;
 
         self.say("letting catch-ups end");
         feed.pass(Stage::CaughtUp).await?;
@@ -193,6 +196,23 @@ impl Machine {
         try_join_all((1..).zip(shares).map(supervise)).await.map(drop)
     }
 
+    async fn starve_read_guards(&self, from: f64, to: f64) -> Result<()> {
+        let context = &self.context;
+        let Some(share) = context.plan.scenario.fleet.read_guard_cpu else { return Ok(()) };
+        context.clock.wait_until(from).await;
+        let guards = Vec::from_iter(self.nodes.values().filter(|node| self.duty(node) == Some(Duty::Read)));
+        let ration = Rc::new(Ration::new(share, context.relay_cores.clone()));
+        guards.iter().try_for_each(|node| node.starve(Some(ration.clone())))?;
+        context.clock.wait_until(to).await;
+        guards.iter().try_for_each(|node| node.starve(None))
+    }
+
+    fn duty(&self, node: &Node) -> Option<Duty> {
+        let (network, key) =
+            (self.operator.network(), self.context.plan.fleet.nodes[node.index].key.public());
+        network.map.relays.values().find(|relay| relay.contact.key == key).map(|relay| relay.duty)
+    }
+
     /// Says so if this machine's nodes had no core to spare. Those in `storage_cores` are short on purpose.
     async fn note_full_cores(&self, from: f64, to: f64) -> Result<()> {
         let (clock, mut full_seconds) = (self.context.clock, 0.0);
@@ -219,6 +239,7 @@ impl Machine {
         let before = Vec::from_iter(self.nodes.values().map(|node| node.cost()));
         context.clock.wait_until(to).await;
         let (mut total, mut cpu_by_role) = (Cost::default(), BTreeMap::<_, Vec<f64>>::new());
+        let mut cpu_by_duty = BTreeMap::<_, f64>::new();
         for (node, before) in self.nodes.values().zip(before) {
             let after = node.cost();
             let cpu_seconds = after.cpu_seconds - before.cpu_seconds;
@@ -231,12 +252,16 @@ impl Machine {
                 .entry(context.plan.fleet.nodes[node.index].role.to_string())
                 .or_default()
                 .push(cpu_seconds);
+            self.duty(node).into_iter().for_each(|duty| *cpu_by_duty.entry(duty).or_default() += cpu_seconds);
         }
         self.feed.record(&Record::Cost(total));
         // Hundreds of machines would bury the report in these.
         for (role, seconds) in cpu_by_role.into_iter().filter(|_| context.is_alone()) {
             let (sum, most) = (seconds.iter().sum::<f64>(), seconds.iter().copied().fold(0.0, f64::max));
             self.feed.note(format!("CPU of {role} nodes: {sum:.1} s, of which the busiest used {most:.1} s"));
+        }
+        for (duty, seconds) in cpu_by_duty.into_iter().filter(|_| context.is_alone()) {
+            self.feed.note(format!("CPU of {duty}s: {seconds:.1} s"));
         }
     }
 

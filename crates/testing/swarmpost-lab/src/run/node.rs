@@ -26,6 +26,7 @@ use crate::{
     checker::Feed,
     node::{Conditions, Degradation, EXIT_FAILED, EXIT_RETIRED, HEARD, Partition, Setting, Sighting},
     process,
+    starving::Ration,
 };
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,6 +65,7 @@ struct State {
     holds: BTreeMap<usize, Hold>,
     hops_fail: bool,
     is_disk_limited: bool,
+    ration: Option<Rc<Ration>>,
     /// Changes of conditions that the running process has yet to take up.
     unheard: usize,
     /// Whether the lab has told the running process to end.
@@ -122,6 +124,13 @@ impl Node {
 
     pub fn limit_disk(self: &Rc<Self>, is_limited: bool) -> Result<()> {
         self.state.borrow_mut().is_disk_limited = is_limited;
+        self.reconcile()
+    }
+
+    /// Has it share `ration`, or lifts that.
+    pub fn starve(self: &Rc<Self>, ration: Option<Rc<Ration>>) -> Result<()> {
+        self.release_from_ration();
+        self.state.borrow_mut().ration = ration;
         self.reconcile()
     }
 
@@ -223,16 +232,27 @@ impl Node {
         self.state.borrow().holds.values().any(|held| held == hold)
     }
 
+    fn release_from_ration(&self) {
+        self.state.borrow().ration.iter().for_each(|ration| ration.release(self.index));
+    }
+
     /// Makes the process match the holds.
     fn reconcile(self: &Rc<Self>) -> Result<()> {
         let (running, paused) = (self.running.borrow().clone(), self.is_held(&Hold::Paused));
         if let Some(process) = running {
+            if paused {
+                // The ration's signals would end the pause.
+                self.release_from_ration();
+            }
             self.state.borrow_mut().unheard += 1;
             let _ = process.input.send(serde_json::to_string(&self.conditions())?);
             self.signal(if paused && !self.state.borrow().ending { Signal::STOP } else { Signal::CONT });
         } else if self.state.borrow().wanted && !paused && !self.is_held(&Hold::Stopped) {
             self.state.borrow_mut().disk_freed = None;
             self.spawn().with_context(|| format!("cannot start {}", self.name()))?;
+        }
+        if let Some((ration, pid)) = self.state.borrow().ration.as_ref().zip(self.pid()).filter(|_| !paused) {
+            ration.hold(self.index, pid);
         }
         Ok(())
     }
@@ -290,6 +310,7 @@ impl Node {
         let cost = self.cost();
         // The output closes as the process dies. It is reaped before anyone may touch its files or its port.
         let status = child.wait().await;
+        self.release_from_ration();
         self.running.send_replace(None);
         let ending = {
             let mut state = self.state.borrow_mut();

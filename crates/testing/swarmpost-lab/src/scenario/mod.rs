@@ -72,6 +72,10 @@ pub struct FleetSpec {
     pub damage_smallest: bool,
     /// How many cores a machine's storage nodes share, with nothing else of the run on them.
     pub storage_cores: Option<usize>,
+    /// The same for its relays and directory nodes.
+    pub relay_cores: Option<usize>,
+    /// How many cores' time a machine's read guards may use between them, in the measured time.
+    pub read_guard_cpu: Option<f64>,
     /// Each storage node's own disk.
     pub disk: Option<DiskSpec>,
     /// The one disk that a host's storage nodes share.

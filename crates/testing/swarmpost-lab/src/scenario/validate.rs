@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 
-use super::{Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, Target, WeightedSize};
+use super::{Body, Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, Target, WeightedSize};
 
 const NODES_MAX: usize = 20_000;
 const SITES_MAX: usize = 100;
@@ -43,7 +43,7 @@ impl Scenario {
                 "a group's `members` must be from 1 to {members_max}"
             );
             within("posts_per_second", group.posts_per_second, RATE_MAX)?;
-            within("urgent", group.urgent, 1.0)?;
+            urgent(group.urgent, group.body)?;
         }
         for (place, fault) in self.faults.iter().enumerate() {
             fault
@@ -66,6 +66,11 @@ impl Scenario {
         ensure!(fleet.shards != Some(0), "`shards` must be above 0");
         ensure!(fleet.storage_cores != Some(0), "`storage_cores` must be above 0");
         ensure!(fleet.disk.and(fleet.host_disk).is_none(), "give `disk` or `host_disk`, but not both");
+        ensure!(fleet.relay_cores != Some(0), "`relay_cores` must be above 0");
+        ensure!(
+            fleet.read_guard_cpu.is_none_or(|cores| cores >= 0.01),
+            "`read_guard_cpu` must be at least 0.01"
+        );
         ensure!(
             fleet.disk_limits().is_none_or(|disk| disk.iops >= 1.0 && disk.mb_per_second >= 0.01),
             "`disk` or `host_disk` needs `iops` of at least 1, and `mb_per_second` of at least 0.01"
@@ -186,9 +191,15 @@ impl Fault {
 
 fn sizes(sizes: &[WeightedSize]) -> Result<()> {
     sizes.iter().try_for_each(|size| within("weight", size.weight, 1e12))?;
-    sizes.iter().try_for_each(|size| within("urgent", size.urgent, 1.0))?;
+    sizes.iter().try_for_each(|size| urgent(size.urgent, size.body))?;
     ensure!(sizes.iter().any(|size| size.weight > 0.0), "`sizes` needs an entry with a `weight` above 0");
     Ok(())
+}
+
+/// The corpus's files are packed once for all their senders.
+fn urgent(share: f64, body: Body) -> Result<()> {
+    ensure!(share == 0.0 || matches!(body, Body::Text | Body::Random), "a {body} cannot be `urgent`");
+    within("urgent", share, 1.0)
 }
 
 fn within(key: &str, value: f64, most: f64) -> Result<()> {

@@ -51,6 +51,7 @@ enum Step {
 struct Spell {
     start: f64,
     bytes_before: [u64; 2],
+    packets_before: [u64; 2],
     is_settling: bool,
     settled: Option<(f64, u64)>,
 }
@@ -75,6 +76,7 @@ impl Worker {
             up_kbit: class.link.up_kbit,
             down_kbit: class.link.down_kbit,
             polls: class.receive != Receive::Push,
+            steady: class.link.is_steady() && class.crash_every.is_none(),
         }));
         if !class.udp {
             site.feed.note(format!("{} uses TCP, which is modelled", class.name));
@@ -244,15 +246,17 @@ impl Worker {
 
     fn come_online(&mut self) {
         let start = self.site.context.clock.now();
-        self.spell =
-            Some(Spell { start, bytes_before: self.link.carried_bytes(), is_settling: false, settled: None });
+        let (bytes_before, packets_before) = (self.link.carried_bytes(), self.link.carried_packets());
+        self.spell = Some(Spell { start, bytes_before, packets_before, is_settling: false, settled: None });
         self.device.witness.came_online(start);
         self.link.set_plugged(true);
         self.device.client.set_online(true);
     }
 
     fn end_spell(&mut self) {
-        let Some(Spell { start, bytes_before, settled, .. }) = self.spell.take() else { return };
+        let Some(Spell { start, bytes_before, packets_before, settled, .. }) = self.spell.take() else {
+            return;
+        };
         let ([up, down], witness) = (self.link.carried_bytes(), &self.device.witness);
         witness.went_offline();
         self.site.feed.record(&Record::Online(record::Online {
@@ -261,6 +265,7 @@ impl Worker {
             end: self.site.context.clock.now(),
             up_bytes: up - bytes_before[0],
             down_bytes: down - bytes_before[1],
+            packets: Some([0, 1].map(|way| self.link.carried_packets()[way] - packets_before[way])),
             settled,
         }));
     }
