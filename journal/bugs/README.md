@@ -786,6 +786,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N3381: a photo's position passed the check inside a signed archive](N3381-located-archive-passes-in-a-signature.md)
 - [N3382: a call for help that had ended brought a deleted board back](N3382-ended-need-revives-a-deleted-board.md)
 - [N3400: a long text that went again alone was hidden, if its head had survived and a part had not](N3400-damaged-part-hides-a-long-text.md)
+- [N4041: the scripts' skipped days aged no mail](N4041-skipped-days-age-no-mail.md)
 - [N4200: where UDP is policed, a worker now and then stayed with QUIC for a minute longer](N4200-unconfirmed-win-of-tcp.md)
 
 ## Without a number

@@ -23,7 +23,7 @@ SHIM = ROOT / "clocks.so"
 
 
 class Dials(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_int64) for name in ("wall", "boot", "running", "awake", "was_read")]
+    _fields_ = [(name, ctypes.c_int64) for name in ("wall", "boot", "running", "awake", "was_read", "stepped")]
 
 
 def clocks(name: str) -> tuple[Dials, dict[str, str]]:
@@ -47,6 +47,8 @@ class World:
         os.environ.update(env)
         self.nodes = [Node(settings.parent) for settings in sorted(NET.glob("nodes/*/node.toml"))]
         self.members = [node for node in self.nodes if node.card["role"] == "storage"]
+        for member in self.members:
+            member.env = {"CLOCK_STEPS": "1"}
         for node in self.nodes:
             node.start()
         run("network", "status", "--wait", "60s").must()
@@ -84,7 +86,7 @@ class World:
         need(within(60, lambda: not any(node.running() for node in nodes)), "the retired nodes did not exit")
         run("network", "status", "--wait", "60s").must()
 
-    def passes(self, seconds: float, step: int = DAY, pause: float = 0.4) -> None:
+    def passes(self, seconds: float, step: int = DAY) -> None:
         """Lets time pass for mail, keys and calendars. A first minute gets new mail its stamp.
 
         Timers do not jump, so a canary has each shard look at its clock, as an idle one does each minute.
@@ -92,9 +94,10 @@ class World:
         left, size = int(seconds), 60
         while left > 0:
             size = min(size, left)
+            stepped = self.dials.stepped + 2 * size * len(self.members)
             self.dials.running += size
             self.dials.wall += size
-            time.sleep(pause)
+            need(within(120, lambda: self.dials.stepped == stepped), "the storage nodes' clocks did not catch up")
             run("check")
             left, size = left - size, step
 
