@@ -8,6 +8,7 @@ mod error;
 mod event;
 mod features;
 mod groups;
+mod hooks;
 mod letters;
 mod people;
 mod repair;

@@ -7,8 +7,8 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey, limits::BATCH_ITEMS_MAX};
 use swarmpost_store::{Loss, Phase, Record};
 use swarmpost_wire::mail::{Found, Item, ItemKind};
 
+use crate::letters::repeats::labelled_as;
 use crate::letters::stored;
-use crate::letters::take::labelled_as;
 use crate::{Outgoing, Parcel, Result, Row, State};
 
 impl Outgoing<'_> {

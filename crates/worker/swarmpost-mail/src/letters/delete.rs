@@ -4,7 +4,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_store::{Body, Listed, Phase, Record};
 
 use crate::letters::stored;
-use crate::social::{self, InputError};
+use crate::social::InputError;
 use crate::{Error, Result, Row, Tx};
 
 impl Tx<'_> {
@@ -27,7 +27,7 @@ impl Tx<'_> {
     fn delete_row(&self, row: Row) -> Result<()> {
         match self.listed(row) {
             Ok(Listed { conversation, record, .. }) => {
-                self.safety_calls().note_deleting(row, &record)?;
+                self.tell(|feature| feature.deleting(self, row, &conversation, &record))?;
                 self.remember_before_deleting(row, &conversation, &record)?;
                 if record.to.is_none() {
                     self.remember_deleted(row, &conversation, &record)?;
@@ -43,11 +43,10 @@ impl Tx<'_> {
     /// The one way in which a message leaves the store.
     pub(crate) fn erase(&self, row: Row) -> Result<()> {
         self.keep_outcome(row)?;
-        self.devices().forget_long_text(row)?;
-        self.devices().forget_number(row)?;
+        self.forget_text_apart(row)?;
         self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;
-        self.timers().forget(row)?;
+        self.tell(|feature| feature.erasing(self, row))?;
         self.leave_outbox(row)?;
         self.drop_parts(row)?;
         Ok(self.db.messages().remove(row)?)
@@ -73,8 +72,7 @@ impl Tx<'_> {
     /// Forgets a conversation that has no messages left, unless it has a name or a block.
     pub fn forget_if_empty(&self, conversation: &PublicKey) -> Result<()> {
         if self.rows_of(conversation)?.is_empty() {
-            self.safety_calls().forget_all_in(conversation)?;
-            social::forget_if_unknown(self, conversation)
+            self.tell(|feature| feature.emptied(self, conversation))
         } else {
             Ok(())
         }
@@ -87,7 +85,10 @@ impl Tx<'_> {
     }
 
     /// Removes the file of a note to oneself that has just been received, if it has been deleted from the sent half.
-    pub(crate) fn follow_sent_half(&self, row: Row) -> Result<()> {
+    pub(crate) fn follow_sent_half(&self, row: Row, conversation: &PublicKey) -> Result<()> {
+        if *conversation != self.identity().address().0 {
+            return Ok(());
+        }
         let sent = self.other_half(row)?.map_or(Ok(None), |sent| self.intact(sent))?;
         if sent.is_some_and(|sent| matches!(sent.body, Body::FileDeleted { .. })) {
             self.unless_rejected(|| self.delete_file_of_row(row))?;
@@ -112,7 +113,7 @@ impl Tx<'_> {
                 }
                 // The text is lost already, unless it has come by itself.
                 Err(Error::Incomplete | Error::Damaged(_) | Error::Unpack) => {
-                    self.devices().long_text(row, entry.id)?.unwrap_or_default()
+                    self.text_apart(row, entry.id)?.unwrap_or_default()
                 }
                 whole => whole?.text,
             },
@@ -132,7 +133,7 @@ impl Tx<'_> {
         let bytes = entry.bytes - text.len().max(entry.text_bytes as usize) as u64;
         let body = Body::FileDeleted { bytes, label, text, file_name, packed };
         self.changes.borrow_mut().deleted = true;
-        self.devices().forget_long_text(row)?;
+        self.forget_text_apart(row)?;
         self.drop_parts(row)?;
         if entry.outgoing {
             self.keep_urgency(&entry.conversation, &record)?;
@@ -145,7 +146,7 @@ impl Tx<'_> {
     /// A message that waited for its file has nothing more to wait for, and its text is still owed to its reader.
     fn deliver_text_alone(&self, row: Row) -> Result<()> {
         let (messages, listed) = (self.db.messages(), self.listed(row)?);
-        let is_stand_in = self.devices().stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
+        let is_stand_in = self.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
         if listed.phase == Phase::Done || is_stand_in {
             messages.set_phase(row, Phase::Done)?;
         } else if self.db.ahead().is_early(row)? {

@@ -152,7 +152,7 @@ impl Tx<'_> {
     pub(crate) fn leave_outbox(&self, row: Row) -> Result<Option<Queued>> {
         let queued = self.db.outbox().remove(row)?;
         if let Some(Queued { mailbox, .. }) = queued {
-            self.timers().start(row)?;
+            self.tell(|feature| feature.left_outbox(self, row))?;
             // A leaver waits for their last post.
             let is_post = self.db.groups().contains(&mailbox.0)?;
             let mut changes = self.changes.borrow_mut();

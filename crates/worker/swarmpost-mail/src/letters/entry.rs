@@ -190,7 +190,7 @@ impl Tx<'_> {
     /// Takes a message out of [`Tx::new_messages`]. Returns whether it was still there.
     pub fn mark_shown(&self, row: Row) -> Result<bool> {
         let was_new = self.db.messages().mark_shown(row)?;
-        if was_new { self.timers().start(row).map(|()| true) } else { Ok(false) }
+        if was_new { self.tell(|feature| feature.handed_over(self, row)).map(|()| true) } else { Ok(false) }
     }
 
     /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].

@@ -156,7 +156,7 @@ impl Incoming<'_> {
         }
         tx.db.mailboxes().put(&mailbox)?;
         if is_end && tx.first_crowded_out(name)?.is_none() {
-            tx.devices().reached_end(name)?;
+            tx.deliver_stand_ins(name)?;
         }
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;

@@ -376,7 +376,7 @@ impl Outgoing<'_> {
         if parcel.place < 0 {
             return Ok(());
         }
-        self.0.devices().note_saved(parcel.row)?;
+        self.0.tell(|feature| feature.saved(self.0, parcel.row))?;
         self.0.may_be_answered(parcel.row)
     }
 

@@ -5,6 +5,8 @@ use swarmpost_envelope::{
 };
 use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
 
+use crate::MessageRef;
+
 pub(crate) fn body(content: Content) -> Body {
     match content {
         Content::Chat {
@@ -38,6 +40,10 @@ pub(crate) fn content(record: &Record) -> Option<Content> {
         Body::Group(event) => Some(Content::Group(event)),
         Body::FileDeleted { .. } | Body::Sealed { .. } => None,
     }
+}
+
+pub(crate) fn reference(record: &Record) -> MessageRef {
+    MessageRef { author: Address(record.from), id: record.id }
 }
 
 pub(crate) fn manifest(record: &Record) -> Option<Manifest> {

@@ -265,7 +265,7 @@ impl Tx<'_> {
     /// A message with its names filled in, and all of its text if that is on the device.
     pub fn line(&self, entry: Entry) -> Result<Line> {
         let (long_text, has_file) = (entry.text_bytes > 0, entry.message.file_name.is_some());
-        let alone = if long_text { self.devices().long_text(entry.row, entry.id)? } else { None };
+        let alone = if long_text { self.text_apart(entry.row, entry.id)? } else { None };
         let mut line = self.line_of_head(entry)?;
         if long_text && line.file.as_ref().is_some_and(|file| file.state == FileState::Here) {
             if line.text.is_empty() {

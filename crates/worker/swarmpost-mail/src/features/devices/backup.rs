@@ -299,7 +299,7 @@ impl Devices<'_> {
             return Ok(());
         }
         let is_ahead = self.0.db.ahead().is_early(row)?
-            || self.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
+            || self.0.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
         let kind = if is_ahead { Change::Ahead } else { Change::Message };
         let (conversation, id) = (listed.conversation, listed.record.id);
         tally.files += u64::from(self.carry(listed, kind, true, changes)?);

@@ -156,7 +156,7 @@ impl Devices<'_> {
             Change::Message(carried) => self.take_message(*carried, stands, tally),
             Change::Ahead(carried) => self.take_message(*carried, Stands::AheadOfBacklog, tally),
             Change::Part { conversation, of, is_new, index, body } => {
-                let is_whole = self.take_part(&conversation, of, is_new, index, &body)?;
+                let is_whole = tx.take_carried_part(&conversation, of, is_new, index, &body)?;
                 tally.files += u64::from(is_whole);
                 Ok(())
             }

@@ -2,16 +2,17 @@
 
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
-use swarmpost_store::{Body, Listed, Loss, Phase, Record, Setting};
+use swarmpost_store::{Body, Listed, Phase, Setting};
 
 use super::change::{Carried, Change, Changes, Countdown};
 use super::copies::RECENT_MESSAGES_MAX;
 use super::{Devices, Tally};
-use crate::letters::stored;
-use crate::letters::take::short_hash;
+use crate::letters::notes::Note;
+use crate::letters::stored::{self, reference};
+use crate::letters::take::{Elsewhere, Letter, Via};
 use crate::people::contacts::{About, Group};
 use crate::social::Membership;
-use crate::{MessageRef, Result, Row, State};
+use crate::{Result, Row, State};
 
 /// The first and last of the rows that are left for the history that linking brings. What of it the mailboxes no longer
 /// hold is older than all that they do, and comes later.
@@ -134,7 +135,7 @@ impl Devices<'_> {
             return Ok(());
         }
         if !is_sent && stands != Stands::AheadOfBacklog && stored::parts(record) == 0 {
-            self.remove_stand_in(conversation, record)?;
+            tx.remove_stand_in(conversation, record)?;
         }
         // A post is one message, whichever device wrote it. A note to oneself has two halves.
         let here = match is_sent {
@@ -180,126 +181,50 @@ impl Devices<'_> {
     }
 
     fn add(self, carried: &Carried, stands: Stands) -> Result<Row> {
-        let (tx, Carried { conversation, record, .. }) = (self.0, carried);
-        let (messages, has_parts) = (tx.db.messages(), stored::parts(record) > 0);
-        let (row, time) =
-            (self.row_for(stands)?, tx.db.display().now(tx.wall())? - (tx.wall() - carried.stands_at));
-        let is_sent = record.to.is_some();
-        if tx.about(conversation)?.is_none_or(|about| is_sent && !about.written_to) {
-            self.take_conversation(conversation, About { written_to: is_sent, ..About::default() })?;
+        let (tx, &Carried { conversation, stands_at, is_done, is_unread, is_new, .. }) = (self.0, carried);
+        let (row, is_sent) = (self.row_for(stands)?, carried.record.to.is_some());
+        if tx.about(&conversation)?.is_none_or(|about| is_sent && !about.written_to) {
+            self.take_conversation(&conversation, About { written_to: is_sent, ..About::default() })?;
         }
-        messages.add(row, time, conversation, record)?;
-        if is_sent {
-            // Its own device may have sent it since, or been told not to. So it goes again only if the worker asks.
-            messages.set_phase(row, if carried.is_done { Phase::Done } else { Phase::Abandoned })?;
-            if matches!(record.body, Body::Chat { label: Some(_), .. })
-                && tx.tied_id(conversation, record.id)?.is_none()
-            {
-                tx.tie(conversation, record.id)?;
-                tx.remember_sent(row, conversation, record, true)?;
-            }
-        } else {
-            if stands == Stands::AheadOfBacklog {
-                self.add_stand_in(row, record, carried.is_new)?;
-            } else {
-                tx.remember(conversation, record, Some(row))?;
-            }
-            tx.db.seen().add(&name("uncounted", &record.mailbox.0, record.id), Some(row))?;
-            tx.staff().note_endorser(row, record, carried.endorser)?;
-            tx.staff().note_letter(record, carried.endorser)?;
-            if !carried.is_unread || self.was_read_elsewhere(conversation, record.id)? {
-                messages.mark_one_read(row)?;
-            }
-            if has_parts {
-                // They may follow, or come from the swarm when its head is met there.
-                messages.lose(row, Loss::Elsewhere).and_then(|()| messages.note(row, true))?;
-                self.await_end_of(record.mailbox)?;
-            } else {
-                self.deliver(row, carried.is_new)?;
-            }
-        }
-        if let Some(Countdown { timer, is_running, ends_at }) = carried.timer {
-            let ends_at = if is_running || carried.is_done { ends_at } else { WallTime(u64::MAX) };
-            tx.timers().resume(row, record.id, timer, (is_running || is_sent).then_some(ends_at))?;
-        }
-        Ok(row)
+        let countdown = carried.timer.map(|Countdown { timer, is_running, ends_at }| {
+            let ends_at = if is_running || is_done { ends_at } else { WallTime(u64::MAX) };
+            (timer, (is_running || is_sent).then_some(ends_at))
+        });
+        let is_stand_in = stands == Stands::AheadOfBacklog;
+        let was = Elsewhere { stands_at, is_done, is_unread, is_new, is_stand_in, countdown };
+        let letter = Letter {
+            conversation,
+            record: carried.record.clone(),
+            endorsers: Vec::from_iter(carried.endorser),
+        };
+        tx.take(row, &letter, Via::OtherStore(was)).map(|()| row)
     }
 
-    /// Returns whether that has made a file whole.
-    pub(super) fn take_part(
-        self,
-        conversation: &PublicKey,
-        of: MessageRef,
-        is_new: bool,
-        index: u16,
-        body: &[u8],
-    ) -> Result<bool> {
-        let (tx, files, mut is_whole) = (self.0, self.0.db.files(), false);
-        for row in
-            [tx.find(conversation, of.id, true)?, tx.received_row(conversation, of)?].into_iter().flatten()
-        {
-            let record = tx.listed(row)?.record;
-            let Some(manifest) = stored::manifest(&record).filter(|it| index < it.parts()) else { continue };
-            if !tx.lacks_parts(row, &record)? || manifest.open_part(index, body).is_err() {
-                continue;
-            }
-            files.add_part(row, index, body)?;
-            files.remove_partial(row, index)?;
-            if tx.lacks_parts(row, &record)? {
-                continue;
-            }
-            is_whole = true;
-            if record.to.is_none() {
-                tx.changes.borrow_mut().downloads |= files.remove_download(row)?;
-                let bytes = u64::from(manifest.unpacked_bytes()).max(manifest.sealed_bytes() as u64);
-                files.want(row, bytes, crate::social::is_request(tx, conversation)?)?;
-                // The cursor delivers one that is ahead of it.
-                if !tx.db.ahead().is_early(row)? {
-                    self.deliver(row, is_new).and_then(|()| tx.timers().start_if_read(row))?;
-                }
+    /// The messages that came without their files, will not get them from their mailboxes, and are not yet in the feed.
+    pub fn left_without_files(self) -> Result<Vec<Row>> {
+        let (tx, mut rows) = (self.0, Vec::new());
+        let unread = tx.awaited_ends()?;
+        for row in tx.db.carrying().unfed_without_files()? {
+            let Some(record) = tx.intact(row)? else { continue };
+            let has_ended = || -> Result<bool> {
+                let membership = tx.membership(&tx.listed(row)?.conversation)?;
+                Ok(membership.is_some_and(|it| !matches!(it, Membership::Active | Membership::Invited)))
+            };
+            if !unread.contains(&record.mailbox) || has_ended()? {
+                rows.push(row);
             }
         }
-        Ok(is_whole)
-    }
-
-    fn deliver(self, row: Row, is_new: bool) -> Result<()> {
-        let (messages, record) = (self.0.db.messages(), self.0.listed(row)?.record);
-        if self.stand_in(&record.mailbox, record.id)? == Some(row) {
-            messages.set_phase(row, Phase::Done)?;
-            self.await_end_of(record.mailbox)?;
-        } else if messages.deliver(row)? && !is_new {
-            messages.mark_shown(row)?;
-        }
-        Ok(())
+        Ok(rows)
     }
 
     /// Hears that another device has read a message, which this one may have yet to fetch.
     pub(super) fn take_mark(self, conversation: &PublicKey, id: MessageId) -> Result<()> {
         let (tx, rows) = (self.0, self.0.db.messages().received_among(Some(conversation), id..=id)?);
         match rows[..] {
-            [] => Ok(tx.db.seen().add(&name("read", conversation, id), None)?),
+            [] => tx.add_note(Note::ReadElsewhere(*conversation), id, None),
             [row] => tx.db.messages().mark_one_read(row).map(|()| tx.timers().start_if_read(row))?,
             // A member has used another's ID, and the mark does not say which was read.
             _ => Ok(()),
         }
     }
-
-    pub(crate) fn was_read_elsewhere(self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
-        Ok(self.0.db.seen().contains(&name("read", conversation, id))?)
-    }
-
-    /// Whether a head that has been seen came by another device or a backup, and is now met in its mailbox for the first time.
-    pub(crate) fn meets_carried(self, mailbox: &PublicKey, id: MessageId) -> Result<bool> {
-        let (seen, name) = (self.0.db.seen(), name("uncounted", mailbox, id));
-        Ok(seen.contains(&name)? && seen.remove(&name).map(|()| true)?)
-    }
-}
-
-pub(super) fn reference(record: &Record) -> MessageRef {
-    MessageRef { author: Address(record.from), id: record.id }
-}
-
-/// What `seen` knows such a note by.
-pub(super) fn name(what: &str, place: &PublicKey, id: MessageId) -> [u8; 16] {
-    short_hash(&place.0, &[what.as_bytes(), &id.0].concat())
 }

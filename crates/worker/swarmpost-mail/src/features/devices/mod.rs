@@ -6,19 +6,20 @@ mod backup;
 mod change;
 mod copies;
 mod history;
+mod hooks;
 mod late_timers;
 mod link;
 mod long_texts;
 mod numbers;
 mod pieces;
 mod presence;
-mod stand_ins;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
 pub use backup::{BACKUP_WINDOW_BYTES, BackupPlace, Restoring, Tally, is_backup};
+pub(crate) use hooks::Hooks;
 pub use link::Grant;
 pub use presence::OtherDevice;
 

@@ -1,5 +1,6 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
+mod hooks;
 mod listed;
 mod readers;
 mod setters;
@@ -12,6 +13,7 @@ use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
 use swarmpost_store::{Loss, Record, Setting};
 
+pub(crate) use self::hooks::Hooks;
 pub(crate) use self::shared_setters::Setters;
 use crate::social::Doubt;
 use crate::table::{Kind, Table};
@@ -132,7 +134,7 @@ impl Tx<'_> {
             _ if entry.from == self.identity().address() => !entry.outgoing,
             // With that loss, its swarm has yet to be asked.
             State::Lost => entry.loss != Some(Loss::Elsewhere) || self.has_synced()?,
-            State::Held { .. } if entry.text_bytes > 0 => self.devices().long_text(row, entry.id)?.is_some(),
+            State::Held { .. } if entry.text_bytes > 0 => self.text_apart(row, entry.id)?.is_some(),
             // Of a bare file, nothing has been read yet.
             State::Held { .. } => !entry.message.text.is_empty() || entry.preview.is_some(),
             state => state == State::Delivered,
