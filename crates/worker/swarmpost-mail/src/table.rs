@@ -59,6 +59,7 @@ pub(crate) enum Kind {
     TurnedDown,
     AwaitedDate,
     Endorsers,
+    TimerEnd,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

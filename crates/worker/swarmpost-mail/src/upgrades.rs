@@ -8,7 +8,7 @@ use crate::{Result, Store, Tx};
 /// A store counts those that it has had, so a new one goes last.
 ///
 /// A repair can lose the count, so each must leave alone what is converted already, and any row may be missing.
-const UPGRADES: &[fn(&Tx) -> Result<()>] = &[];
+const UPGRADES: &[fn(&Tx) -> Result<()>] = &[|tx| tx.timers().keep_all_ends()];
 
 const DONE: Setting<usize> = Setting::new("upgrades");
 

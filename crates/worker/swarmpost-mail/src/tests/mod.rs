@@ -2,6 +2,7 @@ mod ahead;
 mod deleting;
 mod deliveries;
 mod display;
+mod every_way;
 mod held;
 mod histories;
 mod keeping;

@@ -152,6 +152,19 @@ impl Devices<'_> {
         self.owe(owed.into_iter().rev())
     }
 
+    /// Gives a new device that history, with no swarm between them.
+    #[cfg(test)]
+    pub(crate) fn hand_history(self, to: Devices) -> Result<()> {
+        let mut place = self.state()?.queue.1;
+        to.note_added(Some([7; 8])).and_then(|()| self.owe_history([7; 8]))?;
+        while place < self.state()?.queue.1 {
+            let (changes, next) = self.batch(place..self.state()?.queue.1)?;
+            to.take_batch(&changes.0)?;
+            place = next;
+        }
+        Ok(())
+    }
+
     pub(super) fn owes_copies(self) -> Result<bool> {
         self.state().map(|state| state.queue.0 != state.queue.1)
     }

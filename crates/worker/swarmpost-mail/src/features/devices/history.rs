@@ -177,7 +177,9 @@ impl Devices<'_> {
         } else if matches!(own.phase, Phase::Abandoned | Phase::Cancelled) && carried.is_done {
             tx.db.messages().set_phase(row, Phase::Done)?;
         }
-        Ok(())
+        carried
+            .timer
+            .map_or(Ok(()), |it| tx.timers().end_by(row, it.timer, it.is_running.then_some(it.ends_at)))
     }
 
     fn add(self, carried: &Carried, stands: Stands) -> Result<Row> {

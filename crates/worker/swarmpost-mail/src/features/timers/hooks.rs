@@ -18,7 +18,11 @@ impl Feature for Hooks {
                 tx.timers().note_received(row, conversation, found, head.timer, endorser)
             }
             Via::OtherStore(was) => {
-                was.countdown.map_or(Ok(()), |(timer, end)| tx.timers().resume(row, record.id, timer, end))
+                let kept =
+                    if record.to.is_none() { tx.timers().kept_end(conversation, record)? } else { None };
+                let Some((timer, end)) = kept.or(was.countdown) else { return Ok(()) };
+                tx.timers().resume(row, record.id, timer, end)?;
+                was.countdown.map_or(Ok(()), |(timer, end)| tx.timers().end_by(row, timer, end))
             }
         }
     }
@@ -41,6 +45,10 @@ impl Feature for Hooks {
 
     fn left_outbox(&self, tx: &Tx, row: Row) -> Result<()> {
         tx.timers().start(row)
+    }
+
+    fn deleting(&self, tx: &Tx, _: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        tx.timers().forget_end(conversation, record)
     }
 
     fn erasing(&self, tx: &Tx, row: Row) -> Result<()> {

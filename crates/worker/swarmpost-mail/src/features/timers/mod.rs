@@ -1,5 +1,6 @@
 //! Disappearing messages. Each letter carries its conversation's timer, and the one that was set last wins.
 
+mod ends;
 mod hooks;
 mod listed;
 mod readers;
@@ -229,12 +230,15 @@ impl Timers<'_> {
         let earlier = ANNOUNCED
             .get(self.0, &conversation.0)?
             .filter(|(it, at)| Some(*it) == in_force && Some(*at) <= record.saved_at);
-        let Some(timer) = brought.or(earlier.map(|(timer, _)| timer)).filter(|timer| timer.seconds > 0)
-        else {
-            return Ok(());
-        };
-        self.add(Timed { row, id: record.id, timer, ends_at: None })?;
-        self.start_if_read(row)
+        let timer = brought.or(earlier.map(|(timer, _)| timer)).filter(|timer| timer.seconds > 0);
+        if let Some((timer, end)) = self.kept_end(conversation, record)? {
+            self.resume(row, record.id, timer, end)
+        } else if let Some(timer) = timer {
+            self.add(Timed { row, id: record.id, timer, ends_at: None })
+                .and_then(|()| self.start_if_read(row))
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn note_announced(
@@ -318,7 +322,8 @@ impl Timers<'_> {
         timer: Timer,
         ends_at: Option<WallTime>,
     ) -> Result<()> {
-        self.add(Timed { row, id, timer, ends_at: None })?;
+        let timed = Timed { row, id, timer, ends_at: None };
+        self.keep_end(&timed).and_then(|()| self.add(timed))?;
         ends_at.map_or_else(|| self.start_if_read(row), |at| self.start_to_end_by(row, at))
     }
 
@@ -329,10 +334,15 @@ impl Timers<'_> {
 
     fn start_to_end_by(self, row: Row, latest: WallTime) -> Result<()> {
         let tx = self.0;
-        let Some(timed @ Timed { ends_at: None, .. }) = TIMED.get(tx, &subject(row))? else { return Ok(()) };
+        let Some(timed) = TIMED.get(tx, &subject(row))? else { return Ok(()) };
+        if timed.ends_at.is_some_and(|end| end <= latest) {
+            return Ok(());
+        }
         let at = WallTime(tx.wall().0 + u64::from(timed.timer.seconds) * 1000).min(latest);
         tx.set_setting(NEXT, &Some(tx.next_expiry()?.map_or(at, |next| next.min(at))))?;
-        TIMED.put(tx, &subject(row), &Timed { ends_at: Some(at), ..timed })?;
+        let timed = Timed { ends_at: Some(at), ..timed };
+        self.keep_end(&timed)?;
+        TIMED.put(tx, &subject(row), &timed)?;
         UNSTARTED.remove(tx, &subject(row))
     }
 

@@ -127,6 +127,7 @@ impl Timers<'_> {
         }
         for Timed { row, id, timer, ends_at } in TIMED.all(tx)? {
             if timer == forged && tx.db.messages().conversation(row)? == Some(*conversation) {
+                tx.intact(row)?.map_or(Ok(()), |record| self.forget_end(conversation, &record))?;
                 self.forget(row)?;
                 self.give(row, id, honest)?;
                 ends_at.map_or(Ok(()), |_| self.start(row))?;
