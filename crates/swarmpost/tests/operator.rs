@@ -449,7 +449,7 @@ fn a_loss_is_accepted_though_a_middle_is_silent_too() {
     site.until(&format!("node declare-lost n{middle} n10 n11 n12"), "Declared lost");
     site.start_from(15);
     site.until("network accept-loss swarm1", "in 24 shards");
-    site.fails("network accept-loss swarm1 --switched-off", 3, "add --yes");
+    site.fails("network accept-loss swarm1", 3, "add --yes");
     site.ok("network accept-loss swarm1 --yes");
     site.until("check", "1 of 1 swarm");
 }

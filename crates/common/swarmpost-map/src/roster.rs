@@ -255,7 +255,7 @@ pub struct Policy {
     pub replace_after: Duration,
     /// The pace at which one node sends copies to new members.
     pub copy_bytes_per_second: u64,
-    /// The highest feature level that every node has.
+    /// The level of the protocol at which this version was made. The unsigned first version has 1.
     pub feature_level: u32,
 }
 

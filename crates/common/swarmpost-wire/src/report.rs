@@ -12,11 +12,6 @@ use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumberin
 pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame, testimony::Silence};
 
-/// The highest feature level that this release has.
-pub const FEATURE_LEVEL: u32 = crate::LEVEL as u32;
-/// See [`Control::Deposits`].
-pub const WRAPPED_DEPOSITS_LEVEL: u32 = 7;
-
 /// The metric that counts what a node has turned away for want of room that all workers share.
 pub const TURNED_AWAY: &str = "turned_away_total";
 /// The metric that is 1 while a member's rationed disk keeps somebody's mail waiting.
@@ -37,7 +32,7 @@ pub enum Control {
     /// A signed update.
     Update(Bytes),
     /// From a node to the directory.
-    Report(Box<NodeReport>),
+    Report(Box<NodeReport>, Extras),
     /// The directory's leader has taken a report, and has these orders.
     Noted(Vec<Order>),
     /// The sender does not lead the directory. It names who does, if it knows.
@@ -111,11 +106,6 @@ pub enum Control {
     },
     /// From a storage node, ahead of a report: what keeps readers from the shards that it leads, if anything does.
     Hindrances(Hindrances),
-    /// In place of `Report`, from [`crate::testimony::TESTIMONY_LEVEL`] on.
-    ReportWith(Box<NodeReport>, Extras),
-    /// In place of [`PeerFrame::Deposits`], from [`WRAPPED_DEPOSITS_LEVEL`] on. A node that has missed the upgrade passes over
-    /// a control that it does not know, but hangs up at a frame.
-    Deposits(Bytes),
     /// From the directory's leader to each signer: the nodes that it may soon call lost.
     Doubts(BTreeSet<NodeId>),
     /// The answer, which is sent at once and again when it changes.
@@ -146,16 +136,6 @@ impl Control {
     /// The frame that carries this.
     pub fn frame(&self) -> PeerFrame {
         PeerFrame::Control(codec::encode(self).into())
-    }
-}
-
-impl PeerFrame {
-    /// Whether it is either kind of `Deposits`.
-    pub fn is_about_deposits(&self) -> bool {
-        match self {
-            Self::Control(bytes) => matches!(codec::decode(bytes), Ok(Control::Deposits(_))),
-            frame => matches!(frame, Self::Deposits(_)),
-        }
     }
 }
 
@@ -257,8 +237,6 @@ pub struct NodeReport {
     pub version: u64,
     /// The software's version.
     pub release: String,
-    /// Its [`FEATURE_LEVEL`].
-    pub feature_level: u32,
     /// Its clock.
     pub wall: WallTime,
     /// Space left for its data.

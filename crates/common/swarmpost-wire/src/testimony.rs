@@ -8,13 +8,9 @@ use swarmpost_map::OnionKey;
 
 use crate::report::{NodeReport, ShardReport};
 
-/// The feature level from which reports have extras, and the directory wants this one.
-pub const TESTIMONY_LEVEL: u32 = 6;
 /// Among a report's extras.
 pub const SIGNATURE: Extra<Signature> = Extra::new(0);
 const PURPOSE: &str = "swarmpost node's testimony 1";
-/// The feature level from which a node is called lost only on a [`Silence`] from most signers.
-pub const SILENCE_LEVEL: u32 = 7;
 const SILENCE_PURPOSE: &str = "swarmpost signer's silence 1";
 
 /// What a map repeats of a node's report.

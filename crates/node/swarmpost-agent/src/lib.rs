@@ -34,8 +34,7 @@ use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{
-    Control, Enrolment, Order, Progress, RoleReport, WRAPPED_DEPOSITS_LEVEL, decode_call, disk_failure,
-    encode_call,
+    Control, Enrolment, Order, Progress, RoleReport, decode_call, disk_failure, encode_call,
 };
 
 pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
@@ -186,13 +185,6 @@ impl<R: Role> Agent<R> {
                     *exit = Exit::Retired
                 }
                 Action::Job(job, _) => _ = self.role_jobs.insert(*job),
-                Action::Send(_, _, frame) => {
-                    if let PeerFrame::Deposits(bytes) = frame
-                        && self.network.roster.policy.feature_level >= WRAPPED_DEPOSITS_LEVEL
-                    {
-                        *frame = Control::Deposits(bytes.clone()).frame();
-                    }
-                }
                 _ => {}
             }
         }
@@ -391,9 +383,6 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::Peer(from, PeerFrame::Control(ref bytes)) => {
                 match codec::decode(bytes) {
-                    Ok(Control::Deposits(bytes)) => {
-                        return self.handle(now, Event::Peer(from, PeerFrame::Deposits(bytes)), out);
-                    }
                     Ok(control) => self.control(now, from, control, out),
                     Err(error) => tracing::debug!(%from, %error, "ignoring a control frame"),
                 }

@@ -17,8 +17,6 @@ const FILE: &str = "progress";
 const VERSION: u8 = 3;
 /// Release 0.4.0 kept no epochs.
 const NAMELESS_VERSION: u8 = 2;
-/// The feature level from which shards have them.
-const EPOCHS_LEVEL: u32 = 2;
 /// Builds between 0.3.0 and 0.4.0 kept no times.
 const TIMELESS_VERSION: u8 = 1;
 const WRITE_GAP: Duration = Duration::from_secs(1);
@@ -224,11 +222,11 @@ pub(crate) fn reached_in(
     progress: &Progress,
     unpublished: &BTreeMap<ShardId, Epochs>,
     network: &Network,
-) -> Option<Control> {
+) -> Control {
     let name =
         |shard| unpublished.get(&shard).map_or_else(|| network.map.epochs(shard).current(), Epochs::current);
     let named = progress.shards.iter().map(|(&shard, &reached)| (shard, (reached, name(shard))));
-    (network.roster.policy.feature_level >= EPOCHS_LEVEL).then(|| Control::ReachedIn(named.collect()))
+    Control::ReachedIn(named.collect())
 }
 
 fn is_directory(network: &Network, node: NodeId) -> bool {

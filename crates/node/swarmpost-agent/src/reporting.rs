@@ -4,9 +4,9 @@ use swarmpost_base::{Extras, NodeId, Now};
 use swarmpost_map::{Duty, NodeRole, WebKey};
 use swarmpost_service::{Action, Role};
 use swarmpost_wire::report::{
-    Control, FEATURE_LEVEL, HANDING_OVER, Hindrances, NodeReport, Progress, RoleReport, UNREACHED,
+    Control, HANDING_OVER, Hindrances, NodeReport, Progress, RoleReport, UNREACHED,
 };
-use swarmpost_wire::testimony::{SIGNATURE, TESTIMONY_LEVEL, Testimony};
+use swarmpost_wire::testimony::{SIGNATURE, Testimony};
 
 use crate::{Agent, progress, send};
 
@@ -19,9 +19,7 @@ impl<R: Role> Agent<R> {
         let epochs = role.unpublished_epochs(&self.network.map);
         if !progress.shards.is_empty() && (even_if_unchanged || progress != self.progress_told) {
             send(out, to, &Control::Progress(progress.clone()));
-            progress::reached_in(&progress, &epochs, &self.network)
-                .iter()
-                .for_each(|names| send(out, to, names));
+            send(out, to, &progress::reached_in(&progress, &epochs, &self.network));
             self.progress_told = progress;
         }
         if !epochs.is_empty() {
@@ -61,7 +59,6 @@ impl<R: Role> Agent<R> {
             let report = NodeReport {
                 version: self.network.version,
                 release: env!("CARGO_PKG_VERSION").to_owned(),
-                feature_level: FEATURE_LEVEL,
                 wall: now.wall,
                 free_bytes: self.disks.data.free_bytes().unwrap_or(0),
                 onion_key: Some(self.keyring.newest()),
@@ -102,9 +99,6 @@ impl<R: Role> Agent<R> {
     }
 
     fn with_extras(&self, mut report: NodeReport, hands_over: bool) -> Control {
-        if self.network.roster.policy.feature_level < TESTIMONY_LEVEL {
-            return Control::Report(Box::new(report));
-        }
         // The directory keeps them in this order.
         report.shards.sort_by_key(|copy| copy.shard);
         let mut extras =
@@ -117,7 +111,7 @@ impl<R: Role> Agent<R> {
             let unreached = storage.filter(|&node| !self.gossip.is_connected(node)).collect();
             extras.set(UNREACHED, &(self.network.roster.nodes_admitted, unreached));
         }
-        Control::ReportWith(Box::new(report), extras)
+        Control::Report(Box::new(report), extras)
     }
 
     fn is_middle(&self) -> bool {

@@ -246,7 +246,8 @@ fn a_node_among_many_newer_peers_asks_one_at_a_time_and_takes_nothing_unsigned()
 fn a_silent_directory_is_tried_all_round_and_not_often() {
     let mut rig = Rig::enrolled(STORAGE);
     let sent = controls(&rig.wait(Duration::from_secs(600)));
-    let reported: Vec<_> = sent.iter().filter(|(_, control)| matches!(control, Control::Report(_))).collect();
+    let reported: Vec<_> =
+        sent.iter().filter(|(_, control)| matches!(control, Control::Report(..))).collect();
     assert!(reported.len() < 200, "{}", reported.len());
     assert!((20..23).all(|node| reported.iter().any(|(to, _)| to.0 == node)));
 }
@@ -261,7 +262,7 @@ fn reports_go_elsewhere_when_the_awaited_directory_node_leaves_the_roster() {
     assert!(
         controls(&actions)
             .iter()
-            .any(|(to, control)| *to != DIRECTORY && matches!(control, Control::Report(_)))
+            .any(|(to, control)| *to != DIRECTORY && matches!(control, Control::Report(..)))
     );
 }
 
@@ -396,7 +397,7 @@ fn a_founder_obeys_no_order_that_may_answer_a_report_of_its_last_process() {
     assert!(
         controls(&rig.wait(Duration::from_secs(1)))
             .iter()
-            .any(|(_, sent)| matches!(sent, Control::Report(_)))
+            .any(|(_, sent)| matches!(sent, Control::Report(..)))
     );
     rig.tell(DIRECTORY, order);
     assert_eq!(rig.agent.role().unwrap().orders.len(), 1);

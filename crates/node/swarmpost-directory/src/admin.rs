@@ -1,13 +1,13 @@
 //! What the operator asks of the directory. Only the operator's key is answered. Every request is safe to repeat.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{io, iter, time::Duration};
+use std::collections::BTreeMap;
+use std::{io, iter};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, PublicKey, ShardId, SigningKey, codec};
+use swarmpost_base::{NodeId, ShardId, SigningKey, codec};
 use swarmpost_facts::{Decision, Fact};
-use swarmpost_map::{Contact, Duty, Endorsement, History, Network, NodeCard, NodeRole, PassRecord, Roster};
+use swarmpost_map::{Contact, Duty, Endorsement, History, Network, NodeCard, Roster};
 use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
@@ -16,7 +16,6 @@ pub use crate::site_status::SiteStatus;
 pub use crate::status::{
     CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };
-use crate::warrant::WARRANT_LEVEL;
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;
@@ -27,8 +26,8 @@ const BATCH_BYTES: usize = 512 << 10;
 /// The refusal of any other key.
 pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
 
-/// How the refusal of a later release's request begins.
-pub const UNREADABLE: &str = "the request is unreadable";
+/// How the refusal of a malformed request begins.
+pub(crate) const UNREADABLE: &str = "the request is unreadable";
 /// The refusal of a history that was made for an earlier map.
 pub const CHANGED_MEANWHILE: &str = "the network has changed meanwhile; ask again";
 /// In the refusal of a retirement, before the replacements that may only be starting.
@@ -54,28 +53,12 @@ pub enum Request {
     DeclareLost(Vec<NodeId>),
     /// Lets shards serve again from whatever copies remain. Refused unless each is [`Outlook::Stranded`].
     AcceptLoss(Vec<ShardId>),
-    /// From the program of 0.4.0, which has no facts. Each of its requests is granted only until every node is upgraded.
-    OldAddPass(PassRecord),
-    /// From 0.4.0: the pass's number.
-    OldRevokePass(u32),
-    /// From 0.4.0: the arguments of [`swarmpost_map::Policy::with`].
-    OldSetPolicy(Option<Duration>, Option<Duration>, Option<u64>, Option<u64>),
     /// Lets a directory with too many bad disks elect a leader from whatever logs remain. Every node must hear it.
     AcceptDirectoryLoss,
     /// As [`Request::Status`], once every node has reported afresh or has had two seconds to.
     RollCall,
-    /// From 0.4.0: the new key, and a pass that derives from it.
-    OldReplaceOperator(PublicKey, PassRecord),
-    /// From 0.4.0.
-    OldSetMonitor(Option<PublicKey>),
-    /// From 0.4.0.
-    OldSetDnsName(Option<String>),
     /// As [`Request::RollCall`], but any directory node answers. It is for when there is no leader.
     Survey,
-    /// From 0.4.0.
-    OldEvict(Vec<NodeId>),
-    #[doc(hidden)]
-    Unused17(Unused),
     /// Answered by [`Response::Log`].
     Log,
     /// Answered by [`Response::HasLog`], by any directory node, for itself.
@@ -84,8 +67,6 @@ pub enum Request {
     FoundDirectory,
     /// As [`Request::Admit`], but new relay hosts get this duty, in place of the one most needed.
     AdmitAs(Duty, Vec<NodeCard>),
-    #[doc(hidden)]
-    Unused22(Unused),
     /// Answered by [`Response::Overloaded`].
     Overloaded,
     /// Answered by [`Response::Committed`].
@@ -124,15 +105,9 @@ pub enum Request {
     Deposits(BTreeMap<ShardId, u64>),
     /// Adds to one directory node's deposits, and has it tell the shard.
     Deposit(ShardId, Vec<Deposit>),
-    /// Answered by [`Response::Hindrances`].
-    Hindrances,
     /// An encoded request, with the operator's signature on what it does. See [`Request::warranted`].
     Warranted(Fact, Bytes),
 }
-
-/// Holds the number of a request that there no longer is, so that the rest mean the same to nodes that await their upgrade.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Unused {}
 
 /// Some of the directory's facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,8 +116,6 @@ pub struct FactsPage {
     pub facts: Option<Vec<Fact>>,
     /// Whether the directory knows that no node has a newer map.
     pub is_sure: bool,
-    /// It keeps none while any node runs a release that has no facts.
-    pub keeps_facts: bool,
 }
 
 /// Splits `facts` into runs that each fit in a request or an answer.
@@ -199,13 +172,6 @@ pub enum Response {
     Endorsed(Endorsement),
     /// The sealed locks of some shards that have news. If there are none, that was all.
     Deposits(BTreeMap<ShardId, Deposits>),
-    /// What keeps readers from shards that have a leader.
-    Hindrances {
-        /// Those that have been waiting for locks to come back after a loss.
-        awaiting_locks: BTreeSet<ShardId>,
-        /// See [`Status::unmended`].
-        unmended: BTreeSet<ShardId>,
-    },
 }
 
 /// Why there was no good answer.
@@ -228,10 +194,6 @@ pub(crate) enum Answer {
     Elsewhere(Option<Contact>),
     /// Nothing can be changed yet, for this reason.
     NotYet(String),
-    /// A status that has sites.
-    Sited(Box<Status>, Vec<SiteStatus>),
-    /// The same, with [`Status::not_signing`].
-    Unsigned(Box<Status>, Vec<SiteStatus>, Vec<NodeId>),
 }
 
 /// Asks the nodes of `directory` in turn, once, and follows redirects. `call` makes one call with the operator's key.
@@ -287,12 +249,6 @@ impl Inquiry {
             let answer = call(contact, self.request.clone()).await;
             match answer.and_then(|answer| decode_call(&answer).map_err(io::Error::other)) {
                 Ok(Answer::Good(response)) => return Ok(Some((contact, response))),
-                Ok(Answer::Sited(status, sites)) => {
-                    return Ok(Some((contact, Response::sited(*status, sites))));
-                }
-                Ok(Answer::Unsigned(status, sites, not_signing)) => {
-                    return Ok(Some((contact, Response::sited(Status { not_signing, ..*status }, sites))));
-                }
                 Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
                 Ok(Answer::NotYet(reason)) => self.put_off = Some(reason),
                 Ok(Answer::Elsewhere(leader)) => (self.is_leaderless, next) = (true, leader),
@@ -329,7 +285,6 @@ impl Request {
                 | Self::RollCall
                 | Self::Survey
                 | Self::Overloaded
-                | Self::Hindrances
                 | Self::Committed
                 | Self::Compare(_)
                 | Self::Network { .. }
@@ -365,16 +320,6 @@ impl Request {
         Self::Warranted(Fact::timeless(key, salt, &decision), codec::encode(self).into())
     }
 
-    /// What must be asked first while signers may know [`Decision::Seat`], and not [`Decision::Admit`].
-    pub fn seats(&self, key: &SigningKey, network: &Network) -> Option<Self> {
-        let (Self::Admit(cards) | Self::AdmitAs(_, cards)) = self else { return None };
-        let seated = cards.iter().filter(|card| card.role == NodeRole::Directory);
-        let seat = |card: &NodeCard| Fact::timeless(key, &network.map.salt, &Decision::Seat(card.contact));
-        let facts = Vec::from_iter(seated.map(seat));
-        (!facts.is_empty() && network.roster.policy.feature_level == WARRANT_LEVEL)
-            .then_some(Self::Merge(facts))
-    }
-
     /// Reads a request, and takes off its warrant.
     pub(crate) fn decode(bytes: &[u8]) -> Result<(Self, Option<Fact>), codec::DecodeError> {
         Ok(match codec::decode(bytes)? {
@@ -390,29 +335,16 @@ impl Request {
 }
 
 impl From<Status> for Answer {
-    fn from(mut status: Status) -> Self {
-        let not_signing = std::mem::take(&mut status.not_signing);
-        match std::mem::take(&mut status.sites) {
-            sites if !not_signing.is_empty() => Self::Unsigned(Box::new(status), sites, not_signing),
-            sites if sites.is_empty() => Self::Good(Response::Status(Box::new(status))),
-            sites => Self::Sited(Box::new(status), sites),
-        }
+    fn from(status: Status) -> Self {
+        Self::Good(Response::Status(Box::new(status)))
     }
 }
 
 impl Response {
-    fn sited(status: Status, sites: Vec<SiteStatus>) -> Self {
-        Self::Status(Box::new(Status { sites, ..status }))
-    }
-
     /// Reads one node's answer to [`Request::to_call`]. A node that does not lead is `Unavailable`.
     pub fn from_answer(answer: &[u8]) -> Result<Self, AdminError> {
         match decode_call(answer).map_err(|error| AdminError::Unavailable(error.to_string()))? {
             Answer::Good(response) => Ok(response),
-            Answer::Sited(status, sites) => Ok(Self::sited(*status, sites)),
-            Answer::Unsigned(status, sites, not_signing) => {
-                Ok(Self::sited(Status { not_signing, ..*status }, sites))
-            }
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
             Answer::NotYet(reason) => Err(AdminError::Unavailable(reason)),
             Answer::Elsewhere(_) => Err(AdminError::Unavailable("this node does not lead".to_owned())),

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use swarmpost_base::{NodeId, PublicKey, limits::CRASHES_TOLERATED};
-use swarmpost_facts::{Decision, FACTS_LEVEL, Fact, Facts, Rulings, keeps_facts};
+use swarmpost_facts::{Decision, Fact, Facts, Rulings};
 use swarmpost_map::{NodeRole, NodeState, PassRecord, Policy, Roster, Signers};
 
-use crate::{admin::Request, fleet::Fleet, state::Draft};
+use crate::{fleet::Fleet, state::Draft};
 
 const PASSES_MAX: usize = 16;
 
@@ -46,7 +46,7 @@ impl Decided {
 
 /// The refusal of a change that has no warrant.
 pub(crate) fn unsigned(what: &str) -> String {
-    format!("a change to {what} needs the operator's signature; use the program of 0.6.0 or later")
+    format!("a change to {what} needs the operator's signature")
 }
 
 /// The nodes of `roster` that `facts` evict.
@@ -82,55 +82,10 @@ impl Draft {
         Ok(())
     }
 
-    /// Takes a decision from the program of 0.4.0, which the operator needs while a node of that release may lead.
-    pub fn decide_without_facts(
-        &mut self,
-        request: &Request,
-        signers: &Signers,
-        fleet: &Fleet,
-    ) -> Result<(), String> {
-        let before = Outline::of(self);
-        match *request {
-            Request::OldAddPass(pass) => self.start_pass(pass)?,
-            Request::OldRevokePass(epoch) => {
-                self.check_revocable(epoch)?;
-                self.roster.passes.retain(|pass| pass.epoch != epoch);
-            }
-            Request::OldSetPolicy(retention, replace_after, mailbox_bytes, pace) => {
-                self.roster.policy =
-                    self.roster.policy.with(retention, replace_after, mailbox_bytes, pace)?;
-            }
-            Request::OldReplaceOperator(key, pass) => {
-                key.point().ok_or("the new key is not a usable Ed25519 key")?;
-                self.start_pass(pass)?;
-                self.map.about.operator = Some(key);
-            }
-            Request::OldSetMonitor(key) => self.roster.monitor = key,
-            Request::OldSetDnsName(ref name) => self.map.about.dns_name.clone_from(name),
-            Request::OldEvict(ref nodes) => self.evict(nodes, signers, fleet)?,
-            // The rest change nothing in the log.
-            _ => return Ok(()),
-        }
-        if keeps_facts(&self.roster) {
-            return Err("every node is upgraded, so make changes with the new program".to_owned());
-        }
-        self.changes.extend(before.changes_to(&Outline::of(self)));
-        Ok(())
-    }
-
     /// Takes decisions that were made earlier. None is refused for what it says.
     pub fn merge(&mut self, facts: &[Fact], signers: &Signers, fleet: &Fleet) -> Result<(), String> {
         self.check_signatures(facts)?;
-        // An upgrade may take days, in which it keeps no facts, and so could not tell whether these settings are the later.
-        let can_compare = keeps_facts(&self.roster)
-            || fleet
-                .up()
-                .filter_map(|node| fleet.report(node))
-                .all(|report| report.feature_level >= FACTS_LEVEL);
-        let can_use_annex = keeps_facts(&self.roster) || self.deaf_to_annex(fleet).is_empty();
-        // The folder offers these again with each command.
-        let must_wait = |it: Decision| it.is_setting() && !can_compare || it.needs_annex() && !can_use_annex;
-        self.take_in(facts.iter().filter(|fact| !fact.decision().is_some_and(must_wait)).cloned());
+        self.take_in(facts.iter().cloned());
         self.enforce(signers, fleet);
         Ok(())
     }
@@ -153,9 +108,7 @@ impl Draft {
 
     fn take_in(&mut self, facts: impl Iterator<Item = Fact>) {
         let news = self.decided.add(facts);
-        if keeps_facts(&self.roster) {
-            self.new_facts.extend(news);
-        }
+        self.new_facts.extend(news);
     }
 
     fn bring_into_line(&mut self, before: Outline, signers: &Signers, fleet: &Fleet) {
@@ -166,9 +119,7 @@ impl Draft {
             }
         }
         decided.rulings.apply(&mut self.map.about, &mut self.roster);
-        if keeps_facts(&self.roster) {
-            decided.rulings.publish(&self.map.about, &mut self.roster);
-        }
+        decided.rulings.publish(&self.map.about, &mut self.roster);
         self.changes.extend(before.changes_to(&Outline::of(self)));
     }
 

@@ -141,9 +141,7 @@ fn check_hosts(
     let staying =
         roster.nodes.iter().filter(|(node, record)| record.state == NodeState::Active && is_of_kind(**node));
     let cut_off = &reach::cut_off(map, roster, fleet) | &reach::unreached_spares(map, roster, fleet);
-    let is_too_old =
-        |node| roster.nodes[&node].role == NodeRole::Storage && reach::is_too_old(node, roster, fleet);
-    let works = |node| fleet.is_up(node) && !cut_off.contains(&node) && !is_too_old(node);
+    let works = |node| fleet.is_up(node) && !cut_off.contains(&node);
     let hosts: BTreeSet<_> = staying
         .clone()
         .filter(|(node, _)| !must_run || works(**node))

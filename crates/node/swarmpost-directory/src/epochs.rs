@@ -8,9 +8,6 @@ use swarmpost_map::{Epochs, ServedTime, time_step};
 
 use crate::{fleet::Fleet, state::Draft};
 
-/// Nodes of earlier releases cannot read a roster that has the time.
-const FEATURE_LEVEL_MIN: u32 = 2;
-
 /// A new leader starts again. Shards repeat themselves, and a clock that is slow only causes needless resends.
 #[derive(Default)]
 pub(crate) struct EpochNews {
@@ -46,8 +43,7 @@ impl EpochNews {
             leader(shard) == Some(from) && map.epochs(shard).may_hide_a_loss(roster.time())
         });
         // Mail does not age in a shard that cannot be read.
-        let is_served = roster.policy.feature_level >= FEATURE_LEVEL_MIN
-            && !fleet.has_stalled_shard()
+        let is_served = !fleet.has_stalled_shard()
             && (0..)
                 .map(ShardId)
                 .zip(&roster.shards)

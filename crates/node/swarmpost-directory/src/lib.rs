@@ -5,7 +5,6 @@
 
 pub mod admin;
 mod admission;
-mod challenge;
 mod changes;
 mod comparison;
 mod decisions;

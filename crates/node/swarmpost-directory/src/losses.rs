@@ -4,12 +4,9 @@ use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Founder, History, Network, NodeRole, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, Order, ShardReport};
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
-use crate::{fleet::Fleet, reach, requests::ANNEX_LEVEL, state::Draft};
+use crate::{fleet::Fleet, state::Draft};
 
-/// From here on, every node runs 0.6.0.
-const SKIP_LEVEL: u32 = 5;
 /// A tenth of what the signers allow.
 const VERSIONS_SKIPPED: u64 = 100_000;
 
@@ -18,10 +15,7 @@ impl Draft {
     pub(crate) fn outrun_lost_maps(&mut self, last: &Network) {
         let is_loss =
             self.roster.shards.iter().zip(&last.roster.shards).any(|(new, old)| new.history > old.history);
-        if is_loss
-            && self.map.about.history == last.map.about.history
-            && last.roster.policy.feature_level >= SKIP_LEVEL
-        {
+        if is_loss && self.map.about.history == last.map.about.history {
             self.version += VERSIONS_SKIPPED;
             self.map.note_skip(last.version, self.version);
         }
@@ -32,8 +26,7 @@ impl Draft {
         for (node, was) in last.roster.with_role(NodeRole::Storage) {
             let Some(record) = self.roster.nodes.get(&node) else { continue };
             let is_leaving = self.roster.owes_mail(node).is_some();
-            if last.roster.policy.feature_level >= ANNEX_LEVEL
-                && was.state != NodeState::Lost
+            if was.state != NodeState::Lost
                 && (record.state != NodeState::Lost || is_leaving)
                 && last.map.onion_keys.contains_key(&node)
                 && fleet.fresh_report(node).is_none()
@@ -48,7 +41,7 @@ impl Draft {
 
     /// A lost node that returns may have been off ever since a restore.
     pub(crate) fn doubt_returner(&mut self, node: NodeId) {
-        if self.map.about.last_restore() > 0 && self.roster.policy.feature_level >= ANNEX_LEVEL {
+        if self.map.about.last_restore() > 0 {
             self.roster.set_handing_over(node, true);
         }
     }
@@ -124,7 +117,7 @@ impl Draft {
                 self.roster.set_owes_mail(holder, true);
             }
             let is_expected = self.roster.nodes.get(&holder).is_some_and(|it| it.state != NodeState::Lost);
-            if is_expected && !fleet.is_up(holder) && self.roster.policy.feature_level >= ANNEX_LEVEL {
+            if is_expected && !fleet.is_up(holder) {
                 self.roster.set_handing_over(holder, true);
             }
         }
@@ -152,11 +145,7 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
 }
 
 /// Notes in the roster which nodes may have mail from before a loss, so that every later leader knows.
-pub(crate) fn note_owed_mail(Draft { map, roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
-    // A node of 0.4.0 could read no annex.
-    if roster.policy.feature_level < ANNEX_LEVEL {
-        return;
-    }
+pub(crate) fn note_owed_mail(Draft { roster, ledger, .. }: &mut Draft, fleet: &Fleet) {
     for (node, seen) in fleet.up().filter_map(|node| Some((node, fleet.last_sighting(node)?))) {
         // One that has just returned sets nothing aside until it has met the other members.
         let is_untried = |copy: &ShardReport| {
@@ -168,7 +157,6 @@ pub(crate) fn note_owed_mail(Draft { map, roster, ledger, .. }: &mut Draft, flee
         let may_begin = roster.is_handing_over(node) && seen.report.shards.iter().any(is_untried);
         roster.set_handing_over(node, may_begin || seen.extras.get(HANDING_OVER).is_some());
     }
-    let has_had_loss = roster.names_a_loss() || map.about.last_restore() > 0;
     for &node in &ledger.leaving {
         let Some(record) = roster.nodes.get(&node).filter(|it| it.role == NodeRole::Storage) else {
             continue;
@@ -176,22 +164,19 @@ pub(crate) fn note_owed_mail(Draft { map, roster, ledger, .. }: &mut Draft, flee
         // To retire a node that is lost is to give it up, unless it is known to have gone with mail to offer.
         let is_given_up = record.state == NodeState::Lost && !roster.is_handing_over(node);
         if fleet.is_up(node) || roster.owes_mail(node).is_none() && !is_given_up {
-            roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet, has_had_loss));
+            roster.set_owes_mail(node, may_be_handing_over(node, roster, fleet));
         }
     }
 }
 
 /// Whether `node` has yet to say that it has no log from before a loss, with mail to offer.
-fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet, has_had_loss: bool) -> bool {
-    // No report has extras in mid-upgrade.
-    let cannot_say = roster.policy.feature_level < TESTIMONY_LEVEL || reach::is_too_old(node, roster, fleet);
+fn may_be_handing_over(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
     let is_former = |copy: &ShardReport| {
         roster.shards.get(copy.shard.0 as usize).is_some_and(|plan| copy.history < plan.history)
             && !copy.health.is_unreadable()
     };
     match fleet.last_sighting(node) {
         _ if roster.is_handing_over(node) => true,
-        Some(_) if cannot_say && has_had_loss => true,
         Some(last) => last.extras.get(HANDING_OVER).is_some() || last.report.shards.iter().any(is_former),
         None => false,
     }

@@ -129,7 +129,7 @@ impl Draft {
                 ShardPlan { target: plan.target.clone(), holders, config_index, history, founder: None };
             if next != *plan
                 && config.voters.iter().filter(applied).count() > config.voters.len() / 2
-                && (self.takes_hearsay || plan.members().any(testifies))
+                && plan.members().any(testifies)
             {
                 self.roster.shards[shard.0 as usize] = next;
             }

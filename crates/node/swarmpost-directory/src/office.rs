@@ -94,7 +94,6 @@ fn shuts_out(request: &Request) -> bool {
     match request {
         Request::Decide(facts) => facts.is_empty() || any_does(facts),
         Request::Merge(facts) => any_does(facts),
-        Request::OldEvict(_) | Request::OldRevokePass(_) => true,
         _ => false,
     }
 }
@@ -271,10 +270,6 @@ impl Office {
                 let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
-            Request::Hindrances => {
-                let (awaiting_locks, unmended) = (self.fleet.long_awaiting_locks(), self.fleet.unmended());
-                answer(cx, asked.call, &Answer::Good(Response::Hindrances { awaiting_locks, unmended }));
-            }
             // The fleet may yet bring it a later map.
             Request::Committed if !self.is_sure(cx, state) => {
                 answer(cx, asked.call, &Answer::Good(Response::Done))
@@ -291,7 +286,6 @@ impl Office {
                 let page = FactsPage {
                     facts: (all.digest() != unless).then(|| admin::first_batch(rest).cloned().collect()),
                     is_sure: self.is_sure(cx, state),
-                    keeps_facts: swarmpost_facts::keeps_facts(&state.network.roster),
                 };
                 answer(cx, asked.call, &Answer::Good(Response::Facts(page)));
             }
@@ -336,10 +330,9 @@ impl Office {
         status.settled &= !self.fleet.awaits_locks();
         let latest = state.network.version.max(self.drafted_version);
         status.settled &= cx.network.version == latest;
-        // No round follows one whose version is unsigned. The operator may have an earlier program until the upgrade ends.
+        // No round follows one whose version is unsigned.
         if cx.network.version < latest
             && cx.now.moment - self.last_round.max(self.took_office) >= REQUEST_WAIT
-            && warrant::issuer(cx.network).is_some()
         {
             let signers = status.signers.iter().copied();
             status.not_signing = signers.filter(|&node| !self.signatures.has_signed(node, latest)).collect();
@@ -502,7 +495,7 @@ impl Office {
         let mut given_up = self.given_up.clone();
         for waiting in &self.requests {
             match &waiting.asked.request {
-                Request::DeclareLost(nodes) | Request::OldEvict(nodes) => given_up.extend(nodes),
+                Request::DeclareLost(nodes) => given_up.extend(nodes),
                 Request::Decide(facts) | Request::Merge(facts) => {
                     given_up.extend(decisions::evicted_by(facts, &state.network.roster))
                 }

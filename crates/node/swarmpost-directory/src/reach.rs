@@ -1,4 +1,4 @@
-//! Which running nodes are of no use to workers, because of their addresses, their links or their release.
+//! Which running nodes are of no use to workers, because of their addresses or their links.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -52,7 +52,7 @@ pub(crate) fn cut_off(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<Nod
         .collect()
 }
 
-/// The running storage nodes in no swarm to which no middle has a link yet. A middle of 0.5.0 does not say.
+/// The running storage nodes in no swarm to which no middle has a link yet.
 pub(crate) fn unreached_spares(map: &Map, roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
     let middles = map.relays_with(Duty::Middle).filter(|(node, _)| fleet.is_up(*node));
     let said = middles.map(|(node, _)| fleet.last_sighting(node)?.extras.get(UNREACHED));
@@ -71,9 +71,4 @@ pub(crate) fn unreached_spares(map: &Map, roster: &Roster, fleet: &Fleet) -> BTr
 /// Whether one of those has been up for less than `wait`.
 pub(crate) fn expects_a_link(Network { map, roster, .. }: &Network, fleet: &Fleet, wait: Duration) -> bool {
     unreached_spares(map, roster, fleet).iter().any(|&node| fleet.up_for(node) < wait)
-}
-
-/// Whether `node` runs a release that could not apply what the others write.
-pub(crate) fn is_too_old(node: NodeId, roster: &Roster, fleet: &Fleet) -> bool {
-    fleet.report(node).is_some_and(|report| report.feature_level < roster.policy.feature_level)
 }

@@ -11,11 +11,9 @@ use crate::{decisions, warrant};
 
 /// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
 const CLOCK_ERROR_MAX: u64 = 3_600_000;
-/// The feature level of the first release that can read a roster with an annex.
-pub(crate) const ANNEX_LEVEL: u32 = 2;
 /// Why a node that the leader cannot hear is not lost yet.
-pub(crate) const STILL_HEARD: &str = "too few of its nodes find that node silent. Stop the node, or mend its link to the directory's leader. \
-    Upgrade any directory node that is too old";
+pub(crate) const STILL_HEARD: &str =
+    "too few of its nodes find that node silent. Stop the node, or mend its link to the directory's leader";
 
 impl Draft {
     /// Makes the whole change, or none of it. `base` is the version that this draft follows.
@@ -52,7 +50,8 @@ impl Draft {
                 shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
             Request::NewHistory(lost, history) => draft.begin_history(history, *lost, base)?,
-            _ => draft.decide_without_facts(request, base.signers(), fleet)?,
+            // The rest change nothing in the log.
+            _ => {}
         }
         if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
             draft.changes.extend(in_words(request, &self.roster, &draft.roster));
@@ -70,39 +69,8 @@ impl Draft {
         {
             return Err(decisions::unsigned("the nodes"));
         }
-        // Once the level has risen, no node can hold a setting up by claiming to be old.
-        let is_first_annex = self.roster.policy.feature_level < ANNEX_LEVEL
-            && self.roster.annex.is_empty()
-            && !draft.roster.annex.is_empty();
-        if is_first_annex || self.roster.sites().count() < draft.roster.sites().count() {
-            let old = self.deaf_to_annex(fleet);
-            if !old.is_empty() {
-                return Err(format!(
-                    "upgrade {} first: earlier releases cannot read a map with sites",
-                    crate::status::some(old)
-                ));
-            }
-        }
         *self = draft;
         Ok(response)
-    }
-
-    /// The nodes that may be unable to read a roster with an annex. One that is off counts, unless it is lost.
-    pub fn deaf_to_annex(&self, fleet: &Fleet) -> Vec<NodeId> {
-        let roster = &self.roster;
-        let is_upgrading =
-            roster.founded && roster.policy.feature_level < ANNEX_LEVEL && roster.annex.is_empty();
-        let may_have_run =
-            |node| self.map.onion_keys.contains_key(&node) || self.ledger.directory.contains(&node);
-        let may_be_old = |&node: &NodeId| match fleet.last_sighting(node) {
-            Some(seen) => seen.report.feature_level < ANNEX_LEVEL,
-            None => is_upgrading && may_have_run(node),
-        };
-        let living = roster
-            .nodes
-            .iter()
-            .filter(|(node, record)| record.state != NodeState::Lost || fleet.is_up(**node));
-        living.map(|(&node, _)| node).filter(may_be_old).collect()
     }
 
     pub fn record(&mut self, node: NodeId) -> Result<&mut NodeRecord, String> {

@@ -7,7 +7,7 @@ mod tests;
 use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
-use swarmpost_base::{Extras, Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
 use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, UpdateError};
 use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
@@ -17,7 +17,6 @@ use swarmpost_wire::report::{
 };
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, UNREADABLE};
-use crate::challenge::Challenge;
 use crate::lookout::Lookout;
 use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
@@ -64,7 +63,6 @@ pub(crate) struct Seat {
     /// See [`Request::Shun`].
     shunned: (Vec<NodeId>, Moment),
     office: Option<Office>,
-    challenge: Challenge,
     witness: Witness,
     lookout: Lookout,
     updates: Updates,
@@ -116,7 +114,6 @@ impl Seat {
             accepts_loss: false,
             shunned: Default::default(),
             office: None,
-            challenge: Challenge::default(),
             witness: Witness::default(),
             lookout: Lookout::default(),
             updates: Updates::default(),
@@ -148,26 +145,17 @@ impl Seat {
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
         let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
-        let (control, extras) = match control {
-            Control::ReportWith(report, extras) => (Control::Report(report), extras),
-            Control::Doubts(nodes) if self.leader(cx.now, cx.me) == Some(from) => {
-                return self.witness.look_for(cx, from, nodes);
-            }
-            control => (control, Extras::default()),
-        };
-        if let Control::Report(report) = &control {
+        if let Control::Doubts(nodes) = &control
+            && self.leader(cx.now, cx.me) == Some(from)
+        {
+            return self.witness.look_for(cx, from, nodes.clone());
+        }
+        if let Control::Report(report, _) = &control {
             self.witness.hear(from, report);
         }
         if role == Some(NodeRole::Directory) && from != cx.me {
             match control {
                 Control::Vouch(version) => self.take_vouch(cx, version),
-                Control::Noted(_) => self.challenge.was_read_by(from),
-                // It is not refused votes, since it may have the only log that can win.
-                Control::Report(ref report)
-                    if report.feature_level < cx.network.roster.policy.feature_level =>
-                {
-                    self.replicas.take_over_from(GROUP, from)
-                }
                 Control::Began(start) => {
                     self.began = self.began.max(Some(start));
                     self.office.iter_mut().for_each(|office| office.began = office.began.max(self.began));
@@ -180,7 +168,7 @@ impl Seat {
             }
         }
         let Some(office) = &mut self.office else {
-            if let Control::Report(report) = control {
+            if let Control::Report(report, _) = control {
                 self.lookout.hear(cx.now, from, &report);
                 self.vigil.iter_mut().for_each(|vigil| vigil.hear(cx.now, from, &report));
                 cx.send(from, Control::NotLeader(self.leader(cx.now, cx.me)).frame());
@@ -188,7 +176,7 @@ impl Seat {
             return;
         };
         match control {
-            Control::Report(mut report) => {
+            Control::Report(mut report, extras) => {
                 // Made-up loads from a seized relay would move shards.
                 report.shards.retain(|_| role == Some(NodeRole::Storage));
                 office.hear(cx, from, (*report, extras), &self.state, &mut self.updates);
@@ -558,7 +546,6 @@ impl Role for Seat {
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let challenge_due = self.challenge.flush(cx, self.leader(cx.now, cx.me));
         let witness_due = self.witness.flush(cx, &self.key);
         let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline(), vault_due, vigil_due];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
@@ -571,7 +558,7 @@ impl Role for Seat {
             self.stopping = false;
             cx.out.push(Action::Exit(Exit::Stopped));
         }
-        wakes.into_iter().chain([challenge_due, witness_due]).flatten().fold(wake, Moment::min)
+        wakes.into_iter().chain([witness_due]).flatten().fold(wake, Moment::min)
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {

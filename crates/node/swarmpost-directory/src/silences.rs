@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NodeId;
 use swarmpost_map::{Network, NodeState, Roster};
-use swarmpost_wire::testimony::{SILENCE_LEVEL, Silence};
+use swarmpost_wire::testimony::Silence;
+
+use crate::warrant::SIGNERS_SILENCES;
 
 /// Versions may follow each other faster than the signers can answer.
 const VERSIONS_BEHIND_MAX: u64 = 4;
@@ -23,9 +25,9 @@ pub(crate) struct Jury {
 }
 
 impl Jury {
-    /// There is none until every node knows the rule.
+    /// A map from before that rule has none.
     pub fn of(network: &Network) -> Option<Self> {
-        (network.roster.policy.feature_level >= SILENCE_LEVEL).then(|| Self {
+        (network.roster.policy.feature_level >= SIGNERS_SILENCES).then(|| Self {
             signers: network.signing_nodes().collect(),
             majority: network.signers().majority(),
             version: network.version,

@@ -10,7 +10,7 @@ use swarmpost_map::{
     Extras, Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError,
     decode_with_tail, encode_with_tail,
 };
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
+use swarmpost_wire::LEVEL;
 
 use crate::changes::{Change, ChangeLog};
 use crate::decisions::Decided;
@@ -76,8 +76,6 @@ pub(crate) struct Draft {
     pub testimonies: Testimonies,
     pub silences: Silences,
     pub jury: Option<Jury>,
-    /// Whether the version before it takes reports that are not signed.
-    pub takes_hearsay: bool,
 }
 
 /// An entry or a snapshot. The leader has decided everything, so applying one decides nothing.
@@ -147,6 +145,11 @@ impl State {
         let mut ledger = self.ledger.clone();
         // Nobody signs the ledger, so a seized leader may have left anything in it.
         ledger.leaving.retain(|&node| warrant::may_retire(node, &self.network, &self.decided.rulings));
+        let mut roster = roster.clone();
+        if !warrant::covers_the_fleet(&self.network) {
+            ledger.leaving.iter().for_each(|&node| roster.add_unsigned_leaver(node));
+        }
+        roster.policy.feature_level = LEVEL.into();
         Draft {
             now,
             changes: Vec::new(),
@@ -155,10 +158,9 @@ impl State {
             testimonies: Testimonies::default(),
             silences: Silences::default(),
             jury: Jury::of(&self.network),
-            takes_hearsay: roster.policy.feature_level < TESTIMONY_LEVEL,
             version: version + 1,
             map: map.clone(),
-            roster: roster.clone(),
+            roster,
             ledger,
             handover: None,
         }

@@ -48,14 +48,13 @@ pub struct Status {
     pub swarms: Vec<SwarmStatus>,
     /// Every shard, by number.
     pub shards: Vec<ShardStatus>,
-    /// Every site. They cross the wire beside the rest, if there are any.
-    #[serde(skip)]
+    /// Every site.
     pub sites: Vec<SiteStatus>,
-    /// The shards whose leaders have a damaged entry that no member has mended. It travels apart, since earlier programs could not read it.
-    #[serde(skip)]
+    /// The shards whose leaders have a damaged entry that no member has mended.
     pub unmended: BTreeSet<ShardId>,
-    /// The signers for whom a version has long been waiting. Like the sites, they cross the wire beside the rest.
-    #[serde(skip)]
+    /// The shards that have long been waiting for locks to come back after a loss.
+    pub awaiting_locks: BTreeSet<ShardId>,
+    /// The signers for whom a version has long been waiting.
     pub not_signing: Vec<NodeId>,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
 use swarmpost_map::{Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId};
-use swarmpost_wire::{report::report_interval, testimony::TESTIMONY_LEVEL};
+use swarmpost_wire::report::report_interval;
 
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
@@ -56,15 +56,11 @@ impl Steward {
                 draft.start_moves(fleet, &mut self.pace);
                 draft.publish_placements(fleet);
             }
-            raise_feature_level(&mut draft.roster, fleet);
         }
         publish_nodes(draft, fleet);
         seating::reseat(draft, fleet, signers, voters);
         losses::note_owed_mail(draft, fleet);
         self.release_retired(draft, fleet, voters);
-        if draft.takes_hearsay && draft.roster.policy.feature_level >= TESTIMONY_LEVEL {
-            draft.ledger.leaving.iter().for_each(|&node| draft.roster.add_unsigned_leaver(node));
-        }
         draft.roster.keep_leavers(&draft.ledger.leaving);
     }
 
@@ -185,9 +181,7 @@ impl Draft {
             )
         });
         let mut all: BTreeMap<_, _> = all.collect();
-        all.retain(|node, it| {
-            placed.contains(node) || it.up && !reach::is_too_old(*node, &self.roster, fleet)
-        });
+        all.retain(|node, it| placed.contains(node) || it.up);
         let (unreached, mut reached) = (reach::unreached_spares(&self.map, &self.roster, fleet), all.clone());
         reached.retain(|node, _| placed.contains(node) || !unreached.contains(node));
         // A copy that readers cannot reach is better than none.
@@ -238,12 +232,12 @@ fn would_be_third_bad_disk(roster: &Roster, fleet: &Fleet, node: NodeId) -> bool
 
 /// Publishes onion keys and relays. Being away changes neither; only being lost or retired does.
 fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
-    let Draft { map, roster, testimonies, takes_hearsay, .. } = draft;
+    let Draft { map, roster, testimonies, .. } = draft;
     let listed: BTreeSet<_> = map.swarms.values().flatten().copied().collect();
     for (&node, record) in roster.nodes.iter().filter(|(_, record)| record.role != NodeRole::Directory) {
         if let Some(key) = fleet.report(node).and_then(|report| report.onion_key)
-            && (*takes_hearsay
-                || map.onion_key(node) != Some(key) && testimonies.call(node, fleet, roster, &map.salt))
+            && map.onion_key(node) != Some(key)
+            && testimonies.call(node, fleet, roster, &map.salt)
         {
             map.onion_keys.insert(node, vec![key]);
         }
@@ -270,11 +264,4 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
             map.onion_keys.remove(&node);
         }
     }
-}
-
-/// A feature turns on only when every node has it, and never turns off.
-fn raise_feature_level(roster: &mut Roster, fleet: &Fleet) {
-    let nodes = roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
-    let common = nodes.map(|(&node, _)| fleet.report(node).map_or(0, |report| report.feature_level)).min();
-    roster.policy.feature_level = roster.policy.feature_level.max(common.unwrap_or(0));
 }

@@ -4,13 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_base::{NodeId, ShardId};
-use swarmpost_map::{Network, NodeRole, NodeState};
+use swarmpost_map::{Network, NodeState};
 use swarmpost_wire::report::{CopyHealth, Wait};
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use crate::fleet::Fleet;
 use crate::outlook::Prospects;
-use crate::requests::ANNEX_LEVEL;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{founding, moves, planner, reach, site_status};
@@ -60,6 +58,7 @@ pub(crate) fn status(
         shards,
         sites: Vec::new(),
         unmended: fleet.unmended(),
+        awaiting_locks: fleet.long_awaiting_locks(),
         not_signing: Vec::new(),
     };
     status.sites = site_status::all(&status, network, fleet);
@@ -151,17 +150,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             address: record.contact.address,
             swarm: swarms.get(&node).copied(),
             up: fleet.is_up(node),
-            ready: fleet.report(node).is_some_and(|report| {
-                // An earlier release cannot sign for a new onion key.
-                let is_published = report.feature_level >= TESTIMONY_LEVEL
-                    || network.roster.policy.feature_level < TESTIMONY_LEVEL
-                    || record.role == NodeRole::Directory
-                    || report.onion_key == network.map.onion_key(node);
-                report.ready
-                    && is_published
-                    && (report.feature_level >= ANNEX_LEVEL
-                        || network.roster.annex.is_empty() && network.map.annex.is_empty())
-            }),
+            ready: fleet.report(node).is_some_and(|report| report.ready),
             disk_failure: fleet
                 .fresh_report(node)
                 .and_then(|report| report.disk_failure())

@@ -1,11 +1,12 @@
 //! The leader's decisions, on made-up reports. Whole networks are tested in the simulator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use swarmpost_base::{Moment, NodeId, Now, ShardId, SigningKey, WallTime, codec};
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, ShardId, SigningKey, WallTime, codec};
 use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::testing::{node_key, node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
@@ -36,7 +37,6 @@ struct Bench {
     handing_over: Option<NodeId>,
     /// Each shard's true configuration.
     configs: Vec<ShardReport>,
-    feature_level: fn(NodeId) -> u32,
     free_bytes: u64,
 }
 
@@ -66,7 +66,6 @@ impl Bench {
             unreached,
             handing_over,
             configs,
-            feature_level: |_| 1,
             free_bytes: 1 << 40,
         };
         bench.run(1);
@@ -90,6 +89,14 @@ impl Bench {
         bench
     }
 
+    /// A node's number need not be that of its [`card`].
+    fn key_of(&self, node: NodeId) -> &'static SigningKey {
+        static KEYS: LazyLock<BTreeMap<PublicKey, SigningKey>> = LazyLock::new(|| {
+            (1..3000).map(|number| node_key(NodeId(number))).map(|key| (key.public(), key)).collect()
+        });
+        &KEYS[&self.state.network.roster.nodes[&node].contact.key]
+    }
+
     fn report(&mut self, node: NodeId) {
         let copy = |config: &ShardReport| {
             let live: Vec<_> = config.voters.iter().filter(|voter| !self.silent.contains(voter)).collect();
@@ -100,14 +107,13 @@ impl Bench {
             machine: Default::default(),
             version: self.state.network.version,
             release: String::new(),
-            feature_level: (self.feature_level)(node),
             wall: WallTime(0),
             free_bytes: self.free_bytes,
             onion_key: Some(OnionKey { serial: 0, key: onion_key(NodeId(0)).public() }),
             ready: true,
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
         };
-        let signature = Testimony::of(&report).sign(&node_key(node), &[0; 32]);
+        let signature = Testimony::of(&report).sign(self.key_of(node), &[0; 32]);
         let extras = &mut self.fleet.hear(Now::new(self.now, WallTime(0)), node, report).extras;
         extras.set(SIGNATURE, &signature);
         extras.set(UNREACHED, &(u32::MAX, self.unreached.clone()));
@@ -120,12 +126,11 @@ impl Bench {
         self.fleet.advance(self.now, &self.state.network);
         let network = &self.state.network;
         for signer in network.signing_nodes().filter(|_| !self.silent.is_empty()) {
-            let silence = Silence::sign(network.version, self.silent.clone(), &node_key(signer), &[0; 32]);
+            let silence = Silence::sign(network.version, self.silent.clone(), self.key_of(signer), &[0; 32]);
             self.fleet.silences.hear(signer, silence, network);
         }
         let mut draft = self.state.draft(WallTime(0));
-        let response = request
-            .map_or(Ok(Response::Done), |request| draft.grant(&request, &self.fleet, &self.state.network));
+        let response = request.map_or(Ok(Response::Done), |request| self.grant(&mut draft, &request));
         self.steward.tend(
             &mut draft,
             &self.fleet,
@@ -136,6 +141,20 @@ impl Bench {
             self.state.apply(&entry).unwrap();
         }
         response
+    }
+
+    /// With the operator's signature, if it needs one.
+    fn grant(&self, draft: &mut crate::state::Draft, request: &Request) -> Result<Response, String> {
+        let request = request.warranted(&SigningKey::from_seed([1; 32]), &[0; 32], &self.state.network);
+        let (request, warrant) = Request::decode(&codec::encode(&request)).unwrap();
+        draft.grant_with(&request, warrant.as_ref(), &self.fleet, &self.state.network)
+    }
+
+    /// Makes the log's last version one that an earlier release wrote.
+    fn date_back(&mut self, level: u32) {
+        let mut draft = self.state.draft(WallTime(0));
+        draft.roster.policy.feature_level = level;
+        self.state.apply(&self.state.entry_for(draft).unwrap()).unwrap();
     }
 
     fn run(&mut self, seconds: u32) {
@@ -346,13 +365,16 @@ fn a_passing_storm_moves_nothing_and_a_lasting_one_moves_the_neighbours() {
 }
 
 #[test]
-fn a_feature_turns_on_only_when_every_node_has_it_and_then_stays_on() {
-    let mut bench = Bench::new(5, 1);
-    let releases: [fn(NodeId) -> u32; 3] = [|node| node.0.min(2), |_| 2, |_| 1];
-    for (feature_level, expected) in releases.into_iter().zip([1, 2, 2]) {
-        bench.feature_level = feature_level;
+fn a_network_of_any_earlier_level_takes_this_one_though_a_node_is_away() {
+    for level in 1..u32::from(swarmpost_wire::LEVEL) {
+        let mut bench = Bench::new(5, 1);
+        bench.date_back(level);
+        bench.silent.insert(NodeId(FIRST_STORAGE));
+        bench.fleet = Fleet::new(bench.now, &bench.state.network.roster, 1);
+        let signed = bench.state.network.clone();
         bench.run(1);
-        assert_eq!(bench.state.network.roster.policy.feature_level, expected);
+        assert_eq!(bench.state.network.roster.policy.feature_level, u32::from(swarmpost_wire::LEVEL));
+        assert_eq!(crate::warrant::lacking_in(&bench.state, &signed), None);
     }
 }
 
@@ -419,7 +441,7 @@ proptest! {
         for (variant, rest) in requests {
             let Ok((request, _)) = codec::decode_prefix::<Request>(&[&[variant], &rest[..], &[0; 40]].concat()) else { continue };
             let mut draft = bench.state.draft(WallTime(0));
-            if draft.grant(&request, &bench.fleet, &bench.state.network).is_err() {
+            if bench.grant(&mut draft, &request).is_err() {
                 prop_assert!(bench.state.entry_for(draft).is_none());
             }
             bench.decide(Some(request)).ok();

@@ -14,14 +14,22 @@ use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Map, Network, NodeRole, Rost
 pub(crate) use self::fleet::may_retire;
 use crate::state::{Draft, State};
 
-/// The feature level of the first release that asks for warrants.
-pub(crate) const WARRANT_LEVEL: u32 = 5;
+/// The levels from which maps came with each kind of proof. A stored log may end with a change that an earlier release
+/// committed without one, so the first version after an older map is judged by that map's rules.
+const OPERATORS_WARRANTS: u32 = 5;
+const FLEETS_WARRANTS: u32 = 6;
+pub(crate) const SIGNERS_SILENCES: u32 = 7;
 /// Far more than a directory skips. Near the last number, no version could follow.
 const VERSIONS_AHEAD_MAX: u64 = 1_000_000;
 
-/// The key whose signature a change to `signed` needs, once every node knows that rule.
+/// The key whose signature a change to `signed` needs.
 pub(crate) fn issuer(signed: &Network) -> Option<PublicKey> {
-    signed.operator().filter(|_| signed.roster.policy.feature_level >= WARRANT_LEVEL)
+    signed.operator().filter(|_| signed.roster.policy.feature_level >= OPERATORS_WARRANTS)
+}
+
+/// Whether a change to the nodes and shards of `signed` needs a warrant.
+pub(crate) fn covers_the_fleet(signed: &Network) -> bool {
+    signed.roster.policy.feature_level >= FLEETS_WARRANTS
 }
 
 /// What `state` changes in `signed` without the operator's word, if anything.
@@ -80,7 +88,7 @@ fn lacking(signed: &Network, map: &Map, roster: &Roster, rulings: &Rulings) -> O
             "a setting",
         ),
         (keeps_passes, "the passes"),
-        (roster.policy.feature_level >= old.policy.feature_level, "the feature level"),
+        (roster.policy.feature_level >= old.policy.feature_level, "the level"),
     ];
     checks.into_iter().find_map(|(holds, what)| (!holds).then_some(what))
 }

@@ -194,21 +194,6 @@ impl Decision {
     pub fn evicts(&self) -> bool {
         matches!(self, Self::Evict(_) | Self::EvictRetired(..))
     }
-
-    /// Whether it takes effect in the roster's annex, which releases before 0.5.0 cannot read.
-    pub fn needs_annex(&self) -> bool {
-        match self {
-            Self::Set { setting, .. } | Self::SawSetting(_, setting) => {
-                matches!(setting, Setting::SiteCopyBytesPerSecond(_))
-            }
-            _ => matches!(self, Self::SetSite { .. } | Self::SawSite { .. }),
-        }
-    }
-
-    /// Whether it gives a [`Setting`] a value.
-    pub fn is_setting(&self) -> bool {
-        matches!(self, Self::Set { .. } | Self::SawSetting(..))
-    }
 }
 
 impl From<PublicKey> for KeyStart {

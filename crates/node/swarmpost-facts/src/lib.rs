@@ -14,6 +14,6 @@ mod witness;
 
 pub use fact::{CardId, Decision, Fact, FactId, HostUse, KeyStart, Listing, Name};
 pub use rulings::Rulings;
-pub use set::{FACTS_LEVEL, Facts, keeps_facts};
+pub use set::Facts;
 pub use settings::{Setting, published_in};
 pub use sites::{reopen_sites, site_decided_at};

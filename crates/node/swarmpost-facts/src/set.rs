@@ -3,17 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{PublicKey, SigningKey, WallTime};
-use swarmpost_map::Roster;
 
 use crate::{Decision, Fact, FactId, Rulings};
-
-/// The feature level of the first release that can read facts in the log and the roster.
-pub const FACTS_LEVEL: u32 = 2;
-
-/// Whether the directory keeps facts. In the middle of an upgrade they take effect, but only the operator's folder keeps them.
-pub fn keeps_facts(roster: &Roster) -> bool {
-    roster.policy.feature_level >= FACTS_LEVEL
-}
 
 /// All the facts that one folder, or the directory, has.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

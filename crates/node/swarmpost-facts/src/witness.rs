@@ -4,7 +4,7 @@
 use swarmpost_base::NodeId;
 use swarmpost_map::{Departure, Genesis, Host, Network, NodeState, Roster};
 
-use crate::{Decision, HostUse, KeyStart, Listing, Rulings, Setting, keeps_facts};
+use crate::{Decision, HostUse, KeyStart, Listing, Rulings, Setting};
 
 impl Rulings {
     /// All that `network` has, and that a restore to `genesis` would lose in spite of these rulings.
@@ -18,10 +18,9 @@ impl Rulings {
         self.witness_bars(&roster, &network.roster).into_iter().chain(settings).collect()
     }
 
-    /// None while the directory keeps no facts. A later decision could not name what was seen then, and so would not replace it.
     pub(crate) fn unexplained_settings(&self, network: &Network) -> impl Iterator<Item = Setting> {
-        let all = keeps_facts(&network.roster).then(|| Setting::all(&network.map.about, &network.roster));
-        all.into_iter().flatten().filter(|setting| self.claims_about(setting).next().is_none())
+        let all = Setting::all(&network.map.about, &network.roster);
+        all.into_iter().filter(|setting| self.claims_about(setting).next().is_none())
     }
 
     /// The part that holds for good, so that a roster of any age will do.

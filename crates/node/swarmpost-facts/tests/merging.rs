@@ -29,8 +29,7 @@ fn genesis() -> Genesis {
 }
 
 fn first() -> Network {
-    let (map, mut roster) = genesis().first_version();
-    roster.policy.feature_level = swarmpost_facts::FACTS_LEVEL;
+    let (map, roster) = genesis().first_version();
     Network::blank(genesis().signers()).next(map, roster, None)
 }
 

@@ -6,7 +6,7 @@ use std::{net::SocketAddr, time::Duration};
 use anyhow::{Context, ensure};
 use swarmpost_agent::cached_network;
 use swarmpost_base::{SigningKey, system_random};
-use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status, UNREADABLE};
+use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status};
 use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, Renumbering};
 use swarmpost_node::Config;
@@ -203,14 +203,7 @@ impl Operator {
     pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
         if request.needs_warrant() {
             let network = self.network().await?;
-            if let Some(seats) = request.seats(&self.key, &network) {
-                self.inquire(&seats).await?;
-            }
-            match self.inquire(&request.warranted(&self.key, &self.genesis.salt, &network)).await {
-                // A directory that awaits its upgrade wants none.
-                Err(AdminError::Refused(reason)) if reason.starts_with(UNREADABLE) => {}
-                answer => return answer,
-            }
+            return self.inquire(&request.warranted(&self.key, &self.genesis.salt, &network)).await;
         }
         self.inquire(request).await
     }

@@ -303,11 +303,6 @@ impl Replicas {
         }
     }
 
-    /// Campaigns against `leader`, if that node leads and this copy has reached its term.
-    pub fn take_over_from(&mut self, group: GroupId, leader: NodeId) {
-        self.with_group(group, |group, _| group.take_over_from(leader));
-    }
-
     /// Says how new the plans are. A leader with older plans than those that moved a group here does not move it back.
     pub fn set_plan_version(&mut self, version: u64) {
         self.node.plan_version = version;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use swarmpost_base::{ShardId, codec};
-use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_directory::admin::{AdminError, Request, Response};
 use swarmpost_local::Operator;
 use swarmpost_map::Network;
 use swarmpost_node::files;
@@ -15,10 +15,6 @@ use super::{going_back, session::Session};
 use crate::exit::Exit;
 
 const VERSION: u8 = 1;
-/// Below this feature level the directory keeps none.
-const DEPOSITS_LEVEL: u32 = 5;
-const UPGRADE_FIRST: &str = "sign-outs and revocations from after the backup cannot be put back yet: upgrade every node, \
-                             and then run `swarmpost network status`";
 const FOLDER: &str = "deposits";
 /// The start of a history of maps, and the digest of each shard's deposits as the directory last showed them in it.
 const SEEN_FILE: &str = "deposits/seen";
@@ -28,14 +24,10 @@ const DEPOSITS_AT_ONCE: usize = 128;
 const SHARD_BYTES_MAX: usize = 4 << 20;
 
 /// Merges the folder's deposits with the directory's, and says so if that is left undone.
-pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut Findings) {
+pub async fn add_findings(session: &mut Session, findings: &mut Findings) {
     // A second restore to one backup shows the very deposits that were seen after the first.
     let (is_restored, mut is_owing) = (findings.kinds(Verdict::Degraded).contains("restored"), false);
-    if status.policy.feature_level >= DEPOSITS_LEVEL {
-        timeout(session.timeout / 4, merge(session, is_restored, &mut is_owing)).await.ok();
-    } else if has_any(session, status.shards.len()) {
-        findings.add(Verdict::Degraded, "locks_owed", UPGRADE_FIRST.to_owned());
-    }
+    timeout(session.timeout / 4, merge(session, is_restored, &mut is_owing)).await.ok();
     if is_owing {
         let message = "the directory still lacks sign-outs or revocations that this folder has: run `swarmpost network status` again";
         findings.add(Verdict::Degraded, "locks_owed", message.to_owned());
@@ -105,13 +97,6 @@ fn note_seen(session: &Session, start: u64, seen: &BTreeMap<ShardId, u64>) {
 /// Gives them all to a majority of the directory.
 pub async fn put_back(session: &mut Session) -> anyhow::Result<()> {
     let network = session.network().await?;
-    if network.roster.policy.feature_level < DEPOSITS_LEVEL
-        && has_any(session, network.map.shards.len())
-        && has_old_directory(&session.glance().await?)
-    {
-        session.output.note(format!("Some {UPGRADE_FIRST}."));
-        return Ok(());
-    }
     for shard in shards(&network) {
         give(session, &network, shard, &Vec::from_iter(read(session, shard).0)).await?;
     }
@@ -144,16 +129,6 @@ async fn give(
         session.persist(Exit::Unreachable, give).await?;
     }
     Ok(())
-}
-
-fn has_any(session: &Session, shards: usize) -> bool {
-    (0..shards as u32).any(|shard| !read(session, ShardId(shard)).0.is_empty())
-}
-
-/// One that runs this release takes deposits even before the feature level has risen.
-fn has_old_directory(status: &Status) -> bool {
-    let mut releases = status.signers.iter().filter_map(|&signer| status.node(signer)?.release.as_deref());
-    releases.any(|release| release.starts_with("0.5."))
 }
 
 fn shards(network: &Network) -> impl Iterator<Item = ShardId> + use<> {

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use swarmpost_base::{SigningKey, WallTime};
-use swarmpost_directory::admin::{self, AdminError, FactsPage, NOT_THE_OPERATOR, Request, Response};
+use swarmpost_directory::admin::{self, AdminError, FactsPage, Request, Response};
 use swarmpost_facts::{Decision, Fact, Facts};
 use swarmpost_local::Operator;
 use swarmpost_map::{Network, Roster};
@@ -19,7 +19,6 @@ struct Theirs {
     facts: Facts,
     /// See [`FactsPage`].
     is_sure: bool,
-    keeps_facts: bool,
 }
 
 impl Session {
@@ -131,8 +130,7 @@ impl Session {
         if let Some(old) = released::read(self)? {
             let network = self.network().await?;
             let is_newest = theirs.is_sure && network.roster.founded;
-            // Until then the old program may still be used here.
-            is_converted = is_newest && theirs.keeps_facts;
+            is_converted = is_newest;
             old.add_to(&mut self.facts, present, &genesis, is_newest.then_some(&network), now());
         }
         let is_behind = !self.facts.missing_from(&theirs.facts).is_empty();
@@ -142,7 +140,7 @@ impl Session {
             going_back::is_seen(self, &status).await;
             self.give(&mut theirs).await?;
         }
-        if lost > 0 && theirs.keeps_facts {
+        if lost > 0 {
             self.output
                 .note(format!("Gave the directory {} that it lacked.", words::count(lost, "decision")));
         }
@@ -195,16 +193,13 @@ async fn fetch(operator: &mut Operator, own: &Facts) -> Result<Theirs, AdminErro
         let page = match operator.ask(&Request::Facts { unless, skip: fetched.len() as u64 }).await {
             Ok(Response::Facts(page)) => page,
             Ok(_) => return Err(AdminError::Unavailable("its answer makes no sense".to_owned())),
-            Err(AdminError::Refused(reason)) if reason != NOT_THE_OPERATOR => {
-                return Err(AdminError::Refused(format!("{reason}; upgrade the directory's nodes first")));
-            }
             Err(error) => return Err(error),
         };
-        let FactsPage { facts, is_sure, keeps_facts } = page;
+        let FactsPage { facts, is_sure } = page;
         match facts {
-            None => return Ok(Theirs { facts: own.clone(), is_sure, keeps_facts }),
+            None => return Ok(Theirs { facts: own.clone(), is_sure }),
             Some(more) if !more.is_empty() => fetched.extend(more),
-            Some(_) => return Ok(Theirs { facts: fetched.into_iter().collect(), is_sure, keeps_facts }),
+            Some(_) => return Ok(Theirs { facts: fetched.into_iter().collect(), is_sure }),
         }
     }
 }

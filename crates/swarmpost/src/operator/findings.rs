@@ -9,7 +9,6 @@ use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
 use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use super::{swarms, words};
 
@@ -48,6 +47,7 @@ impl Findings {
         let mut findings = Self::default();
         findings.add_service(status);
         findings.add_swarms(status);
+        findings.add_hindrances(status);
         findings.add_sites(status);
         findings.add_machines(status);
         findings.add_nodes(status);
@@ -259,6 +259,20 @@ impl Findings {
         self.add_list(Verdict::Healthy, "hot", "hot", hot);
     }
 
+    /// What keeps readers from shards that take mail.
+    fn add_hindrances(&mut self, status: &Status) {
+        let lead = "mailboxes cannot be read until their sign-outs are back after a loss. Start each directory node that is down, \
+                    or declare it lost. Start each swarm that is down, or accept its loss. Waiting";
+        self.add_list(
+            Verdict::Degraded,
+            "awaits_locks",
+            lead,
+            status.awaiting_locks.iter().map(ToString::to_string),
+        );
+        let lead = "an entry is damaged in every running copy; start any member that is off, or else use `swarmpost network accept-loss`";
+        self.add_list(Verdict::Degraded, "damaged", lead, status.unmended.iter().map(ToString::to_string));
+    }
+
     /// One Degraded line, which gives the reasons of the first nodes that have one and names the rest.
     fn add_explained(
         &mut self,
@@ -332,15 +346,6 @@ impl Findings {
         list(Healthy, "away", "away", &|node| {
             (!node.up && !lost(node) && node.disk_failure.is_none())
                 .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
-        });
-        list(Degraded, "too_old", "too old for this network, so upgrade it", &|node| {
-            let is_old = |release: &&str| {
-                ["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|old| release.starts_with(old))
-                    || release.starts_with("0.5.") && status.policy.feature_level >= TESTIMONY_LEVEL
-            };
-            let has_moved_on = status.policy.feature_level > 1 || !status.sites.is_empty();
-            let release = node.release.as_deref().filter(is_old).filter(|_| node.up && has_moved_on)?;
-            Some(format!("{} ({release})", node.node))
         });
         list(Healthy, "not_ready", "not ready", &|node| name(node, status.founded && node.up && !node.ready));
         list(Healthy, "retiring", "retiring", &|node| name(node, node.state == NodeState::Retiring));
@@ -416,6 +421,7 @@ mod tests {
         Status {
             version: 9,
             unmended: BTreeSet::new(),
+            awaiting_locks: BTreeSet::new(),
             not_signing: Vec::new(),
             sites: vec![SiteStatus {
                 name: "all".into(),

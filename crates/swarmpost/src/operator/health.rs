@@ -9,7 +9,6 @@ use swarmpost_local::Operator;
 use swarmpost_map::NodeRole;
 
 use super::findings::{Findings, Verdict};
-use super::hindrances::Hindrances;
 use super::session::Session;
 use super::{going_back, overview, words};
 use crate::{exit::Exit, output::Output};
@@ -56,8 +55,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
     going_back::add_findings(&mut session, &status, &mut findings).await;
-    super::deposits::add_findings(&mut session, &status, &mut findings).await;
-    Hindrances::ask(&mut session, &status).await.add_to(&mut findings);
+    super::deposits::add_findings(&mut session, &mut findings).await;
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();

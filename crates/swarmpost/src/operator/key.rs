@@ -32,7 +32,7 @@ pub async fn replace(mut session: Session, output: Output) -> anyhow::Result<()>
 /// Makes `key` the network's operator, with a pass that derives from it, since it cannot work out the earlier ones.
 async fn hand_over(session: &mut Session, key: &SigningKey) -> anyhow::Result<()> {
     let pass = PassRecord::derive(key, session.network().await?.next_pass_epoch());
-    // Apart, since a directory of 0.5.0 merges kinds that it does not know, but decides none.
+    // The new key's own facts count only once it is appointed.
     let Operator { key: present, genesis, .. } = &session.operator;
     let appointment = Fact::timeless(present, &genesis.salt, &Decision::Appoint(key.public()));
     session.ask(Request::Merge(vec![appointment.clone()])).await?;

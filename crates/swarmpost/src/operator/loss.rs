@@ -11,7 +11,6 @@ use swarmpost_local::Operator;
 use swarmpost_map::{Contact, Network, NodeRole, NodeState};
 use tokio::task::JoinSet;
 
-use super::hindrances::Hindrances;
 use super::swarms::{self, Swarm};
 use super::{recovery, reseating, session::Session, words};
 use crate::{exit::Exit, output::Output};
@@ -227,7 +226,6 @@ async fn stop_blocked_shards(
     only: Option<SwarmId>,
     confirmed: bool,
 ) -> anyhow::Result<Status> {
-    let status = Status { unmended: Hindrances::ask(session, &status).await.unmended, ..status };
     let shards = status.shards.iter().filter(|shard| only.is_none_or(|id| shard.swarm == id));
     let stranded = Vec::from_iter(shards.clone().map(|it| it.shard).filter(|&it| status.is_stranded(it)));
     let shards = shards.filter(|shard| status.is_blocked_by_damage(shard.shard));

@@ -11,7 +11,6 @@ mod facts;
 mod findings;
 mod going_back;
 mod health;
-mod hindrances;
 mod key;
 mod log;
 mod loss;
@@ -144,9 +143,6 @@ pub enum NetworkCommand {
         /// Go ahead. Without this, it only says what may be lost
         #[arg(long)]
         yes: bool,
-        /// Does nothing. Scripts for 0.4.0 give it
-        #[arg(long, hide = true)]
-        switched_off: bool,
     },
 }
 
@@ -264,7 +260,7 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Monitor { listen } => {
             monitor::run(folder.open_to_look(output).await?, listen, output).await
         }
-        NetworkCommand::AcceptLoss { group, yes, switched_off: _ } => {
+        NetworkCommand::AcceptLoss { group, yes } => {
             loss::accept(folder.open(output).await?, group, yes, output).await
         }
     }

@@ -22,7 +22,6 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
-use super::hindrances::Hindrances;
 use super::session::{MONITOR_KEY_FILE, Session};
 use super::{dashboard, going_back, overview, swarms};
 use crate::{exit::Exit, output::Output};
@@ -106,7 +105,6 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 is_blind = false;
                 let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
                 let mut findings = Findings::of(&status).with_overloaded(&overloaded);
-                Hindrances::ask(&mut session, &status).await.add_to(&mut findings);
                 going_back::add_findings(&mut session, &status, &mut findings).await;
                 let targets = Some(targets(&status, &mut addresses));
                 if let Ok(_lock) = files::lock_folder(&session.folder) {

@@ -10,7 +10,6 @@ use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{NOT_WORKING_YET, NodeStatus, Request, Response, Status};
 use swarmpost_facts::Name;
 use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState, Roster};
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use super::session::{Folder, Session};
 use super::{orphans, overview, sites, words};
@@ -274,9 +273,6 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
             };
             output.notice("progress", &json!({ "shards_left": progress.0, "bytes_left": bytes_left }), text);
         } else if since.elapsed() > STALL && !std::mem::replace(&mut explained, true) {
-            if progress.0 == 0 {
-                check_each_can_end(&nodes, &status, &session.network().await?.roster)?;
-            }
             let leaderless: Vec<_> =
                 held.filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
             let silent = status.nodes.iter().filter(|node| !node.up && node.state != NodeState::Lost);
@@ -294,26 +290,6 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
             });
         }
         tokio::time::sleep(LOOK_GAP).await;
-    }
-}
-
-/// Fails if one of `nodes` waits for an upgrade. Until then it cannot say that it has handed its mail over.
-fn check_each_can_end(nodes: &[NodeId], status: &Status, roster: &Roster) -> anyhow::Result<()> {
-    let is_mid_upgrade = roster.policy.feature_level < TESTIMONY_LEVEL;
-    let is_old =
-        |release: &str| ["0.1.", "0.2.", "0.3.", "0.4.", "0.5."].iter().any(|old| release.starts_with(old));
-    let waiting = nodes.iter().filter_map(|&node| status.node(node)).filter(|it| {
-        roster.owes_mail(it.node) == Some(true)
-            && (is_mid_upgrade || it.release.as_deref().is_some_and(is_old))
-    });
-    match Vec::from_iter(waiting.map(|it| it.node)) {
-        waiting if waiting.is_empty() => Ok(()),
-        waiting => Err(Exit::Refused.because(format!(
-            "{} may have the last copy of mail from before a loss, and cannot say so until every running node is upgraded, \
-             those that are retiring too. Upgrade them, and start any of these that is off. \
-             If it is gone for good, or to give that mail up, run `swarmpost node evict`",
-            words::some(waiting)
-        ))),
     }
 }
 

@@ -8,9 +8,6 @@ use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, History, Network, Signers};
 
 use super::facts;
 
-/// The feature level of the first release that can verify such a map, and tell it from a restore.
-const RESEAT_LEVEL: u32 = 6;
-
 /// Nodes trust the network file, which names that key.
 pub const FIRST_KEY_NEEDED: &str =
     "that takes the network's first operator's key; put replaced-keys/ back in this folder";
@@ -53,8 +50,7 @@ fn to_seat(network: &Network, mut running: Vec<Contact>, rulings: &Rulings) -> O
     let signing = running.iter().filter(|contact| present.keys.contains(&contact.key)).count();
     let evicted = rulings.to_evict(&network.roster);
     running.retain(|contact| network.node_with(contact.key).is_some_and(|node| !evicted.contains(&node)));
-    let is_possible =
-        running.len() >= DIRECTORY_NODES_MIN && network.roster.policy.feature_level >= RESEAT_LEVEL;
+    let is_possible = running.len() >= DIRECTORY_NODES_MIN;
     (signing < present.majority() && is_possible).then_some(running)
 }
 
@@ -72,8 +68,7 @@ mod tests {
         let (key, role) = (SigningKey::from_seed([1; 32]), NodeRole::Directory);
         let contacts = Vec::from_iter((1..=6).map(|node| node_record(NodeId(node), role).contact));
         let cards = (1..).zip(&contacts).map(|(host, &it)| NodeCard::new(role, format!("d{host}"), it));
-        let (map, mut roster) = Genesis::new(&key, [0; 32], 1, cards.collect()).unwrap().first_version();
-        roster.policy.feature_level = RESEAT_LEVEL;
+        let (map, roster) = Genesis::new(&key, [0; 32], 1, cards.collect()).unwrap().first_version();
         let signers = Signers { epoch: 0, keys: contacts[..3].iter().map(|it| it.key).collect() };
         let network = Network::blank(signers).next(map, roster, None);
         let eviction = Fact::timeless(&key, &[0; 32], &Decision::Evict(contacts[5].key.into()));

@@ -184,7 +184,7 @@ fn nobody_signs_a_seized_leaders_entry_and_the_next_leader_undoes_it() {
         ("address", |draft, leader| draft.record(others(leader)[0]).unwrap().contact.address.set_port(1)),
         ("retention", |draft, _| draft.roster.policy.retention = Duration::from_secs(1)),
         ("pass", |draft, _| draft.roster.passes = vec![PassRecord::derive(&thief(), 2)]),
-        ("feature level", |draft, _| draft.roster.policy.feature_level = 1),
+        ("level", |draft, _| draft.roster.policy.feature_level = 1),
         ("version", |draft, _| draft.version = u64::MAX / 2),
     ];
     for (name, forgery) in forgeries {

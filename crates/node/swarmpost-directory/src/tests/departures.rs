@@ -96,9 +96,7 @@ fn entries_stay_small_however_many_hosts_have_come_and_gone_and_a_full_roster_is
     };
     assert!(refusal.contains("the roster would pass"), "{refusal}");
     let mut draft = bench.state.draft(WallTime(0));
-    draft
-        .grant(&Request::Admit(vec![card(100, NodeRole::Storage)]), &bench.fleet, &bench.state.network)
-        .unwrap();
+    bench.grant(&mut draft, &Request::Admit(vec![card(100, NodeRole::Storage)])).unwrap();
     draft.ledger.layout.swarms_formed += 1;
     assert!(bench.state.entry_for(draft).unwrap().len() < 1_000);
 }
@@ -210,14 +208,6 @@ fn no_mail_moves_to_a_node_that_no_middle_reaches_unless_a_copy_is_missing() {
 }
 
 #[test]
-fn no_mail_moves_to_a_node_of_an_earlier_release() {
-    let mut bench = Bench::new(5, 1);
-    bench.feature_level = |node| if node.0 < FIRST_STORAGE + 5 { 4 } else { 3 };
-    bench.run(1);
-    admit_useless_node(&mut bench);
-}
-
-#[test]
 fn workers_are_sent_to_the_voters_of_the_last_shard_to_move() {
     let mut bench = Bench::new(5, 4);
     let old = bench.configs[0].voters.clone();
@@ -246,7 +236,7 @@ fn a_stalled_retirement_keeps_no_evicted_key_signing() {
 fn a_retiring_node_stays_until_it_has_handed_over_what_it_set_aside() {
     let mut bench = Bench::new(8, 1);
     let spare = a_spare(&bench);
-    (bench.handing_over, bench.feature_level) = (Some(spare), |_| 4);
+    bench.handing_over = Some(spare);
     bench.run(1);
     bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
     bench.run(10);
@@ -275,7 +265,6 @@ fn lose(bench: &mut Bench, nodes: &[NodeId]) {
 #[test]
 fn a_loss_keeps_the_members_that_were_retired_while_they_ran_and_no_others() {
     let mut bench = Bench::new(5, 1);
-    bench.feature_level = |_| 4;
     let old = bench.configs[0].voters.clone();
     bench.admit(15..20);
     bench.run(1);
@@ -297,44 +286,27 @@ fn a_loss_keeps_the_members_that_were_retired_while_they_ran_and_no_others() {
 }
 
 #[test]
-fn after_a_loss_a_running_node_retires_only_once_it_can_say_that_it_owes_no_mail() {
-    for has_had_loss in [false, true] {
-        let mut bench = Bench::new(8, 1);
-        let spare = a_spare(&bench);
-        (bench.configs[0].history, bench.feature_level) = (has_had_loss.into(), |_| 4);
-        bench.run(2);
-        bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
-        bench.run(10);
-        assert_eq!(bench.state.network.roster.nodes.contains_key(&spare), has_had_loss);
-        bench.feature_level = |_| swarmpost_wire::report::FEATURE_LEVEL;
-        bench.run(10);
-        assert!(!bench.state.network.roster.nodes.contains_key(&spare));
-    }
-}
-
-#[test]
-#[should_panic(expected = "N3362")]
-fn open_n3362_after_an_old_loss_a_node_that_dies_in_mid_upgrade_can_retire() {
+fn after_an_old_loss_a_node_that_dies_can_retire() {
     let mut bench = Bench::new(8, 1);
     let spare = a_spare(&bench);
-    (bench.configs[0].history, bench.feature_level) = (1, |_| 4);
+    bench.configs[0].history = 1;
     bench.run(2);
     bench.silent.insert(spare);
     bench.run(15);
     bench.decide(Some(Request::Retire(vec![spare]))).unwrap();
     bench.run(10);
-    assert!(!bench.state.network.roster.nodes.contains_key(&spare), "N3362");
+    assert!(!bench.state.network.roster.nodes.contains_key(&spare));
 }
 
 #[test]
-fn a_lost_nodes_retirement_outlasts_the_end_of_an_upgrade() {
+fn a_lost_nodes_retirement_outlasts_an_upgrade() {
     let mut bench = Bench::new(7, 1);
-    bench.feature_level = |_| 4;
     bench.run(1);
     let dead = bench.configs[0].voters[0];
     lose(&mut bench, &[dead]);
-    bench.decide(Some(Request::Retire(vec![dead]))).unwrap();
-    bench.feature_level = |_| swarmpost_wire::report::FEATURE_LEVEL;
+    // Releases before 0.6.0 noted a retirement with no signature.
+    bench.date_back(4);
+    bench.state.ledger.leaving.insert(dead);
     bench.run(10);
     bench.finish_moves();
     for _ in 0..10 {
@@ -369,7 +341,7 @@ fn a_new_leader_keeps_a_silent_leaver_only_if_it_was_handing_over() {
     for was_handing_over in [false, true] {
         let mut bench = Bench::new(8, 1);
         let spare = a_spare(&bench);
-        (bench.handing_over, bench.feature_level) = (was_handing_over.then_some(spare), |_| 4);
+        bench.handing_over = was_handing_over.then_some(spare);
         // An old loss must hold nobody up, and a restore of every node begins no shard's history.
         bench.configs[0].history = u64::from(!was_handing_over);
         bench.run(2);
@@ -386,7 +358,6 @@ fn a_new_leader_keeps_a_silent_leaver_only_if_it_was_handing_over() {
 fn a_leaver_that_is_away_at_a_restore_stays_until_its_logs_have_been_compared() {
     for is_retired_first in [false, true] {
         let mut bench = Bench::new(6, 1);
-        bench.feature_level = |_| 4;
         bench.run(1);
         let leaver = bench.configs[0].voters[1];
         let (last_report, retire) =
@@ -417,7 +388,7 @@ fn a_lost_node_is_kept_from_retiring_only_if_it_went_in_mid_hand_over() {
     for was_handing_over in [false, true] {
         let mut bench = Bench::new(8, 1);
         let spare = a_spare(&bench);
-        (bench.handing_over, bench.feature_level) = (was_handing_over.then_some(spare), |_| 4);
+        bench.handing_over = was_handing_over.then_some(spare);
         bench.run(2);
         let before = bench.state.network.clone();
         lose(&mut bench, &[spare]);
@@ -435,7 +406,6 @@ fn a_lost_node_is_kept_from_retiring_only_if_it_went_in_mid_hand_over() {
 fn a_restored_directory_ends_no_lost_nodes_retirement_that_was_cancelled() {
     for is_cancelled in [false, true] {
         let mut bench = Bench::new(8, 1);
-        bench.feature_level = |_| 4;
         bench.run(1);
         let spare = a_spare(&bench);
         bench.decide(Some(Request::Retire(vec![spare]))).unwrap();

@@ -1,17 +1,10 @@
-//! Hosts' sites, through upgrades, restores and new names.
+//! Hosts' sites, through restores and new names.
 
 use swarmpost_facts::Fact;
 
 use super::*;
 
 const NODE: NodeId = NodeId(FIRST_STORAGE);
-
-fn upgraded() -> Bench {
-    let mut bench = Bench::new(6, 1);
-    bench.feature_level = |_| 2;
-    bench.run(1);
-    bench
-}
 
 fn set_site(site: &str) -> Decision {
     Decision::SetSite { site: site.to_owned(), hosts: [format!("h{FIRST_STORAGE}")].into() }
@@ -27,42 +20,8 @@ fn site(bench: &Bench) -> Option<String> {
 }
 
 #[test]
-fn the_roster_gets_no_annex_while_an_old_node_runs_or_is_off_or_is_unknown_to_the_leader() {
-    let pace = Setting::SiteCopyBytesPerSecond(1000.try_into().unwrap());
-    let decisions = [
-        set_site("a"),
-        Decision::SawSite { site: "a".to_owned(), host: "h10".to_owned() },
-        Decision::SawSetting(1, pace.clone()),
-        Decision::Set { setting: pace, replaces: Vec::new() },
-    ];
-    for (is_off, has_new_leader) in [(false, false), (true, false), (true, true)] {
-        for decision in &decisions {
-            let mut bench = Bench::new(6, 1);
-            bench.feature_level = |node| if node == NODE { 1 } else { 2 };
-            if is_off {
-                bench.silent.insert(NODE);
-                bench.fleet.disconnect(NODE);
-            }
-            if has_new_leader {
-                bench.fleet = Fleet::new(bench.now, &bench.state.network.roster, 1);
-            }
-            bench.run(30);
-            assert!(bench.decide(Some(Request::Decide(facts(1, decision)))).is_err(), "{decision:?}");
-            bench.decide(Some(Request::Merge(facts(1, decision)))).unwrap();
-            assert_eq!(bench.state.network.roster.annex, Default::default(), "{decision:?}");
-
-            bench.silent.clear();
-            bench.feature_level = |_| 2;
-            bench.run(2);
-            bench.decide(Some(Request::Merge(facts(1, decision)))).unwrap();
-            assert_ne!(bench.state.network.roster.annex, Default::default(), "{decision:?}");
-        }
-    }
-}
-
-#[test]
 fn a_restored_directory_keeps_a_corrected_site_until_a_new_decision() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 1);
     bench.decide(Some(Request::Decide(facts(10, &set_site("a"))))).unwrap();
     let backup = bench.state.decided.clone();
     bench.decide(Some(Request::Decide(facts(30, &set_site("b"))))).unwrap();
@@ -74,27 +33,8 @@ fn a_restored_directory_keeps_a_corrected_site_until_a_new_decision() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier decision came back")]
-fn open_n1875_a_second_folder_undoes_no_later_setting_in_mid_upgrade_from_0_4() {
-    let mut bench = Bench::new(5, 1);
-    let set = |at| {
-        facts(at, &Decision::Set { setting: Setting::ReplaceAfter(SECOND * at as u32), replaces: Vec::new() })
-    };
-    bench.decide(Some(Request::Decide(set(100)))).unwrap();
-    bench.decide(Some(Request::Decide(set(200)))).unwrap();
-    bench.feature_level = |_| 2;
-    bench.run(1);
-    bench.decide(Some(Request::Merge(set(100)))).unwrap();
-    assert_eq!(
-        bench.state.network.roster.policy.replace_after,
-        SECOND * 200,
-        "the earlier decision came back"
-    );
-}
-
-#[test]
 fn a_renamed_host_keeps_its_site() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 1);
     bench.carry_out([set_site("b")]).unwrap();
     let mut renamed = card(FIRST_STORAGE, NodeRole::Storage);
     (renamed.host, renamed.serial) = ("renamed".to_owned(), renamed.serial + 1);
@@ -106,7 +46,7 @@ fn a_renamed_host_keeps_its_site() {
 
 #[test]
 fn neither_a_former_hosts_name_nor_a_new_address_undoes_a_corrected_site() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 1);
     let other = Decision::SetSite { site: "a".to_owned(), hosts: ["h11".to_owned()].into() };
     bench.carry_out([set_site("b"), other]).unwrap();
     let reused = NodeCard { host: "h11".to_owned(), serial: 1, ..card(FIRST_STORAGE, NodeRole::Storage) };
@@ -121,7 +61,7 @@ fn neither_a_former_hosts_name_nor_a_new_address_undoes_a_corrected_site() {
 
 #[test]
 fn a_relay_that_has_never_started_covers_no_duty() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 1);
     let hosts = (4..FIRST_STORAGE).map(|number| format!("h{number}")).collect();
     bench.carry_out([Decision::SetSite { site: "a".to_owned(), hosts }]).unwrap();
     let elsewhere = NodeCard { site: Some("b".to_owned()), ..card(100, NodeRole::Relay) };

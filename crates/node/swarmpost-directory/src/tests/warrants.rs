@@ -1,20 +1,12 @@
 //! What a signer makes of a leader's changes to relays, storage nodes and shards.
 
 use swarmpost_map::{Departure, Duty, Epoch, EpochName, Epochs, Founder, Host, Kept, LossKind, ServedTime};
-use swarmpost_wire::report::FEATURE_LEVEL;
 
 use super::*;
 use crate::{state::Draft, warrant};
 
 const RELAY: NodeId = NodeId(4);
 const MEMBER: NodeId = NodeId(FIRST_STORAGE);
-
-fn upgraded() -> Bench {
-    let mut bench = Bench::new(6, 2);
-    bench.feature_level = |_| FEATURE_LEVEL;
-    bench.run(1);
-    bench
-}
 
 #[test]
 fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
@@ -39,7 +31,7 @@ fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
         ("the shards", |draft| draft.roster.shards[0].founder = Some(Founder::Empty(MEMBER))),
         ("the shards", |draft| draft.roster.founded = false),
     ];
-    let bench = upgraded();
+    let bench = Bench::new(6, 2);
     for (place, (what, forge)) in forgeries.into_iter().enumerate() {
         let (mut state, mut draft) = (bench.state.clone(), bench.state.draft(WallTime(0)));
         // What the member has really said is no cover.
@@ -52,7 +44,7 @@ fn no_signer_takes_the_leaders_word_for_a_node_a_key_or_where_mail_is() {
 
 #[test]
 fn a_signer_with_only_a_snapshot_and_an_earlier_map_finds_a_retirement_warranted() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 2);
     let first = bench.state.clone();
     let request =
         Request::Retire(vec![MEMBER]).warranted(&SigningKey::from_seed([1; 32]), &[0; 32], &first.network);
@@ -72,7 +64,7 @@ fn a_signer_with_only_a_snapshot_and_an_earlier_map_finds_a_retirement_warranted
 
 #[test]
 fn a_node_is_called_lost_only_on_the_recent_word_of_most_signers() {
-    let mut bench = upgraded();
+    let mut bench = Bench::new(6, 2);
     (100..106).for_each(|seconds| bench.replace_after(seconds));
     let (network, now) = (&bench.state.network, bench.state.network.version);
     // Besides the leader's own: whose word it is said to be, who signed it, when, and of whom.
@@ -100,7 +92,7 @@ fn a_node_is_called_lost_only_on_the_recent_word_of_most_signers() {
 #[test]
 #[should_panic(expected = "a swarm's members are hidden")]
 fn open_k38_no_signer_lets_the_leader_hide_members_from_workers() {
-    let bench = upgraded();
+    let bench = Bench::new(6, 2);
     let mut draft = bench.state.draft(WallTime(0));
     draft.map.swarms.values_mut().for_each(|members| members.truncate(1));
     let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
@@ -110,7 +102,7 @@ fn open_k38_no_signer_lets_the_leader_hide_members_from_workers() {
 #[test]
 #[should_panic(expected = "a shard is moved for no reason")]
 fn open_k38_no_signer_lets_the_leader_move_a_shard_at_will() {
-    let bench = upgraded();
+    let bench = Bench::new(6, 2);
     let mut draft = bench.state.draft(WallTime(0));
     draft.roster.shards[0].target.remove(0);
     let lacking = warrant::lacking_in_draft(&draft, &bench.state.network);
@@ -121,7 +113,6 @@ fn open_k38_no_signer_lets_the_leader_move_a_shard_at_will() {
 #[should_panic(expected = "a new relay is hidden")]
 fn open_k38_no_signer_lets_the_leader_hide_a_new_relay_from_workers() {
     let (mut bench, new) = (Bench::new(6, 2), NodeId(16));
-    bench.feature_level = |_| FEATURE_LEVEL;
     bench.run(1);
     let admit = Request::Admit(vec![card(new.0, NodeRole::Relay)]);
     let admit = admit.warranted(&SigningKey::from_seed([1; 32]), &[0; 32], &bench.state.network);
@@ -148,7 +139,7 @@ fn a_proven_loss() -> Epochs {
 #[test]
 #[should_panic(expected = "a loss is invented")]
 fn open_k38_no_signer_lets_the_leader_invent_a_loss() {
-    let bench = upgraded();
+    let bench = Bench::new(6, 2);
     let mut draft = bench.state.draft(WallTime(0));
     draft.map.set_epochs(ShardId(0), &a_proven_loss());
     assert!(warrant::lacking_in_draft(&draft, &bench.state.network).is_some(), "a loss is invented");
@@ -157,7 +148,7 @@ fn open_k38_no_signer_lets_the_leader_invent_a_loss() {
 #[test]
 #[should_panic(expected = "a loss is hidden")]
 fn open_k38_no_signer_lets_the_leader_hide_a_loss() {
-    let mut state = upgraded().state;
+    let mut state = Bench::new(6, 2).state;
     let mut draft = state.draft(WallTime(0));
     draft.map.set_epochs(ShardId(0), &a_proven_loss());
     state.apply(&state.entry_for(draft).unwrap()).unwrap();
@@ -170,7 +161,6 @@ fn open_k38_no_signer_lets_the_leader_hide_a_loss() {
 fn a_relay_that_is_lost_and_returns_is_warranted_from_every_earlier_map() {
     let mut bench = Bench::new(6, 2);
     bench.decide(Some(Request::Admit((16..19).map(|it| card(it, NodeRole::Relay)).collect()))).unwrap();
-    bench.feature_level = |_| FEATURE_LEVEL;
     bench.run(1);
     bench.replace_after(5);
     let mut signed = vec![bench.state.network.clone()];
@@ -183,15 +173,4 @@ fn a_relay_that_is_lost_and_returns_is_warranted_from_every_earlier_map() {
         }
         assert_eq!(bench.state.network.map.relays.contains_key(&RELAY), !is_away);
     }
-}
-
-#[test]
-fn signers_of_feature_level_5_get_the_warrant_that_they_know() {
-    let (mut bench, card) = (Bench::new(5, 1), card(100, NodeRole::Directory));
-    bench.feature_level = |_| 5;
-    bench.run(1);
-    let seats =
-        Request::Admit(vec![card.clone()]).seats(&SigningKey::from_seed([1; 32]), &bench.state.network);
-    bench.decide(seats).unwrap();
-    assert!(bench.state.decided.rulings.seats(card.contact));
 }

@@ -14,8 +14,6 @@ use super::{Asker, Files, Vault};
 
 /// A shard's slips have version 1.
 const VERSION: u8 = 2;
-/// Earlier programs do not answer.
-const FEATURE_LEVEL_MIN: u32 = 6;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -70,10 +68,6 @@ impl Vault {
     /// Returns when there may be more to do.
     pub(super) fn copy(&mut self, cx: &Context<'_>) -> Option<Moment> {
         let (now, network) = (cx.now.moment, cx.network);
-        if network.roster.policy.feature_level < FEATURE_LEVEL_MIN {
-            self.copying.is_filled = true;
-            return None;
-        }
         let mut wake_at = None;
         for (node, _) in network.roster.with_role(NodeRole::Directory).filter(|(node, _)| *node != cx.me) {
             let due = match self.copying.due.get(&node) {

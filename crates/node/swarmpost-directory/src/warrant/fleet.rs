@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_facts::Rulings;
 use swarmpost_map::{Host, Map, Network, NodeRecord, NodeRole, NodeState, Relay, Roster, ShardPlan};
-use swarmpost_wire::testimony::TESTIMONY_LEVEL;
 
 use crate::silences::{Jury, Silences};
 use crate::testimonies::Testimonies;
@@ -19,7 +18,7 @@ pub(super) fn lacking(
     rulings: &Rulings,
     testimonies: &Testimonies,
 ) -> Option<&'static str> {
-    if signed.roster.policy.feature_level < TESTIMONY_LEVEL {
+    if !super::covers_the_fleet(signed) {
         None
     } else if !keeps_hosts(&signed.roster, roster) {
         Some("the hosts")
@@ -51,7 +50,7 @@ pub(super) fn unwitnessed(signed: &Network, roster: &Roster, silences: &Silences
 
 pub(crate) fn may_retire(node: NodeId, signed: &Network, rulings: &Rulings) -> bool {
     let record = signed.roster.nodes.get(&node);
-    signed.roster.policy.feature_level < TESTIMONY_LEVEL
+    !super::covers_the_fleet(signed)
         || signed.roster.unsigned_leavers().contains(&node)
         || record.is_none_or(|it| it.state == NodeState::Retiring || rulings.retires(it.contact.key))
 }

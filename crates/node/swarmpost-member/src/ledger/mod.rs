@@ -25,8 +25,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::DecodeError;
 use swarmpost_base::{MailboxId, MessageId, limits::HEAD_BYTES_MAX};
+use swarmpost_wire::LEVEL;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, Tag};
-use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
 pub use self::checkpoint::Checkpoint;
@@ -421,7 +421,7 @@ impl Ledger {
                 }
                 recipient = Some(mailbox);
             }
-            Command::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
+            Command::Rules(rules) if rules.feature_level > LEVEL.into() => return Err(Fault::Unsupported),
             Command::Rules(rules) => self.header.rules = Some(rules),
             Command::Custody(custody) => self.header.custody = Some(*custody),
             Command::Deposits(deposits) => self.header.recovery.deposits.0.extend(deposits),

@@ -145,12 +145,6 @@ impl ShardCopy {
         }
     }
 
-    pub fn take_over_from(&mut self, leader: NodeId) {
-        if self.leader() == Some(leader) {
-            self.election.invitation = Some(self.position(self.last_index()));
-        }
-    }
-
     pub(super) fn campaign_if_due(&mut self, node: &mut Node) {
         let is_ready =
             |last: Position| last.term == self.raft.term && self.term_at(last.index) == Some(last.term);

@@ -203,11 +203,10 @@ fn a_seized_relay_cannot_keep_a_map_from_being_signed_or_make_a_shard_look_hot()
     let (version, wall) = (world.network().version, world.wall());
     let report = |requests_total| {
         let shards = vec![ShardReport { requests_total, ..copy.clone() }];
-        let (release, feature_level, free_bytes, onion_key) = (String::new(), 1, 0, None);
+        let (release, free_bytes, onion_key) = (String::new(), 0, None);
         let report = NodeReport {
             version,
             release,
-            feature_level,
             wall,
             free_bytes,
             onion_key,
@@ -215,7 +214,7 @@ fn a_seized_relay_cannot_keep_a_map_from_being_signed_or_make_a_shard_look_hot()
             shards,
             machine: Default::default(),
         };
-        Control::Report(Box::new(report))
+        Control::Report(Box::new(report), Default::default())
     };
     let signature = swarmpost_base::Signature([[0; 32]; 2]);
     let map = Some(swarmpost_map::Endorsement { signer: 0, signature });

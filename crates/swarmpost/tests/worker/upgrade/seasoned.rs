@@ -162,7 +162,7 @@ fn assert_that_decisions_hold(archive: &str) {
         expected[0]
             .get_mut("feature_level")
             .into_iter()
-            .for_each(|level| *level = swarmpost_wire::report::FEATURE_LEVEL.into());
+            .for_each(|level| *level = swarmpost_wire::LEVEL.into());
         assert_kept(&expected.into(), &now("network", command).into(), command);
     }
     let column =

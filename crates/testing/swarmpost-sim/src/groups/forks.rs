@@ -1,7 +1,5 @@
 //! Chapters in which a group changes hands, or a loss takes changes that its devices have seen to different extents.
 
-use std::time::Duration;
-
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use swarmpost_client::Address;
@@ -37,9 +35,6 @@ impl Story {
 
     /// The group's swarm burns after some changes. Posts must go before any admin connects, and nobody vouches.
     pub(super) fn burnt_swarm(&mut self) {
-        self.world.wait_for("mirrors", Duration::from_secs(120), |world| {
-            world.network().roster.policy.feature_level > 1
-        });
         let Some(followed) = self.admin_device().and_then(|admin| self.world.followed_group(admin)) else {
             return;
         };

@@ -12,9 +12,6 @@ pub(super) fn network(seed: u64, swarms: usize) -> World {
     let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..World::layout_for_groups() };
     let mut world = World::new(shifted(seed), layout);
     world.allow_groups();
-    world.wait_for("mirrors", Duration::from_secs(120), |world| {
-        world.network().roster.policy.feature_level > 1
-    });
     world
 }
 

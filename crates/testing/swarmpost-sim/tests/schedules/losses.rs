@@ -130,7 +130,8 @@ fn damaged_everywhere() -> (World, Mailbox, Vec<Item>, [NodeId; 5]) {
 
 /// As the operator's commands judge it.
 fn is_damage_named(world: &mut World) -> bool {
-    let Ok(Response::Hindrances { unmended, .. }) = world.admin(Request::Hindrances) else { return false };
+    let Ok(Response::Status(status)) = world.admin(Request::Status) else { return false };
+    let unmended = status.unmended;
     Status { unmended, ..world.status() }.is_blocked_by_damage(SHARD)
 }
 
@@ -155,8 +156,8 @@ fn damage_in_every_copy_is_named_and_can_be_given_up_though_it_holds_up_no_membe
     let (mut world, mailbox, letters, members) = damaged_everywhere();
     world.wait_for("the scrub to find it", seconds(7200), |world| {
         world.run(seconds(30));
-        let answer = world.admin(Request::Hindrances);
-        matches!(answer, Ok(Response::Hindrances { unmended, .. }) if unmended == [SHARD].into())
+        let answer = world.admin(Request::Status);
+        matches!(answer, Ok(Response::Status(status)) if status.unmended == [SHARD].into())
     });
     assert!(world.status().ready, "it would stop every restart");
     assert_only_damage_is_given_up(world, &mailbox, &letters, &members);

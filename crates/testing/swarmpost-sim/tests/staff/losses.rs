@@ -256,7 +256,8 @@ fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keep
     let (mut org, [owner]) = Org::of(75, 1);
     let (thief, directory) = (org.seize(owner), org.world.nodes(NodeRole::Directory));
     let [absent, emptied, late] = directory[..] else { panic!() };
-    let lose_slips_of = |node| move |_, to, frame: &PeerFrame| to != node || !frame.is_about_deposits();
+    let lose_slips_of =
+        |node| move |_, to, frame: &PeerFrame| to != node || !matches!(frame, PeerFrame::Deposits(_));
     org.world.filter_frames(lose_slips_of(absent));
     assert!(org.sign_out(owner, false));
     let storage = org.world.nodes(NodeRole::Storage);
@@ -270,9 +271,9 @@ fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keep
     org.world.with_engine(owner, |engine, now| engine.fetch(now.moment));
     org.world.run(Duration::from_secs(60));
     assert_eq!(org.world.engine(owner).obstacle(), Some(&Obstacle::AwaitsLocks));
-    let waiting = org.world.admin(Order::Hindrances);
+    let waiting = org.world.admin(Order::Status);
     assert!(
-        matches!(waiting, Ok(Response::Hindrances { awaiting_locks: shards, .. }) if shards.contains(&org.shard_of(owner)))
+        matches!(waiting, Ok(Response::Status(status)) if status.awaiting_locks.contains(&org.shard_of(owner)))
     );
     assert!(!org.world.status().settled);
 
@@ -428,7 +429,7 @@ fn random_runs_of_losses_let_nobody_back_in_whoever_is_out_of_reach() {
             told.push(format!("{kind}, with {deaf:?} deaf and {emptied:?} emptied"));
             let deafen = |world: &mut World| {
                 world.filter_frames(move |from, to, frame| {
-                    ![Some(from), Some(to)].contains(&deaf) || !frame.is_about_deposits()
+                    ![Some(from), Some(to)].contains(&deaf) || !matches!(frame, PeerFrame::Deposits(_))
                 })
             };
             if kind < 3 {

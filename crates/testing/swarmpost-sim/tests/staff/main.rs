@@ -40,7 +40,6 @@ impl Org {
         let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..World::layout_for_groups() };
         let mut world = World::new(shifted(seed), layout);
         world.allow_groups();
-        world.wait_for("mirrors", PATIENCE, |world| world.network().roster.policy.feature_level > 1);
         let rows = (0..N).map(|place| format!("{place},{},Goma,{TEAM}\n", NAMES[place]));
         let (registrar, sheet) =
             (device(&mut world), format!("id,name,office,teams\n{}", String::from_iter(rows)));
