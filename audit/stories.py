@@ -14,7 +14,6 @@ import story_followers
 import story_groups
 import story_intents
 import story_operators
-import story_rolling
 import story_storm
 import story_upgrade
 from fleet import Fleet
@@ -36,7 +35,6 @@ STORIES = {
     for story in module.STORIES
 }
 UPGRADES = {story.__name__: story for story in story_upgrade.STORIES}
-ROLLING = ("rolling_upgrade", "rolling_upgrade_from_latest")
 
 
 def play(binary: Path, first: Path, name: str, seed: int) -> int:
@@ -47,9 +45,6 @@ def play(binary: Path, first: Path, name: str, seed: int) -> int:
     with noting_stuck(fleet):
         if name in UPGRADES:
             UPGRADES[name](town, binary)
-        elif name in ROLLING:
-            fleet.found()
-            story_rolling.rolling_upgrade(town, binary, random.Random(seed))
         else:
             fleet.found()
             STORIES[name](town, random.Random(seed))
@@ -72,25 +67,20 @@ def play(binary: Path, first: Path, name: str, seed: int) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the swarmpost program")
-    parser.add_argument("--released", type=Path, help="release 0.1.0's, for the upgrades")
-    parser.add_argument("--previous", type=Path, help="release 0.4.0's, for a rolling upgrade")
-    parser.add_argument("--latest", type=Path, help="release 0.5.0's, for another")
+    parser.add_argument("--latest", type=Path, help="the last release's, for the upgrades")
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
     parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
-    parser.add_argument(
-        "--only", nargs="+", choices=[*STORIES, *UPGRADES, *ROLLING], metavar="STORY"
-    )
+    parser.add_argument("--only", nargs="+", choices=[*STORIES, *UPGRADES], metavar="STORY")
     parser.add_argument("--but", nargs="+", default=[], choices=STORIES, metavar="STORY")
     options = parser.parse_args()
     founders = {
         **dict.fromkeys(STORIES, options.binary),
-        **dict.fromkeys(UPGRADES, options.released),
-        **dict(zip(ROLLING, (options.previous, options.latest), strict=True)),
+        **dict.fromkeys(UPGRADES, options.latest),
     }
     names = options.only or [name for name, founder in founders.items() if founder]
     names = [name for name in names if name not in options.but]
     if not all(founders[name] for name in names):
-        parser.error("an upgrade needs --released, --previous or --latest")
+        parser.error("an upgrade needs --latest")
     if len(names) == 1:
         return play(options.binary.resolve(), founders[names[0]].resolve(), names[0], options.seed)
     return side_by_side({name: [*sys.argv, "--only", name] for name in names}, options.jobs)

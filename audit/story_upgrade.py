@@ -1,4 +1,4 @@
-"""The upgrade from release 0.1.0, as the changelog describes it."""
+"""The upgrade from the last release, as the changelog describes it."""
 
 import random
 import signal
@@ -10,18 +10,9 @@ from ledger import NEVER, Town
 from scenes import at_once, everyone_reads, reboot
 
 
-def found_released(fleet: Fleet) -> None:
-    roles = ["directory"] * 3 + ["relay"] * 4 + ["storage"] * 5
-    fleet.enrol([fleet.create(role) for role in roles], "init", "--expect-nodes", 8)
-    fleet.must("network", "status", "--wait", "2m")
-    fleet.invite.write_text(fleet.must("network", "invite"))
-
-
 def start_upgraded(fleet: Fleet, new: Path) -> None:
     fleet.binary = new
     fleet.start(fleet.nodes)
-    # The released relays have all met workers, so the middles are new.
-    fleet.enrol([fleet.create("relay") for _ in range(2)], "admit")
     fleet.settle()
     fleet.must("check")
 
@@ -29,7 +20,7 @@ def start_upgraded(fleet: Fleet, new: Path) -> None:
 def upgrade(town: Town, new: Path) -> None:
     """With waiting mail, queued mail, files and groups."""
     fleet, old = town.fleet, town.fleet.binary
-    found_released(fleet)
+    fleet.found()
     ann, bob, cat, dan, eve = town.people("ann bob cat dan eve")
     ann.create("team", bob, cat, dan, eve)
     eve.create("orphan", bob, cat)
@@ -52,6 +43,7 @@ def upgrade(town: Town, new: Path) -> None:
     anns, bobs = [ann.send(cat, 0), ann.send("team", 0)], [bob.send("team", 0), bob.send(cat, 0)]
     # She has not heard of the removal.
     cats = [cat.send("team", 0)]
+    # Its admin never returns.
     stranded = bob.send("orphan", 0)
 
     start_upgraded(fleet, new)
@@ -59,10 +51,7 @@ def upgrade(town: Town, new: Path) -> None:
     town.expect(cat.fetch(3).code, "the released client is turned away")
     town.expect(cat.run("drop", "--timeout", 3).code, "the released client drops nothing")
     fleet.binary = new
-    early = bob.run("sync", "--timeout", 5)
-    town.expect(early.code in (3, 4), "posts wait for the admin to move a group", early.said)
-    waiting = bob.must("outbox").lines
-    town.expect(all(x["group"] and x["reason"] for x in waiting), "they say why", waiting)
+    bob.flush(stranded, *bobs)
     fleet.binary = old
     for command in ("status", "repair"):
         answer = bob.run(command)
@@ -73,11 +62,6 @@ def upgrade(town: Town, new: Path) -> None:
     cat.flush(*cats)
     town.expect(dan.send("team", 5).saved == NEVER, "a removed member stays out")
 
-    # Its admin never returns.
-    bob.create("second", cat)
-    bob.change("move-posts", "orphan", "second")
-    stranded.box = "second"
-    bob.flush(stranded, *bobs)
     backup.deliver("team")
     newcomer = town.people("new")[0]
     newcomer.deliver(cat)
@@ -94,7 +78,7 @@ def upgrade(town: Town, new: Path) -> None:
 def rough_upgrade(town: Town, new: Path) -> None:
     """With changes queued, an admin's old backup first, and crashes in the middle."""
     fleet, old = town.fleet, town.fleet.binary
-    found_released(fleet)
+    fleet.found()
     ann, bob, cat, dan, eve, fay, gus = town.people("ann bob cat dan eve fay gus")
     ann.create("team", bob, cat, dan, eve, fay)
     ann.create("site", bob, cat, dan)
@@ -104,10 +88,6 @@ def rough_upgrade(town: Town, new: Path) -> None:
     twice = bob.send("team", 0)
     bobs_copy = bob.copied()
     bob.flush(twice)
-    # Members read it in the released mailbox, but a newcomer only where the copy resends it.
-    twice.box = "released team"
-    for member in (ann, backup, cat, dan):
-        member.boxes.add(twice.box)
     town.expect(ann.remove("site", dan), "a removal is confirmed")
     cat.catch_up()
     cat.deliver("site")

@@ -11,4 +11,4 @@ Going by the dates alone would let one wrong clock hide a call for help for good
 
 **Cost.** Where a call was first answered before the upgrade, the clocks do decide whether a call for help spreads late to it.
 
-**Test.** `groups/safe_on_0_5_becomes_a_call_for_help`, the tester's script, which was wrong without the fix.
+**Test.** `groups/safe_on_last_release_becomes_a_call_for_help`, the tester's script, which was wrong without the fix.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The commands take the names from the cards in `network.toml`. A host that joined later keeps the name that `node list` shows, until there is a leader.
 
-**Tests.** `a_nameless_host_is_called_as_its_first_card_calls_it`, and `regressions/operator/first_release_with_dead_directory_node`.
+**Tests.** `a_nameless_host_is_called_as_its_first_card_calls_it`, and `regressions/operator/upgrade_with_dead_directory_node`.

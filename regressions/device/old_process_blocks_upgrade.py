@@ -1,16 +1,13 @@
-"""The program is upgraded while 0.2.0's `fetch --follow` still runs on the home. The new commands must then either work, or
-refuse (exit 1) and say why; and the old follower must go on printing, or end. Promise: R2, W3, L1. Control: the follower is stopped first.
-$SWARMPOST_0_2 names the earlier release; by default it is $SWARMPOST with "-0.2.0" added."""
+"""The program is upgraded while 0.6.0's `fetch --follow` still runs on the home. The new commands must then either work, or
+refuse (exit 1) and say why; and the old follower must go on printing, or end. Promise: R2, W3, L1. Control: the follower is stopped first."""
 
-import os
 import subprocess
 
 from device_kit import objects
-from local_network import CONTROL, NET, PROGRAM, ROOT, Worker, _children, need, run, up, verdict, within
+from local_network import CONTROL, NET, ROOT, Worker, _children, need, run, verdict, within
+from releases import OLD, up_old, upgrade
 
-OLD = os.environ.get("SWARMPOST_0_2") or f"{PROGRAM}-0.2.0"
-need(os.access(OLD, os.X_OK), "set SWARMPOST_0_2")
-up()
+up_old()
 other, home, log = Worker(), ROOT / "home", ROOT / "follower.log"
 made = subprocess.run(
     [OLD, "--home", home, "--json", "init", "--invite", NET / "invite"], capture_output=True, text=True
@@ -26,7 +23,8 @@ def printed():
     return [line.get("text") for line in objects(log.read_text())]
 
 
-need(other.send(address, "before") and within(10, lambda: "before" in printed()), "0.2.0 got no mail")
+need(other.send(address, "before") and within(10, lambda: "before" in printed()), "0.6.0 got no mail")
+upgrade()
 if CONTROL:
     follower.terminate(), follower.wait()
 status = run("--home", home, "--json", "status")

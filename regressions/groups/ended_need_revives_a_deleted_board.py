@@ -1,19 +1,15 @@
-"""On 0.5.0, a member asks for help and then says that they are safe, and the caller deletes the finished roll call on their phone.
+"""On 0.6.0, a member asks for help and then says that they are safe, and the caller deletes the finished roll call on their phone.
 After the upgrade the caller links a third device to their laptop. The board must stay deleted (H7), and not say that the member needs help (H4).
 
 --control: the phone is upgraded before it deletes the call.
 """
 
-import os
-
-import local_network as kit
 from linked_kit import linked, settle
-from local_network import CONTROL, Worker, group, need, up, verdict
+from local_network import CONTROL, Worker, group, need, verdict
+from releases import up_old, upgrade
 from office import sync
 
-need(os.environ.get("SWARMPOST_0_5"), "$SWARMPOST_0_5 is not set")
-up()
-present, kit.PROGRAM = kit.PROGRAM, os.environ["SWARMPOST_0_5"]
+up_old()
 laptop, member = Worker(), Worker()
 group("convoy", laptop, [member])
 phone = linked(laptop)
@@ -24,9 +20,9 @@ member("roll-call", "need-help", "--note", "Stuck at the bridge", "--wait").must
 member("roll-call", "safe", "--wait").must()
 settle(laptop, phone)
 if CONTROL:
-    kit.PROGRAM = present
+    upgrade()
 phone("roll-call", "delete", 1).must()
-kit.PROGRAM = present
+upgrade()
 settle(laptop, phone)
 need(not phone("roll-call", "list").must().out, "the call is back already")
 # Or the answers have expired. A new device that fetches them would tell the phone again.

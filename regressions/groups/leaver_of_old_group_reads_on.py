@@ -1,26 +1,22 @@
-"""A member leaves a group that 0.3.0 last changed, while its admin is away. Another then posts, without fetching. A copy of
+"""A member leaves a group that 0.6.0 last changed, while its admin is away. Another then posts, without fetching. A copy of
 the leaver's home must not read that post, which must go once the admin has connected. Promise: G1 (K40).
 
---sign-out: the member signs that copy out instead. --admin: the admin upgrades, and makes the post.
+--sign-out: the member signs that copy out instead. --admin: the admin makes the post.
 --control: this release made the group.
 """
 
-import os
 import sys
 
-import local_network as kit
 from linked_kit import linked, settle
 from local_network import CONTROL, Worker, need, up, verdict
+from releases import up_old, upgrade
 from teams import change, sync, team
 
-need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
-up()
+up() if CONTROL else up_old()
 leaver, poster, reader = Worker(), Worker(), Worker()
-present = kit.PROGRAM
-kit.PROGRAM = present if CONTROL else os.environ["SWARMPOST_0_3"]
 admin = Worker()
 change(admin, "create", "team", leaver.address, poster.address, reader.address)
-kit.PROGRAM = present
+upgrade()
 for member in leaver, poster, reader:
     member("contact", "add", "admin", admin.address).must()
 sync(leaver, poster)

@@ -1,22 +1,19 @@
-"""An admin moves a timed post to a group that has no timer. It must disappear for each reader, one of whom runs 0.5.0, and it must
+"""An admin moves a timed post to a group that has no timer. It must disappear for each reader, and it must
 set nobody's timer, which would erase later posts.
 
 --control: the post is not moved.
 """
 
-import os
-
 from local_network import CONTROL, Worker, group, need, up, verdict
-from teams import OldWorker, change
+from teams import change
 
-need(os.environ.get("SWARMPOST_0_5"), "$SWARMPOST_0_5 is not set")
 up()
-admin, readers = Worker(), [Worker(), OldWorker()]
+admin, readers = Worker(), [Worker(), Worker()]
 for reader in readers:
     reader("contact", "add", "admin", admin.address).must()
 change(admin, "create", "new", *(reader.address for reader in readers))
 group("old", admin, readers[:1], [readers[1].address])
-need("hello" in readers[1].fetch(), "0.5.0 reads nothing")
+need("hello" in readers[1].fetch(), "the second reader reads nothing")
 admin("timer", "old", "1h").must()
 admin("send", "old", "timed", "--timeout", 0).must()
 if not CONTROL:

@@ -1,15 +1,12 @@
-"""A worker who loses a laptop on 0.3.0, and restores with this release, finds each group's name leading to the same group, or nowhere.
+"""A worker who loses a laptop on 0.6.0, and restores with this release, finds each group's name leading to the same group, or nowhere.
 
 Promises: W24, W26. Control: the laptop was upgraded, and synced, before it was lost.
 """
 
-import os
+from local_network import CONTROL, Worker, need, verdict
+from releases import up_old, upgrade
 
-import local_network
-from local_network import CONTROL, PROGRAM, Worker, need, up, verdict
-
-up()
-local_network.PROGRAM = os.environ["SWARMPOST_0_3"]
+up_old()
 worker, jonas, leila = Worker(), Worker(), Worker()
 worker("contact", "add", "Jonas", jonas.address).must()
 jonas("group", "create", "team", worker.address, "--wait").must()
@@ -17,7 +14,7 @@ worker("sync").must()
 worker("group", "create", "team", leila.address, "--wait").must()
 own = {line["name"]: line["group"]["you_are_admin"] for line in worker("group", "list").must().lines("group")}
 need(own == {"team": True, "team-2": False}, "Jonas's group is not `team-2`")
-local_network.PROGRAM = PROGRAM
+upgrade()
 if CONTROL:
     worker("sync").must()
 device = worker.restored()

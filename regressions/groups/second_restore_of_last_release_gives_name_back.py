@@ -1,16 +1,12 @@
-"""A name that a contact took from a group on 0.3.0 does not lead to that group on the second device that is restored.
+"""A name that a contact took from a group on 0.6.0 does not lead to that group on the second device that is restored.
 
 Promises: W24, W26 (N1144). Control: the laptop was upgraded, and synced, before it was lost.
 """
 
-import os
+from local_network import CONTROL, Worker, need, verdict
+from releases import up_old, upgrade
 
-import local_network
-from local_network import CONTROL, PROGRAM, Worker, need, up, verdict
-
-need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
-up()
-local_network.PROGRAM = os.environ["SWARMPOST_0_3"]
+up_old()
 worker, jonas, nurse = Worker(), Worker(), Worker()
 worker("contact", "add", "Jonas", jonas.address).must()
 jonas("group", "create", "clinic", worker.address, "--wait").must()
@@ -18,7 +14,7 @@ worker("sync").must()
 worker("contact", "add", "clinic", nurse.address).must()
 worker("sync").must()
 need(worker.send("clinic", "for the nurse") and "for the nurse" in nurse.fetch(), "the contact is not `clinic`")
-local_network.PROGRAM = PROGRAM
+upgrade()
 if CONTROL:
     worker("sync").must()
 worker.restored()("sync").must()

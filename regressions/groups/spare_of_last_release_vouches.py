@@ -1,26 +1,22 @@
 """After a loss, an admin's spare device does not vouch for a removal that it never saw, though it was restored under
-0.3.0. Promise: G4 (N221). Control: it was restored after the upgrade. It needs the modules of groups/."""
+0.6.0. Promise: G4 (N221). Control: it was restored after the upgrade. It needs the modules of groups/."""
 
-import os
-
-import local_network as kit
-from local_network import CONTROL, Worker, need, up, verdict
+from local_network import CONTROL, Worker, verdict
+from releases import up_old, upgrade
 from restores import back_up, restore
 from teams import change, sync
 
-need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
-up()
-present, kit.PROGRAM = kit.PROGRAM, os.environ["SWARMPOST_0_3"]
+up_old()
 laptop, member, removed = Worker(), Worker(), Worker()
 for worker in member, removed:
     worker("contact", "add", "admin", laptop.address).must()
 change(laptop, "create", "team", member.address, removed.address)
 sync(member, removed, laptop)
 if CONTROL:
-    kit.PROGRAM = present
+    upgrade()
 spare = laptop.restored()
 sync(spare)
-kit.PROGRAM = present
+upgrade()
 sync(spare, laptop, member, removed, spare, laptop)
 back_up()
 change(laptop, "remove", "team", removed.address)

@@ -1,22 +1,9 @@
 """What the checks of groups share."""
 
-import os
 import re
 from typing import Any
 
-import local_network as kit
-from local_network import Result, Worker, need
-
-
-class OldWorker(Worker):
-    """It runs 0.5.0, and must not be used while another thread runs a command."""
-
-    def __call__(self, *words: object, stdin: str = "") -> Result:
-        present, kit.PROGRAM = kit.PROGRAM, os.environ["SWARMPOST_0_5"]
-        try:
-            return super().__call__(*words, stdin=stdin)
-        finally:
-            kit.PROGRAM = present
+from local_network import Worker, need
 
 
 def team(worker: Worker, name: str = "team") -> dict[str, Any]:

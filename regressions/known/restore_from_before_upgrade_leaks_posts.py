@@ -1,12 +1,13 @@
-"""Every node goes back to a backup that 0.4.0 made, which loses a member's post and then a removal. That member's next `sync`
-finds the loss, but cannot prove it. Their new post must not reach the removed person. It must go once the operator has run
+"""Every node goes back to a backup that 0.6.0 made, which loses a member's post and then a removal. That member's next `sync`
+finds the loss. Their new post must not reach the removed person. It must go once the operator has run
 `new-history` and the admin has vouched, or once its author chooses to go on.
 Control: the operator runs `new-history` at once."""
 
-import os
 import time
 
+import local_network as kit
 from local_network import CONTROL, PROGRAM, Worker, each, group, need, run, verdict, within
+from releases import NEW, OLD
 from rig import Machine, found, restore_everything
 
 Team = tuple[Worker, Worker, Worker]
@@ -54,13 +55,12 @@ def goes_when_vouched(team: Team) -> bool:
     return "secret" in admin.fetch()
 
 
-need(os.environ.get("SWARMPOST_0_4"), "$SWARMPOST_0_4 names no build of 0.4.0")
-directory, relays, storage = found(program=os.environ["SWARMPOST_0_4"])
+directory, relays, storage = found(program=OLD)
 machines = directory + relays + storage
-# No worker of this release can reach a relay of 0.4.0.
-upgrade(relays)
+kit.PROGRAM = OLD
 teams = each(gather, range(4), 4)
-upgrade(directory + storage)
+kit.PROGRAM = NEW
+upgrade(machines)
 time.sleep(10)
 each(remove, teams, 4)
 restore_everything(machines)

@@ -1,4 +1,4 @@
-"""A follower sleeps while a member signs a device out of a group that 0.3.0 last changed. It wakes with a dead read link, and
+"""A follower sleeps while a member signs a device out of a group. It wakes with a dead read link, and
 posts. The signed-out device must not read that post (V6).
 
 --control: the poster does not follow its mail.
@@ -9,19 +9,14 @@ from own_wire import DOWN, Wire, relay_port
 import os
 import signal
 
-import local_network as kit
 from link_tools import Follower, network
 from linked_kit import linked, settle
 from local_network import CONTROL, Worker, need, verdict
 from owner import owner_of
 
-need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
 guards = {node.port for node in network()["read"]}
-member, poster, present = Worker(), Worker(), kit.PROGRAM
-kit.PROGRAM = os.environ["SWARMPOST_0_3"]
-admin = Worker()
+member, poster, admin = Worker(), Worker(), Worker()
 admin("group", "create", "team", member.address, poster.address, "--wait").must()
-kit.PROGRAM = present
 for one in member, poster:
     one("contact", "add", "admin", admin.address).must()
     one("sync").must()

@@ -7,14 +7,32 @@ import re
 import shutil
 import signal
 import tempfile
-from os import environ
 from pathlib import Path
 
-from fleet import Machine, found, numbers, op, run, say, settle
+import fleet
+from fleet import Machine, found, say
 from local_network import CONTROL, NET, PROGRAM, ROOT, each, need, verdict, within
+from releases import NEW, OLD
 
-OLD = environ.get("SWARMPOST_0_5")
-need(OLD, "$SWARMPOST_0_5 names no build")
+
+# The last release makes the decisions. The control has this one make them.
+program = FIRST = NEW if CONTROL else OLD
+
+
+def run(*words, **how):
+    return fleet.run(*words, **{"program": program, **how})
+
+
+def op(*words):
+    return fleet.op(*words, program=program)
+
+
+def numbers():
+    return fleet.numbers(program)
+
+
+def settle():
+    return fleet.settle(program=program)
 
 
 def copy_keys(folder):
@@ -130,13 +148,6 @@ def rename(names, suffix):
         op("network", "admit", machine.folder).must()
 
 
-def upgrade(some):
-    for machine in some:
-        machine.stop()
-        machine.start(PROGRAM)
-        op("node", "ready", first_numbers[machine.name], "--wait", "40s").must()
-
-
 def restore(some):
     each(lambda machine: machine.switch_off(signal.SIGKILL), some)
     each(Machine.restore, some)
@@ -144,11 +155,12 @@ def restore(some):
 
 
 def the_upgrade():
-    upgrade(
-        one
-        for name, one in machines.items()
-        if one.program == OLD and not name.startswith(("seized", "retired", "lost"))
-    )
+    global program
+    running = [one for one in (*machines.values(), newcomer) if one.running()]
+    each(Machine.stop, running, 30)
+    program = NEW
+    each(lambda machine: machine.start(NEW), running)
+    op("network", "status", "--wait", "60s").must()
 
 
 def an_older_folder():
@@ -177,21 +189,22 @@ def a_whole_restore():
 known = {command for command, *_ in DECISIONS + ROSTER}
 for command, others in OTHERS.items():
     offered = re.findall(
-        r"(?m)^ {6}(--[a-z-]+)" if "set" in command else r"(?m)^  ([a-z][a-z-]*) ", run(*command.split(), "--help").out
+        r"(?m)^ {6}(--[a-z-]+)" if "set" in command else r"(?m)^  ([a-z][a-z-]*) ",
+        run(*command.split(), "--help", program=NEW).out,
     )
     if unknown := [word for word in offered if word not in others.split() and f"{command} {word}" not in known]:
         verdict(False, f"`{command}` has {unknown}, which no table has")
 
-directory, relays, storage = found(storage=6, relays=9, sites=("a", "b", "c"), program=OLD)
+directory, relays, storage = found(storage=6, relays=9, sites=("a", "b", "c"), program=FIRST)
 names = [f"{fate}-{way}" for fate in ("by", "seized", "retired") for way in ("number", "host", "site")]
 names += ["renumbered", "retired", "lost"]
-named = [Machine(name, "relay", OLD, site=name if name.endswith("site") else "a") for name in names]
+named = [Machine(name, "relay", FIRST, site=name if name.endswith("site") else "a") for name in names]
 machines = {machine.name: machine for machine in directory + relays + storage + named}
-op("network", "admit", *(machine.folder for machine in named), program=OLD).must()
+op("network", "admit", *(machine.folder for machine in named)).must()
 each(Machine.start, named)
-op("network", "monitor-key", ROOT / "leaked", program=OLD).must()
-op("network", "set", "--retention", "16d", "--replace-after", "1h", "--mailbox-bytes", 10**8, program=OLD).must()
-op("node", "set-site", "b", "--host", "by-number", "--host", "by-host", program=OLD).must()
+op("network", "monitor-key", ROOT / "leaked").must()
+op("network", "set", "--retention", "16d", "--replace-after", "1h", "--mailbox-bytes", 10**8).must()
+op("node", "set-site", "b", "--host", "by-number", "--host", "by-host").must()
 settle().must()
 first_numbers = numbers()
 each(Machine.stop, machines.values(), 30)
@@ -201,8 +214,7 @@ settle().must()
 for name in ("older", "stolen"):
     shutil.copytree(NET, ROOT / name)
 
-newcomer = Machine("admitted", "relay", site="a")
-upgrade(directory[:1])
+newcomer = Machine("admitted", "relay", FIRST, site="a")
 rename([name for name in names if name.endswith("host")], "-2")
 op("node", "retire", *(first_numbers[name] for name in names if name.startswith("retired-"))).must()
 for command, arguments, _ in ROSTER + DECISIONS:

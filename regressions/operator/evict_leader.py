@@ -1,14 +1,11 @@
 """Evicting the directory's leader takes it off the roster at once. Promise: O9, and the guide's "at once".
-Control: a node that does not lead is evicted. With --mixed, one of the others still runs 0.3.0."""
+Control: a node that does not lead is evicted."""
 
-import os
-import sys
 import time
-from fleet import found, op, settle
-from local_network import CONTROL, PROGRAM, verdict
+from fleet import found, op
+from local_network import CONTROL, verdict
 
-MIXED = "--mixed" in sys.argv
-directory, _, _ = found(program=os.environ["SWARMPOST_0_3"] if MIXED else PROGRAM)
+directory, _, _ = found()
 
 
 def by_lead():
@@ -17,12 +14,6 @@ def by_lead():
     )
 
 
-if MIXED:
-    upgraded = by_lead()[0]
-    upgraded.stop()
-    upgraded.start(PROGRAM)
-    time.sleep(2)
-    settle("15s").must()
 began = time.monotonic()
 code = op("node", "evict", "--host", by_lead()[0 if CONTROL else -1].name, "--yes").code
 took = time.monotonic() - began

@@ -1,14 +1,13 @@
-"""All that an earlier release's folder remembers is put back after a restore, and outlasts a second one once it has become facts.
-Promises: O15, O9, O21, O22, O29, R1. Control: this release made it all. It needs $SWARMPOST_0_4."""
+"""All that an earlier release's folder remembers is put back after a restore, and outlasts a second one.
+Promises: O15, O9, O21, O22, O29, R1. Control: this release made it all."""
 
-import os
 import signal
 
 from fleet import Machine, found, numbers, op, run, settle
-from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
+from local_network import CONTROL, PROGRAM, ROOT, each, verdict
+from releases import OLD as RELEASED
 
-OLD = PROGRAM if CONTROL else os.environ.get("SWARMPOST_0_4")
-need(OLD, "$SWARMPOST_0_4 names no build of 0.4.0")
+OLD = PROGRAM if CONTROL else RELEASED
 directory, relays, storage = found(relays=9, program=OLD)
 machines, named = directory + relays + storage, numbers(OLD)
 op("network", "monitor-key", ROOT / "old", program=OLD).must()

@@ -1,14 +1,13 @@
-"""`new-history` puts the present monitor's key back, even if the backup's was made and replaced with release 0.3.0's command.
-Promises: O29, O15. Control: this release made them all. It needs $SWARMPOST_0_3."""
+"""`new-history` puts the present monitor's key back, even if the backup's was made and replaced with release 0.6.0's command.
+Promises: O29, O15. Control: this release made them all."""
 
-import os
 import signal
 
 from fleet import Machine, found, op, run, settle
-from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
+from local_network import CONTROL, PROGRAM, ROOT, each, verdict
+from releases import OLD
 
-EARLIER = PROGRAM if CONTROL else os.environ.get("SWARMPOST_0_3")
-need(EARLIER, "$SWARMPOST_0_3 names no build of 0.3.0")
+EARLIER = PROGRAM if CONTROL else OLD
 machines = sum(found(program=EARLIER), [])
 op("network", "monitor-key", ROOT / "first", program=EARLIER).must()
 settle(program=EARLIER).must()

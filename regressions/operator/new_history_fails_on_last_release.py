@@ -1,14 +1,12 @@
 """After a whole restore from before an upgrade, `new-history` repeats the revocations, and `admit` works, on the data
-of release 0.3.0. Promises: O15, O18. Control: no node joined after the backup. It needs $SWARMPOST_0_3."""
+of release 0.6.0. Promises: O15, O18. Control: no node joined after the backup."""
 
-import os
 import signal
 
 from fleet import Machine, found, op, run, say, settle
-from local_network import CONTROL, PROGRAM, each, need, verdict
+from local_network import CONTROL, PROGRAM, each, verdict
+from releases import OLD
 
-OLD = os.environ.get("SWARMPOST_0_3")
-need(OLD, "$SWARMPOST_0_3 names no build of 0.3.0")
 first = sum(found(program=OLD), [])
 each(Machine.stop, first, 20)
 each(Machine.back_up, first)

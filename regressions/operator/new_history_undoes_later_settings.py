@@ -1,6 +1,6 @@
 """Everything is restored. The operator sets a new DNS name and mailbox size on the restored network, and then runs `new-history`.
 Those settings were confirmed, and must stand. Control: they are set after `new-history`.
-With --shorter nothing is set after the restore, but the lost future had a shorter retention. With --old the backup is of 0.3.0."""
+With --shorter nothing is set after the restore, but the lost future had a shorter retention. With --old the backup is of 0.6.0."""
 
 import os
 import sys
@@ -8,7 +8,7 @@ import sys
 from fleet import Machine, found, op, run, settle
 from local_network import CONTROL, PROGRAM, each, verdict
 
-OLD = os.environ["SWARMPOST_0_3"] if "--old" in sys.argv else PROGRAM
+OLD = os.environ["SWARMPOST_0_6"] if "--old" in sys.argv else PROGRAM
 machines = sum(found(program=OLD), [])
 op("network", "set", "--dns-name", "old.localhost:443", program=OLD).must()
 each(Machine.stop, machines, 20)

@@ -1,7 +1,6 @@
 """A directory of five outlives two of its three signers, with `accept-loss directory`. Workers, old invites, new nodes and restarted ones
 all follow it, under a replaced operator's key too. Promises: O20, S3. Control: only one signer is lost."""
 
-import os
 import shutil
 import signal
 
@@ -9,8 +8,6 @@ from crew import Person
 from fleet import Machine, invite, numbers, op, run, settle
 from local_network import CONTROL, NET, each, need, verdict, within
 
-OLD = os.environ.get("SWARMPOST_0_5")
-need(OLD, "$SWARMPOST_0_5 names no build")
 directory = [Machine(f"d{n}", "directory", site=site) for n, site in enumerate("aaabc")]
 machines = directory + [Machine(f"r{n}", "relay", site=site) for n, site in enumerate("abc" * 3)]
 machines += [Machine(f"s{n}", "storage", site=site) for n, site in enumerate("abc" * 2)]
@@ -29,7 +26,7 @@ def signers():
 
 need(within(60, lambda: len(signers()) == 3), "no node became a reserve")
 invite()
-sender, newcomer = Person(), Person(OLD)
+sender, newcomer = Person(), Person()
 op("network", "replace-key").must()
 sender("send", newcomer.address, "before", "--wait").must()
 gone = signers()[: 1 if CONTROL else 2]
@@ -55,5 +52,5 @@ codes += [
 shown = newcomer.fetch(30)
 verdict(
     not any(codes) and shown == ["before", "after"],
-    f"the commands exit {codes}, and a worker of 0.5.0 with an old invite fetches {shown}",
+    f"the commands exit {codes}, and a worker with an old invite fetches {shown}",
 )

@@ -1,22 +1,18 @@
-"""An upgrade as CHANGELOG.md says loses, repeats and reorders nothing, while workers of both releases send, and every node and home
-is killed again and again in its first start. Promises: B1 to B3, R1, R2, R4, O7, O24. Control: no kills.
-`--from 0_1`, `0_2` or `0_3` (the default) takes the earlier build from $SWARMPOST_0_1 and so on. Needs cc."""
+"""A loaded network of 0.6.0 is upgraded as CHANGELOG.md says. Older devices and a node that is left behind are refused, and a newer
+device is told that its guard is older. Nothing is lost, repeated or reordered, though every node and home is killed again and
+again in its first start. Promises: B1 to B3, R1, R2, R4, O7, O24. Control: no kills. Needs cc."""
 
-import os
 import random
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
 from crew import Crew, Person
 from fleet import Machine, found, op, run, say, settle, spawn
 from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
+from releases import OLD
 
-RELEASE = sys.argv[sys.argv.index("--from") + 1] if "--from" in sys.argv else "0_3"
-OLD, FIRST = os.environ.get(f"SWARMPOST_{RELEASE}"), RELEASE == "0_1"
-need(OLD, f"$SWARMPOST_{RELEASE} names no build")
 SHIM = ROOT / "kill_at.so"
 built = subprocess.run(["cc", "-shared", "-fPIC", "-o", SHIM, Path(__file__).with_name("kill_at.c"), "-ldl"])
 need(built.returncode == 0, "the shim did not build")
@@ -54,7 +50,7 @@ def switch(person):
             kills.append(-signal.SIGKILL)
 
 
-machines = sum(found(program=OLD, relays=4 if FIRST else 6), [])
+machines = sum(found(program=OLD), [])
 people = [Person(OLD) for _ in range(6)]
 admin, *members = people[:4]
 each(lambda member: member("contact", "add", "admin", admin.address).must(), members)
@@ -66,19 +62,24 @@ time.sleep(8)
 
 crew.phase = "upgrade"
 op("network", "set", "--retention", "20d", program=OLD).must()
-if FIRST:
-    each(Machine.stop, machines, 20)
-    each(start_new, machines, 20)
-    middles = [Machine(f"m{n}", "relay") for n in range(3)]
-    each(Machine.start, middles)
-    step("network", "admit", *(middle.folder for middle in middles))
-else:
-    each(switch, people[3:5])
-    for machine in random.sample(machines, len(machines)):
-        step("node", "ok-to-stop", "--host", machine.name, "--wait", "40s")
-        machine.stop()
-        start_new(machine)
-        step("node", "ready", "--host", machine.name, "--wait", "40s")
+early, refused = people[4], people[5]
+switch(early)
+with early.busy:
+    if "older Swarmpost" not in (said := early("sync", "--timeout", 5).err):
+        wrong["the newer device is told"] = said
+each(Machine.stop, machines, 20)
+behind = machines[-1]
+each(start_new, machines[:-1], 20)
+behind.start()
+step("check", "--timeout", "60s")
+if next(line for line in run("node", "list", "--json").must().lines("node") if line["host"] == behind.name)["up"]:
+    wrong["the older node is heard"] = behind.name
+with refused.busy:
+    crew.send(refused, wait=False)
+    if (code := refused("sync", "--timeout", 15).code) != 3:
+        wrong["the older device's sync"] = code
+behind.stop()
+start_new(behind)
 step("network", "status", "--wait", "60s")
 
 crew.phase = "switch"
@@ -112,4 +113,4 @@ for reader in people[4:]:
     again = {line["text"] for line in run("--home", home, "--json", "fetch").lines("message")}
     if gone := set(reader.shown) - again:
         wrong[f"gone from {reader.name}'s swarm"] = sorted(gone)[:6]
-verdict(not wrong, f"from {RELEASE}: {len(crew.sent)} sends, {len(kills)} kills; wrong: {wrong}")
+verdict(not wrong, f"{len(crew.sent)} sends, {len(kills)} kills; wrong: {wrong}")

@@ -1,20 +1,14 @@
-"""On 0.5.0 a worker asks for help, and answers the next call with "safe". They have a second device, and upgrade. They say nothing
+"""On 0.6.0 a worker asks for help, and answers the next call with "safe". They have a second device, and upgrade. They say nothing
 more, so the second board must still say safe.
 
 --control: both answers are given on this release.
 """
 
-import os
-
-import local_network as kit
 from local_network import CONTROL, Worker, need, up, verdict
+from releases import up_old, upgrade
 from office import join, load, sync
 
-need(os.environ.get("SWARMPOST_0_5"), "$SWARMPOST_0_5 is not set")
-present = kit.PROGRAM
-old = present if CONTROL else os.environ["SWARMPOST_0_5"]
-up()
-kit.PROGRAM = old
+up() if CONTROL else up_old()
 registrar = Worker()
 load(registrar, "E1,Ann,Goma,\n").must()
 ann = join(registrar, "E1")
@@ -33,6 +27,6 @@ def state() -> str:
 
 
 need(state() == "safe", "the second board never said safe")
-kit.PROGRAM = present
+upgrade()
 after = state()
 verdict(after == "safe", f"Ann last said safe, and after the upgrade that board says {after}")

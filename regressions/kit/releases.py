@@ -1,0 +1,23 @@
+"""For checks of the upgrade: the last release, as $SWARMPOST_0_6, and the steps of the changelog for a local network."""
+
+import os
+
+import local_network as kit
+
+NEW = kit.PROGRAM
+OLD = os.environ.get("SWARMPOST_0_6", "")
+kit.need(OLD, "$SWARMPOST_0_6 names no build")
+
+
+def up_old() -> None:
+    """Starts a network of the last release. Every command runs that release too, until `upgrade`."""
+    kit.PROGRAM = OLD
+    kit.up()
+
+
+def upgrade() -> None:
+    """Stops every node, replaces the program and starts them again. It does nothing a second time."""
+    if kit.PROGRAM == OLD:
+        kit.run("local", "down", "--dir", kit.NET).must()
+        kit.PROGRAM = NEW
+        kit.run("local", "up", "--dir", kit.NET).must()
