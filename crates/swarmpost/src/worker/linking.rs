@@ -109,7 +109,7 @@ async fn link(session: &Session, code: String, yes: bool, patience: Patience) ->
             "{error:#}. That device has your keys, or gets them at your next sync. `swarmpost sign-out` undoes that"
         )));
     }
-    let text = "Linked. That device has your latest mail, and `swarmpost backup` can bring it the rest. `swarmpost sign-out` undoes this.";
+    let text = "Your keys and latest mail are on their way to that device, which says when it is linked. `swarmpost backup` can bring it the rest. `swarmpost sign-out` undoes this.";
     session.output.result("linked", &json!({}), text)
 }
 
@@ -120,13 +120,19 @@ pub fn mark_read(session: &Session, who: String) -> anyhow::Result<()> {
 }
 
 fn list(session: &Session) -> anyhow::Result<()> {
-    let others = session.offline()?.call(ask::ListDevices {})?;
-    if others.is_empty() {
+    let client = session.offline()?;
+    let others = client.call(ask::ListDevices {})?;
+    if client.call(ask::GetStanding {})?.signing_out {
+        session.output.note("Your sign-out has not reached the network yet, so your other devices still read your mail. Run `swarmpost sync`.");
+    } else if others.is_empty() {
         session.output.note("No other device is in use.");
     }
     others.iter().try_for_each(|other| {
         let added = other.added_at.map_or("your first".to_owned(), |at| format!("added {}", words::time(at)));
-        let text = format!("{}  {added}, in use as of {}", other.id, words::time(other.seen_at));
+        let text = match other.has_joined {
+            true => format!("{}  {added}, in use as of {}", other.id, words::time(other.seen_at)),
+            false => format!("{}  {added}, not heard from yet", other.id),
+        };
         session.output.result("device", other, text)
     })
 }

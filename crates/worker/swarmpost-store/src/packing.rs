@@ -16,6 +16,8 @@ pub enum Preparation {
     Original,
     /// As it is, whatever it holds.
     WithLocation,
+    /// Not yet: it is attached to a draft, which the worker has not sent off.
+    Draft,
 }
 
 /// Why a message was not queued. It stays until the worker answers.

@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 
 import { browser, file, start, world } from "./setting.js";
-import { PROGRAM, hands, run } from "./world.js";
+import { PROGRAM, askCore, hands, run } from "./world.js";
 
 test("the page links a device by its code, and lists it", async (context) => {
   const { page, button, answer, open, write, message, screenshot } = await start(context);
@@ -28,13 +28,37 @@ test("the page links a device by its code, and lists it", async (context) => {
     await page.getByLabel("The new device’s code").fill(typed);
     await button("Link it").click();
     await answer("Link");
-    await page.getByText(typed === code ? "That device is linked." : "it is mistyped").waitFor();
+    await page.getByText(typed === code ? "Waiting for that device" : "it is mistyped").waitFor();
   }
   await page.locator("#device-list").getByText("Added on").waitFor();
   await screenshot("devices");
   assert.equal((await ended)[0], 0);
   run("--home", home, "sync");
   assert.equal(run("--home", home, "history", "Amina")[0].text, "Before the link");
+  await page.getByText("That device is linked.").waitFor();
+  await page.locator("#device-list").getByText("in use as of").waitFor();
+});
+
+test("a device that has stopped waiting is not called linked, nor signed out while that is queued", async (context) => {
+  const { page, button, answer } = await start(context);
+  const home = join(world.folder, "gone");
+  const waiting = spawn(PROGRAM, ["--home", home, "device", "join", "--invite", join(world.network, "invite")]);
+  const [code] = await once(createInterface(waiting.stdout), "line");
+  waiting.kill("SIGKILL");
+  await button("Me").click();
+  await button("Devices").click();
+  await page.getByLabel("The new device’s code").fill(code);
+  await button("Link it").click();
+  await answer("Link");
+  await page.locator("#link-state", { hasText: /Waiting for that device|is linked/ }).waitFor();
+  assert.match(await page.locator("#link-state").innerText(), /^Waiting/);
+  assert.match(await page.locator("#device-list").innerText(), /not heard from yet/);
+
+  world.down();
+  context.after(() => world.up());
+  await askCore(page, "SignOutOthers", { phrase: null });
+  await page.locator("#device-list", { hasText: /still read|None is in use/ }).waitFor();
+  assert.match(await page.locator("#device-list").innerText(), /still read your mail[^]*Added on/);
 });
 
 test("a backup from the page brings sent mail to a restored device's page", async (context) => {

@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 
 import { file, newWorker, start, world } from "./setting.js";
-import { UI_ONLY, hands, run } from "./world.js";
+import { UI_ONLY, askCore, hands, run } from "./world.js";
 
 test("the back button leads to the list and then out, however many conversations were opened", async (context) => {
   const { me, page, open } = await start(context);
@@ -38,6 +38,67 @@ test("a draft outlives the page, and is gone once it is sent", async (context) =
   await write("A long report.");
   await message("A long report.").waitFor();
   assert.equal(await reloaded(), "");
+});
+
+/** @param {import("playwright-core").Page} page */
+async function reloadOnceStored(page) {
+  await page.waitForTimeout(2500);
+  await page.reload();
+}
+
+test("a draft keeps its file and its urgency through a reload, and they go with it", async (context) => {
+  const { me, amina, page, button, message, open } = await start(context);
+  page.on("dialog", (question) => question.accept());
+  const bytes = randomBytes(5000);
+  await open("Amina");
+  await page.locator("#text").fill("The chart");
+  await page.locator("#file").setInputFiles(file("wrong.png", randomBytes(5000)));
+  await page.locator("#file").setInputFiles(file("chart.png", `${bytes.toString("hex")}`));
+  await page.getByLabel("Original").check();
+  await page.locator("#urgent").evaluate((box) => Object(box).click());
+  await reloadOnceStored(page);
+  await open("Amina");
+  assert.equal(await page.locator("#chosen-name").textContent(), "chart.png");
+  assert.deepEqual(me.run("outbox"), []);
+  await button("Send").click();
+  await message("The chart").getByText("Saved").waitFor();
+  const [got, ...others] = amina.run("fetch");
+  assert.deepEqual([got.text, got.urgent, got.file.bytes, others], ["The chart", true, 10_000, []]);
+  await page.reload();
+  await open("Amina");
+  assert.ok(await page.locator("#chosen").isHidden());
+});
+
+test("a sent draft is gone from the store though the page can write nothing more", UI_ONLY, async (context) => {
+  const { page, button, message, open } = await start(context);
+  page.on("dialog", (question) => question.accept());
+  await open("Amina");
+  await page.locator("#text").fill("Only once");
+  await page.waitForTimeout(2500);
+  await page.route("**/api/call", (route) =>
+    route.request().postData()?.includes("SetPageNote") ? route.fulfill({ json: null }) : route.continue(),
+  );
+  await button("Send").click();
+  await message("Only once").getByText("Saved").waitFor();
+  await page.reload();
+  await open("Amina");
+  assert.equal(await page.locator("#text").inputValue(), "");
+});
+
+test("a draft to a stranger outlives the stranger's last message", async (context) => {
+  const { me, page, button, message } = await start(context);
+  page.on("dialog", (question) => question.accept());
+  const stranger = newWorker();
+  stranger.run("send", me.address, "Who is this?", "--wait");
+  await page.locator("nav").getByText("Who is this?").click();
+  await page.locator("#text").fill("The nurse");
+  const { conversations } = await askCore(page, "GetOverview", {});
+  await askCore(page, "DeleteEvenUnsent", { row: conversations.find((/** @type {any} */ it) => it.request).last.row });
+  await reloadOnceStored(page);
+  await page.locator("nav").getByText("sp1q").click();
+  await button("Send").click();
+  await message("The nurse").getByText("Saved").waitFor();
+  assert.equal(stranger.run("fetch")[0].text, "The nurse");
 });
 
 test("a held file that is edited in one tab and sent in another goes once", async (context) => {

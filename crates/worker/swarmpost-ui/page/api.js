@@ -113,6 +113,7 @@ import { shell } from "./shell.js";
  * @typedef {object} Standing
  * @property {{state: "none" | "registrar" | "waiting" | "rebuffed" | "enrolled" | "revoked", reason?: string}} enrolment
  * @property {"signed_in" | "signed_out" | "revoked"} access
+ * @property {boolean} signing_out Whether the other devices still read, though this one has signed them out.
  * @property {boolean} lock_open Whether the swarm has yet to answer a sign-out.
  * @property {boolean} awaits_upgrade Whether that waits until every node has been upgraded.
  * @property {boolean} holds_phrase
@@ -137,6 +138,8 @@ import { shell } from "./shell.js";
  * @property {boolean} asPhoto
  * @property {boolean} urgent
  * @property {number} [replaces] The unqueued message that it was edited from.
+ * @property {string} [draft] The text of the stored draft that ends with it.
+ * @property {boolean} [forDraft] Whether its file is only to be kept with the conversation's draft.
  *
  * @typedef {object} Shell The way to the core.
  * @property {(change?: number) => Promise<State | null>} nextState Waits until something has changed since `change`.
@@ -255,7 +258,7 @@ export async function previewOf(row) {
  * @param {string} key
  * @param {string} text
  * @param {File | undefined} file
- * @param {{asPhoto: boolean, urgent: boolean, replaces?: number}} how
+ * @param {Omit<Written, "text" | "file">} how
  */
 export async function post(key, text, file, how) {
   const data = await file?.arrayBuffer().catch(() => {

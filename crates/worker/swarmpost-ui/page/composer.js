@@ -1,19 +1,13 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
-import { call, changeGroup, post, unqueuedFile } from "./api.js";
+import { call, changeGroup, unqueuedFile } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
+import { addressees, detailedBy, isEmpty, keep, originals, recall, send as sendDraft } from "./drafts.js";
 import { isolated, nameOr, size } from "./format.js";
-import { noteOf, setNote, writeNotes } from "./notes.js";
+import { noteOf, whenNoted, writeNotes } from "./notes.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
-
-/**
- * @typedef {object} Draft
- * @property {string} text
- * @property {File} [file]
- * @property {boolean} urgent
- * @property {number} [replaces] The message that it was edited from, which the program keeps until this is sent.
- */
+/** @import { Draft } from "./drafts.js" */
 
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
@@ -54,11 +48,6 @@ const drafts = new Map();
  */
 const visited = new Map();
 /**
- * The pictures that are to go as they are.
- * @type {WeakSet<File>}
- */
-const originals = new WeakSet();
-/**
  * What is on its way to the program, or was turned down by it. These have negative IDs.
  * @type {Map<Unqueued, Draft>}
  */
@@ -73,8 +62,6 @@ const STORED = 0;
 let held = [];
 /** The same, as the last state had it. */
 let listed = held;
-/** Posts go one at a time, so that they are queued in the order written. */
-let posting = Promise.resolve();
 
 const isByFinger = () => matchMedia("(pointer: coarse)").matches;
 
@@ -83,22 +70,14 @@ function current() {
   return { text: text.value, file: chosen, urgent: urgent.checked, replaces };
 }
 
-/** @param {Draft} [draft] */
-function isEmpty(draft) {
-  return !draft?.text.trim() && !draft?.file;
-}
-
 /** @param {string} key */
 function draftOf(key) {
   return key === open?.key ? current() : (drafts.get(key) ?? { text: noteOf(key), urgent: false });
 }
 
-/**
- * A draft's text outlives the page. So does the held message that it was edited from, with its file.
- * @param {string} key
- */
+/** @param {string} key */
 function keepDraft(key) {
-  setNote(key, draftOf(key).text);
+  keep(key, draftOf(key), visited.get(key)?.address);
 }
 
 /** @param {string} key */
@@ -116,7 +95,8 @@ function unqueuedOf(key) {
 export function withUnsent(conversations, unqueued) {
   if (listed !== unqueued) held = listed = unqueued;
   const keys = new Set(conversations.map(({ key }) => key));
-  for (const { key, address = null } of unqueued.filter(({ key }) => !keys.has(key) && !visited.has(key))) {
+  for (const { key, address = null } of [...unqueued, ...addressees()]) {
+    if (keys.has(key) || visited.has(key)) continue;
     const nothing = { name: null, inviter: null, last: null, group: null, unread: 0 };
     visited.set(key, { key, address, request: false, blocked: false, urgent: false, ...nothing });
   }
@@ -234,15 +214,6 @@ function choose(attachment) {
 }
 
 /**
- * @param {string} key
- * @param {Draft} draft
- */
-function handOver(key, { text, file, urgent, replaces }) {
-  const asPhoto = !!file && PHOTO_TYPES.includes(file.type) && !originals.has(file);
-  return post(key, text, file, { asPhoto, urgent, replaces });
-}
-
-/**
  * A stranger can give a group any name, so the first post to one is asked about.
  * @param {Conversation} conversation
  */
@@ -265,23 +236,21 @@ export function whenSent(onSent) {
     const message = { ...draft, id: --lastId, key, file_name: draft.file?.name ?? null, problem: null };
     leaving.set(message, draft);
     showUnqueued();
-    const posted = posting.then(() => handOver(key, draft));
-    posting = posted.then(
-      () => {
-        leaving.delete(message);
-        keepDraft(key);
-        writeNotes();
-      },
-      async (error) => {
-        message.problem = { text: error.message };
-        // Another tab has sent what it was edited from. The worker has now been told, and may send it all the same.
-        if (!held.some(({ id }) => id === draft.replaces)) draft.replaces = undefined;
-        // It goes back into the box only if that displaces nothing.
-        if (isEmpty(draftOf(key))) await takeBack(message);
-        showUnqueued();
-      },
-    );
-    await posted;
+    const asPhoto = !!draft.file && PHOTO_TYPES.includes(draft.file.type) && !originals.has(draft.file);
+    await sendDraft(key, draft, asPhoto, () => {
+      leaving.delete(message);
+      keepDraft(key);
+      writeNotes();
+    }).catch(async (error) => {
+      message.problem = { text: error.message };
+      // Another tab has sent what it was edited from. The worker has now been told, and may send it all the same.
+      if (!held.some(({ id }) => id === draft.replaces)) draft.replaces = undefined;
+      // It goes back into the box only if that displaces nothing.
+      if (isEmpty(draftOf(key))) await takeBack(message);
+      keepDraft(key);
+      showUnqueued();
+      throw error;
+    });
     await onSent().catch((error) => {
       // No state has come that lists it.
       if (!held.some(({ text }) => text === message.text)) held = [...held, { ...message, id: STORED }];
@@ -291,14 +260,19 @@ export function whenSent(onSent) {
   });
 }
 
-// These are only in the page.
+// The last second's writing is only in the page.
 window.onbeforeunload = (event) => {
   if (leaving.size > 0 || [...visited.keys()].some((key) => !isEmpty(draftOf(key)))) event.preventDefault();
 };
 
-// Another tab has changed a draft, or sent it.
-addEventListener("note", (event) => {
-  const { name, before } = Object(event).detail;
+// An earlier visit or another tab has changed a draft, or sent it.
+whenNoted(async (name, before) => {
+  const key = detailedBy(name);
+  if (key) {
+    const details = await recall(key);
+    const draft = { ...draftOf(key), ...details };
+    return key === open?.key ? showDraft(draft) : void drafts.set(key, draft);
+  }
   const draft = draftOf(name);
   if (draft.text !== before) return;
   if (name === open?.key) text.value = noteOf(name);
@@ -318,7 +292,11 @@ find("button", "unchoose").onclick = () => {
   choose();
   text.dispatchEvent(new Event("input"));
 };
-original.onchange = () => void (chosen && (original.checked ? originals.add(chosen) : originals.delete(chosen)));
+original.onchange = urgent.onchange = () => {
+  if (chosen && original.checked) originals.add(chosen);
+  else if (chosen) originals.delete(chosen);
+  if (open) keepDraft(open.key);
+};
 
 file.onchange = camera.onchange = attempt(() => {
   const picked = file.files?.[0] ?? camera.files?.[0];
@@ -328,6 +306,7 @@ file.onchange = camera.onchange = attempt(() => {
   const limit = PHOTO_TYPES.includes(picked.type) ? PHOTO_BYTES_MAX : FILE_BYTES_MAX;
   if (picked.size > limit) throw new Error(`That file has ${size(picked.size)}, and the limit is ${limit >> 20} MiB.`);
   choose(picked);
+  if (open) keepDraft(open.key);
   text.focus();
 });
 

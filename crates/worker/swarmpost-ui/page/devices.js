@@ -9,11 +9,19 @@ const SHUT_OUT = {
   signed_out: "Another device has signed this one out. Your recovery phrase signs that one out instead: see Me.",
   revoked: "Your organisation has revoked this address. The mail on this device stays.",
 };
+const STILL_READING = "Your sign-out has not reached the network yet, so your other devices still read your mail.";
+const AWAITED = "Waiting for that device to sync. If it now shows another code, enter that one.";
+const LOOK_MILLISECONDS = 3000;
 
 const form = find("form", "sign-out-form");
 const outcome = find("p", "sign-out-state");
 const [dialog, linkForm] = [find("dialog", "devices"), find("form", "link-form")];
-let [isAsked, isLinkAsked] = [false, false];
+let [isAsked, isAwaited] = [false, false];
+/**
+ * The other devices that had joined when a link was asked for, if one has been.
+ * @type {string[] | undefined}
+ */
+let knownBeforeLink;
 
 /** @param {import("./api.js").State} state */
 export function showDevices({ standing: { access, enrolment, lock_open, awaits_upgrade, holds_phrase } }) {
@@ -27,25 +35,33 @@ export function showDevices({ standing: { access, enrolment, lock_open, awaits_u
   outcome.textContent = lock_open ? wait : SHUT_OUT[access] || "Your other devices are signed out.";
 }
 
+/** @returns {Promise<{id: string, added_at: number | null, seen_at: number, has_joined: boolean}[]>} */
+const listOthers = () => call("ListDevices");
+
 async function showOthers() {
-  /** @type {[{id: string, added_at: number | null, seen_at: number}[], boolean, import("./api.js").State["standing"]]} */
-  const [others, isLinking, { access }] = await Promise.all([
-    call("ListDevices"),
+  const [others, isLinking, { access, signing_out }] = await Promise.all([
+    listOthers(),
     call("IsLinking"),
-    call("GetStanding"),
+    /** @type {Promise<import("./api.js").Standing>} */ (call("GetStanding")),
   ]);
   const day = (/** @type {number} */ time) => new Date(time).toLocaleDateString();
-  const lines = others.map(
-    ({ added_at, seen_at }) =>
-      `${added_at ? `Added on ${day(added_at)}` : "Your first device"}, in use as of ${day(seen_at)}`,
-  );
+  const lines = others.map(({ added_at, seen_at, has_joined }) => {
+    const use = has_joined ? `in use as of ${day(seen_at)}` : "not heard from yet";
+    return `${added_at ? `Added on ${day(added_at)}` : "Your first device"}, ${use}`;
+  });
+  if (signing_out) lines.unshift(STILL_READING);
   showAll(find("ul", "device-list"), lines.length ? lines : ["None is in use."], (line) => make("li", {}, line));
-  const outcome = isLinkAsked ? SHUT_OUT[access] || "That device is linked." : "";
+  const isLinked = others.some(({ id, has_joined }) => has_joined && !knownBeforeLink?.includes(id));
+  isAwaited = !!knownBeforeLink && !isLinked;
+  const outcome = knownBeforeLink ? SHUT_OUT[access] || (isLinked ? "That device is linked." : AWAITED) : "";
   find("p", "link-state").textContent = isLinking ? "Linking, as soon as the network allows…" : outcome;
 }
 
+// The new device says on the worker's list that it has the keys.
+setInterval(() => dialog.open && isAwaited && attempt(() => call("ReadList"))(), LOOK_MILLISECONDS);
+
 find("button", "show-devices").onclick = attempt(async () => {
-  isLinkAsked = false;
+  knownBeforeLink = undefined;
   await showOthers();
   dialog.showModal();
   await call("ReadList");
@@ -57,9 +73,10 @@ find("button", "copy-network-invite").onclick = attempt(async () =>
 submitsOnce(linkForm, async () => {
   const question = "Is that device yours, and in front of you? Whoever has it will read your mail and write as you.";
   if (!(await ask(question, "Link"))) return;
+  const known = (await listOthers()).filter(({ has_joined }) => has_joined).map(({ id }) => id);
   await call("LinkDevice", { code: find("textarea", "device-code").value });
   linkForm.reset();
-  isLinkAsked = true;
+  knownBeforeLink = known;
   await showOthers();
 });
 

@@ -15,6 +15,11 @@ let stored = {};
 let timer;
 let writing = Promise.resolve();
 let isLoaded = false;
+/** @type {(name: string, before: string) => Promise<void>} */
+let follow;
+
+/** @param {typeof follow} onChange Hears of each note that comes from the store, with what this tab had. */
+export const whenNoted = (onChange) => (follow = onChange);
 
 /** Takes in what other tabs have written. Where this one has written too, both texts stay. */
 async function read() {
@@ -24,8 +29,9 @@ async function read() {
   for (const name of Object.keys({ ...before, ...stored })) {
     const [old, theirs, mine] = [before[name] ?? "", stored[name] ?? "", noteOf(name)];
     if (theirs === old) continue;
-    notes[name] = mine === old ? theirs : mine.includes(theirs) ? mine : `${theirs}\n${mine}`;
-    dispatchEvent(new CustomEvent("note", { detail: { name, before: mine } }));
+    const isText = !name.includes(" ");
+    notes[name] = mine === old ? theirs : isText && !mine.includes(theirs) ? `${theirs}\n${mine}` : mine;
+    if (notes[name] !== mine) await follow(name, mine);
   }
 }
 
@@ -42,10 +48,28 @@ async function write() {
 
 const unwritten = () => Object.entries(notes).filter(([name, text]) => text !== (stored[name] ?? ""));
 
-/** @param {() => Promise<void>} work */
-const inTurn = (work) => (writing = writing.then(work).catch(() => {}));
+/**
+ * Runs `work` after all that came before it, and while no note is being read or written.
+ * @param {() => Promise<void>} work
+ */
+export function inTurn(work) {
+  const done = writing.then(work);
+  writing = done.catch(() => {});
+  return done;
+}
 
-export const loadNotes = async () => isLoaded || inTurn(read);
+/** @param {() => Promise<void>} work */
+const tryInTurn = (work) => inTurn(work).catch(() => {});
+
+export const loadNotes = async () => isLoaded || tryInTurn(read);
+
+/** @param {string} name */
+export const storedNote = (name) => stored[name] ?? "";
+
+/** @param {string[]} names Those that the store has forgotten by itself. */
+export const noteForgotten = (...names) => names.forEach((name) => delete stored[name]);
+
+export const noteNames = () => Object.keys(notes).filter(noteOf);
 
 /** @param {string} name */
 export const noteOf = (name) => notes[name] ?? "";
@@ -64,9 +88,9 @@ export function setNote(name, text) {
 export function writeNotes() {
   clearTimeout(timer);
   timer = undefined;
-  if (unwritten().length > 0) inTurn(write);
+  if (unwritten().length > 0) tryInTurn(write);
 }
 
 // A phone may end a page that is out of sight, with no warning.
 document.addEventListener("visibilitychange", writeNotes);
-for (const name of ["focus", "turn"]) addEventListener(name, () => isLoaded && inTurn(read));
+for (const name of ["focus", "turn"]) addEventListener(name, () => isLoaded && tryInTurn(read));

@@ -47,7 +47,7 @@ export const shell = {
     return (await request("call", { method: "POST", headers, body })).json();
   },
 
-  async post(key, { text, file, asPhoto, urgent, replaces }) {
+  async post(key, { text, file, asPhoto, urgent, replaces, draft, forDraft }) {
     const body = new FormData();
     // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
     body.set("text", new Blob([text]));
@@ -56,9 +56,10 @@ export const shell = {
       body.set("file_name", new Blob([file.name]));
     }
     if (asPhoto) body.set("photo", "");
+    if (draft !== undefined) body.set("draft", new Blob([draft]));
     if (urgent) body.set("urgent", "");
     if (replaces) body.set("replaces", String(replaces));
-    await request(`conversations/${key}`, { method: "POST", body }).catch((error) => {
+    await request(`${forDraft ? "drafts" : "conversations"}/${key}`, { method: "POST", body }).catch((error) => {
       // With no answer, the program may have stored it just before it ended.
       throw error.cause
         ? error

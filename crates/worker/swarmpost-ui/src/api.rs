@@ -52,6 +52,7 @@ pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Ou
         .route("/api/state", get(state))
         .route("/api/call", post(call))
         .route("/api/conversations/{key}", post(send))
+        .route("/api/drafts/{key}", post(keep_draft_file))
         .route("/api/unqueued/{id}/file", get(unqueued_file))
         .route("/api/messages/{row}", axum::routing::delete(delete))
         .route("/api/files/{row}", get(file))
@@ -101,8 +102,24 @@ async fn call(State(app): Shared, Json(call): Json<Call>) -> Result<Json<Value>,
 }
 
 /// Once this has answered, the message depends neither on the page nor on this process.
-async fn send(State(app): Shared, Path(key): Path<String>, mut form: Multipart) -> Result<Json<()>, Failure> {
+async fn send(State(app): Shared, Path(key): Path<String>, form: Multipart) -> Result<Json<()>, Failure> {
+    let accept = read_form(&key, form).await?;
+    blocking(move || Ok(app.client.call(accept)?)).await.map(Json)
+}
+
+async fn keep_draft_file(
+    State(app): Shared,
+    Path(key): Path<String>,
+    form: Multipart,
+) -> Result<Json<()>, Failure> {
+    let keep =
+        ask::KeepDraftFile { conversation: parse_key(&key)?, message: read_form(&key, form).await?.message };
+    blocking(move || Ok(app.client.call(keep)?)).await.map(Json)
+}
+
+async fn read_form(key: &str, mut form: Multipart) -> Result<ask::Accept, Failure> {
     let (mut message, mut preparation, mut replaces) = (Message::default(), Preparation::Original, None);
+    let mut draft = None;
     while let Some(field) = form.next_field().await? {
         match field.name() {
             Some("file") => {
@@ -111,13 +128,13 @@ async fn send(State(app): Shared, Path(key): Path<String>, mut form: Multipart) 
             }
             Some("file_name") => message.file_name = Some(field.text().await?),
             Some("photo") => preparation = Preparation::Photo,
+            Some("draft") => draft = Some(field.text().await?),
             Some("urgent") => message.urgent = true,
             Some("replaces") => replaces = field.text().await?.parse().ok(),
             _ => message.text = field.text().await?,
         }
     }
-    let accept = ask::Accept { to: Who::Key(parse_key(&key)?), message, how: preparation, replaces };
-    blocking(move || Ok(app.client.call(accept)?)).await.map(Json)
+    Ok(ask::Accept { to: Who::Key(parse_key(key)?), message, how: preparation, replaces, draft })
 }
 
 async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {

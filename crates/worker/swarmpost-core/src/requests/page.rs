@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::Now;
-use swarmpost_envelope::Address;
+use swarmpost_base::{Now, PublicKey};
+use swarmpost_envelope::{Address, Message};
 use swarmpost_mail::social::{Conversation, Need, Progress, SafetyCall, Unqueued};
 use swarmpost_mail::{Error, Result, Setting, Tx};
 use swarmpost_wire::link::Obstacle;
@@ -104,6 +104,11 @@ queries!(
         Ok(tx.setting(NOTES)?.unwrap_or_default())
     }
 
+    /// The file that is attached to a conversation's draft. [`super::GetUnqueued`] has its bytes.
+    fn FindDraftFile(tx: &Tx, conversation: PublicKey) -> Result<Option<Unqueued>> {
+        tx.draft_file(&conversation)
+    }
+
     /// A message's preview, which is a small JPEG.
     fn GetPreview(tx: &Tx, row: swarmpost_mail::Row) -> Result<Vec<u8>> {
         Ok(tx.entry(row)?.preview.ok_or(Error::NoMessage)?.into())
@@ -124,6 +129,11 @@ queries!(
 );
 
 commands!(
+    /// Keeps the file of `message` with a conversation's draft. A message without a file removes the one that is there.
+    fn KeepDraftFile(tx: &Tx, conversation: PublicKey, message: Message) -> Result<()> {
+        tx.keep_draft_file(&conversation, &message)
+    }
+
     /// Keeps a draft, or something else that the page is to remember. An empty `text` forgets it.
     fn SetPageNote(tx: &Tx, name: String, text: String) -> Result<()> {
         let mut notes = tx.setting(NOTES)?.unwrap_or_default();
@@ -135,3 +145,14 @@ commands!(
         tx.set_setting(NOTES, &notes)
     }
 );
+
+/// Forgets a draft as it is sent, so that it cannot come back to the box and go twice. Another tab's text stays.
+pub(super) fn end_draft(tx: &Tx, conversation: &PublicKey, text: &str) -> Result<()> {
+    let (mut notes, key) =
+        (tx.setting(NOTES)?.unwrap_or_default(), data_encoding::HEXLOWER.encode(&conversation.0));
+    if notes.get(&key).map_or("", String::as_str) != text {
+        return Ok(());
+    }
+    notes.retain(|name, _| !name.starts_with(&key));
+    tx.set_setting(NOTES, &notes).and_then(|()| tx.keep_draft_file(conversation, &Message::default()))
+}

@@ -65,9 +65,22 @@ commands!(
     }
 
     /// Queues a text at once, unless that would overtake a file. Anything else is stored as it is, to be prepared in its
-    /// turn. It `replaces` the unqueued message that it was edited from.
-    fn Accept(tx: &Tx, to: Who, message: Message, how: Preparation, replaces: Option<u64>) -> Result<()> {
+    /// turn. It `replaces` the unqueued message that it was edited from, and the conversation's draft, if that
+    /// still has the text `draft`.
+    fn Accept(
+        tx: &Tx,
+        to: Who,
+        message: Message,
+        how: Preparation,
+        replaces: Option<u64>,
+        draft: Option<String>,
+    ) -> Result<()> {
         let key = to.recipient(tx)?;
+        if how == Preparation::Draft {
+            return Err(Error::BadCall("a draft is not sent".into()));
+        } else if let Some(text) = draft {
+            super::page::end_draft(tx, &key, &text)?;
+        }
         let (to, names) = (key, to.naming(tx, key)?);
         if replaces.map(|id| tx.remove_unqueued(id)).transpose()? == Some(false) {
             return Err(InputError::Unreadable(GONE.into()).into());

@@ -14,7 +14,27 @@ const ZEROED_BYTES: u64 = 64 << 10;
 impl Tx<'_> {
     /// In the order written.
     pub fn unqueued(&self) -> Result<Vec<Unqueued>> {
-        Ok(self.db.packing().list()?)
+        let mut all = self.db.packing().list()?;
+        all.retain(|one| one.preparation != Preparation::Draft);
+        Ok(all)
+    }
+
+    /// The file that is attached to a conversation's draft.
+    pub fn draft_file(&self, conversation: &PublicKey) -> Result<Option<Unqueued>> {
+        let is_it =
+            |one: &Unqueued| one.preparation == Preparation::Draft && one.conversation == *conversation;
+        Ok(self.db.packing().list()?.into_iter().find(is_it))
+    }
+
+    /// Puts the file of `message`, if it has any, in that one's place.
+    pub fn keep_draft_file(&self, conversation: &PublicKey, message: &Message) -> Result<()> {
+        if let Some(earlier) = self.draft_file(conversation)? {
+            self.erase_original(earlier.id)?;
+        }
+        if message.file_name.is_some() {
+            self.add_original(conversation, message, Preparation::Draft)?;
+        }
+        Ok(())
     }
 
     /// Stores a message that is still to be packed, and returns its ID.
@@ -24,6 +44,12 @@ impl Tx<'_> {
         message: &Message,
         how: Preparation,
     ) -> Result<u64> {
+        self.add_original(conversation, message, how)?;
+        let id = self.unqueued()?.last().map_or(0, |one| one.id);
+        self.timers().note_unqueued(id, conversation).map(|()| id)
+    }
+
+    fn add_original(&self, conversation: &PublicKey, message: &Message, how: Preparation) -> Result<()> {
         if message.file_name.is_some() {
             // It lies in the store and its log, and overwriting it takes the log again.
             self.check_room(3 * message.data.len() as u64)?;
@@ -40,10 +66,8 @@ impl Tx<'_> {
             problem: None,
         };
         self.db.packing().add((listed, message.text.clone(), message.data.clone()))?;
-        let id = self.unqueued()?.last().map_or(0, |one| one.id);
-        self.timers().note_unqueued(id, conversation)?;
         // That empties the log, which must not hold its only copy.
-        Ok(self.db.erase_after_commit().map(|()| id)?)
+        Ok(self.db.erase_after_commit()?)
     }
 
     /// The whole message, as it was written.

@@ -28,13 +28,15 @@ export const shell = {
   unqueuedFile: async (id) => (await call("GetUnqueued", { id })).data.buffer,
   erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),
 
-  post(key, { text, file, asPhoto, urgent, replaces }) {
+  post(key, { text, file, asPhoto, urgent, replaces, draft, forDraft }) {
     const message = { text, urgent, file_name: file?.name, data: new Uint8Array(file?.data ?? new ArrayBuffer(0)) };
+    if (forDraft) return call("KeepDraftFile", { conversation: keyBytes(key), message });
     return call("Accept", {
       to: { Key: keyBytes(key) },
       message,
       how: asPhoto ? "photo" : "original",
       replaces: replaces ?? null,
+      draft: draft ?? null,
     });
   },
 

@@ -35,17 +35,24 @@ pub struct OtherDevice {
     pub added_at: Option<WallTime>,
     /// A time within a week of its last sync.
     pub seen_at: WallTime,
+    /// False if it has been sent the keys, and has yet to say that it has them.
+    pub has_joined: bool,
 }
 
 impl Devices<'_> {
-    /// The others that are in use, as far as this one has heard. A copy of a home does not show.
+    /// The others that are in use, as far as this one has heard. A copy of a home does not show. One that is being
+    /// signed out stays until the swarm has shut it out.
     pub fn others(self) -> Result<Vec<OtherDevice>> {
-        let mut all = Vec::from_iter(self.presences()?.1.into_iter().filter(|it| self.is_in_use(it)));
+        let former = if self.0.is_signing_out()? { self.0.locks().key_in_force()? } else { None };
+        let key = || former.map_or_else(|| self.key(), |key| Ok(key.public()));
+        let mut all =
+            Vec::from_iter(self.presences_under(key)?.1.into_iter().filter(|it| self.is_in_use(it)));
         all.sort_by_key(|it| it.added_at);
         let describe = |it: Presence| OtherDevice {
             id: HEXLOWER.encode(&it.id),
             added_at: Some(it.added_at).filter(|at| at.0 > 0),
             seen_at: it.seen_at,
+            has_joined: has_joined(&it),
         };
         Ok(all.into_iter().map(describe).collect())
     }
@@ -71,8 +78,13 @@ impl Devices<'_> {
             tx.set_setting(OWN, &(self.new_id(), WallTime(0)))?;
         }
         let ((id, added_at), key) = (tx.setting(OWN)?.unwrap_or_default(), self.key()?);
-        if listed.is_none_or(|it| !others.is_empty() && is_time_to_repeat(it.seen_at, tx.wall())) {
-            tx.share([Fact::Presence(Presence { key, id, seen_at: tx.wall(), added_at })])?;
+        if listed.is_none_or(|it| {
+            !has_joined(&it) || !others.is_empty() && is_time_to_repeat(it.seen_at, tx.wall())
+        }) {
+            // Past both, so that it wins over its linker's word and counts as its own, whatever the clocks say.
+            let floor = listed.map_or(added_at, |it| it.seen_at.max(added_at));
+            let seen_at = tx.wall().max(WallTime(floor.0.saturating_add(1)));
+            tx.share([Fact::Presence(Presence { key, id, seen_at, added_at })])?;
         }
         tx.share([Fact::Device(mark_of_flags(id))])?;
         let peers = BTreeSet::from_iter(others.iter().filter(|it| self.is_in_use(it)).map(|it| it.id));
@@ -130,12 +142,19 @@ impl Devices<'_> {
 
     /// This device's and the others', under the key in force.
     fn presences(self) -> Result<(Option<Presence>, Vec<Presence>)> {
+        self.presences_under(|| self.key())
+    }
+
+    fn presences_under(
+        self,
+        key: impl FnOnce() -> Result<PublicKey>,
+    ) -> Result<(Option<Presence>, Vec<Presence>)> {
         let presence = |fact| if let Fact::Presence(it) = fact { Some(it) } else { None };
         let mut all = Vec::from_iter(self.0.device_facts()?.into_iter().filter_map(presence));
         if all.is_empty() {
             return Ok((None, all));
         }
-        let (key, id) = (self.key()?, self.own_id()?);
+        let (key, id) = (key()?, self.own_id()?);
         all.retain(|it| it.key == key);
         let own = all.extract_if(.., |it| Some(it.id) == id).next();
         Ok((own, all))
@@ -144,6 +163,11 @@ impl Devices<'_> {
     fn is_in_use(self, presence: &Presence) -> bool {
         self.0.wall() - presence.seen_at < SILENCE_MAX
     }
+}
+
+/// A linker lists the new device as seen when it was added. A device's own word is always later.
+fn has_joined(presence: &Presence) -> bool {
+    presence.seen_at != presence.added_at
 }
 
 /// It goes on the list as one more device, since that is a fact which 0.5.0 keeps.

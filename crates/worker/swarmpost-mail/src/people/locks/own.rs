@@ -216,7 +216,7 @@ impl Locks<'_> {
     }
 
     /// The key that the swarm lets read, if this device has it.
-    fn key_in_force(self) -> Result<Option<SigningKey>> {
+    pub(crate) fn key_in_force(self) -> Result<Option<SigningKey>> {
         let (tx, own) = (self.0, self.own()?);
         let watched = LOCKS.get(tx, tx.identity().address().as_bytes())?;
         let reader = watched.map_or(tx.identity().address().0, |watched| watched.seen.1);
