@@ -22,4 +22,8 @@ Status: partly fixed
 - **Fix:** Until the swarm has the move, the key before signs the letter too, and either counts. The old key alone would be wrong once the move is in force.
 - **Test:** `mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs`, which had been expected to fail.
 - **Cost:** 98 bytes in those letters.
-- **What is left:** A head that was sealed before the sign-out, is late, and is then saved after all, is in doubt until its claim comes. The thief can make the same bytes, and waiting longer for it would let one swarm's outage keep the thief signed in. `open_n1832_…` shows that. Answers to a roll call do not get the second signature, which `left_open::open_n1832_…` shows.
+- **What is left:** A head that was sealed before the sign-out, is late, and is then saved after all, is in doubt until its claim comes. The thief can make the same bytes, and waiting longer for it would let one swarm's outage keep the thief signed in. `open_n1832_…` shows that.
+
+## Answers to a roll call
+
+They now get the second signature too. The caller keeps such a reply once under each key, and weighs both as it weighs any reply. `an_answer_that_leaves_while_its_devices_sign_out_cannot_is_counted` had been expected to fail.

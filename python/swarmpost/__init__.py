@@ -3,11 +3,30 @@
 from ._client import Client
 from ._errors import BadInput, Error, Failed, OutcomeUnknown, PartlyQueued, Refused, Unreachable
 from ._groups import Groups
-from ._values import Batch, Draft, File, Group, GroupChange, GroupEvent, Member, Message, Received
+from ._roll_calls import RollCalls
+from ._values import (
+    Answer,
+    Batch,
+    Board,
+    BoardEntry,
+    Draft,
+    File,
+    Group,
+    GroupChange,
+    GroupEvent,
+    Member,
+    Message,
+    OrderVersion,
+    Received,
+    RollCall,
+)
 
 __all__ = [
+    "Answer",
     "BadInput",
     "Batch",
+    "Board",
+    "BoardEntry",
     "Client",
     "Draft",
     "Error",
@@ -19,9 +38,12 @@ __all__ = [
     "Groups",
     "Member",
     "Message",
+    "OrderVersion",
     "OutcomeUnknown",
     "PartlyQueued",
     "Received",
     "Refused",
+    "RollCall",
+    "RollCalls",
     "Unreachable",
 ]

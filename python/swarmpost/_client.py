@@ -10,6 +10,7 @@ from typing import Self
 from ._errors import BadInput, Error, OutcomeUnknown, PartlyQueued
 from ._groups import Groups
 from ._program import Program, options
+from ._roll_calls import RollCalls
 from ._values import Batch, Draft, Message, Received, StrPath, new_id, typed
 
 
@@ -24,6 +25,7 @@ class Client:
     ) -> None:
         self._program = Program(home, passphrase_file, program)
         self.groups = Groups(self._program)
+        self.roll_calls = RollCalls(self._program)
 
     @classmethod
     def create(

@@ -3,9 +3,12 @@
 import secrets
 from dataclasses import KW_ONLY, dataclass, field, fields
 from os import PathLike
-from typing import Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 Line = dict[str, Any]
+if TYPE_CHECKING:
+    from _typeshed import DataclassInstance
+
 StrPath = str | PathLike[str]
 State = Literal["received", "queued", "unknown", "refused", "saved", "cancelled", "failed"]
 
@@ -57,6 +60,8 @@ class Message:
     """Whether it is from a stranger."""
     text: str
     urgent: bool
+    superseded: bool
+    """Whether it is a roll call's order that has since been corrected or closed."""
     written_at: int
     disappears_after: int | None
     state: State
@@ -116,7 +121,79 @@ class GroupEvent:
     at: int
 
 
-Value = TypeVar("Value", File, Message, Received, Group, Member, GroupChange, GroupEvent)
+@dataclass(frozen=True)
+class Answer:
+    needs_help: bool
+    note: str
+    position: dict[str, float] | None
+    outdated: bool
+    """Whether the order has been corrected since."""
+    state: Literal["waiting", "queued", "refused", "saved", "withheld"]
+
+
+@dataclass(frozen=True)
+class RollCall:
+    number: int
+    group: str | None
+    sender: str
+    sender_name: str | None
+    yours: bool
+    called_at: int
+    text: str | None
+    """The words in force, unless they have been deleted."""
+    state: State | None
+    corrected_at: int | None
+    closed: bool
+    replaced_by: int | None
+    open: bool
+    """Whether it waits for your answer."""
+    answer: Answer | None
+    in_need: int
+
+
+@dataclass(frozen=True)
+class OrderVersion:
+    number: int
+    issued_at: int
+    text: str | None
+    held_by: int
+
+
+@dataclass(frozen=True)
+class BoardEntry:
+    state: Literal["needs_help", "unreachable", "silent", "has_it", "safe"]
+    address: str | None
+    name: str | None
+    staff_id: str | None
+    office: str | None
+    version: int | None
+    answered_version: int | None
+    answered_at: int | None
+    note: str
+    position: dict[str, float] | None
+    member: bool
+    disputed: bool
+    revoked: bool
+    signed_out: bool
+
+
+@dataclass(frozen=True)
+class Board:
+    call: RollCall
+    as_of: int | None
+    """When this device last had every answer that was saved."""
+    versions: list[OrderVersion]
+    counts: dict[str, int]
+    """By `BoardEntry.state`."""
+    people: list[BoardEntry]
+    incomplete: bool
+    """Whether answers may be missing."""
+    partial: bool
+    left_out: int
+    unknown_left_out: int
+
+
+Value = TypeVar("Value", bound="DataclassInstance")
 
 
 def typed(kind: type[Value], line: Line) -> Value:
@@ -124,4 +201,7 @@ def typed(kind: type[Value], line: Line) -> Value:
     if issubclass(kind, Message):
         file = line["file"] and typed(File, line["file"])
         line = line | {"sender": line["from"], "sender_name": line["from_name"], "file": file}
+    if issubclass(kind, RollCall):
+        answer = line["answer"] and typed(Answer, line["answer"])
+        line = line | {"sender": line["from"], "sender_name": line["from_name"], "answer": answer}
     return kind(**{one.name: line[one.name] for one in fields(kind)})

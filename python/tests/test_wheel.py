@@ -66,6 +66,25 @@ class Wheel(unittest.TestCase):
         self.assertEqual((first.text, last.text, self.ann.search("--help")), ("École 1", "ecole 2", []))
         self.assertRaises(swarmpost.BadInput, self.ann.search, " ")
 
+    def test_a_roll_call_is_corrected_and_closed(self) -> None:
+        calls = self.ann.roll_calls
+        self.bob.add_contact("Ann", self.ann.address())
+        self.ann.groups.create("team", "Bob")
+        number = calls.start("team", "North").number
+        mail(self.bob, 1)
+        self.bob.roll_calls.answer(needs_help=True, note="-2 hurt", position=(-1, 29))
+        self.assertEqual([calls.correct("7").text, calls.correct("--south", number=number).text], ["7", "--south"])
+        self.assertEqual([message.superseded for message in mail(self.bob, 3)], [True, True, False])
+        [call] = self.bob.roll_calls.all()
+        self.assertTrue(call.open and call.answer and call.answer.outdated)
+        list(self.ann.fetch())
+        board = calls.board()
+        [bob] = board.people
+        self.assertEqual((bob.state, bob.answered_version, bob.note), ("needs_help", 1, "-2 hurt"))
+        self.assertEqual((bob.position, len(board.versions)), ({"latitude": -1, "longitude": 29}, 3))
+        self.assertTrue(calls.close().closed)
+        self.assertRaises(BadInput, calls.remind)
+
     def test_the_manuals_examples(self) -> None:
         shutil.copy(INVITE, "invite")
         printed = subprocess.check_output([sys.executable, "manual.py"], text=True)

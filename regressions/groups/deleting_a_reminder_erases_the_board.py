@@ -15,7 +15,7 @@ if not CONTROL:
     caller("timer", "team", "3s").must()
 caller("roll-call", "start", "team", "Are you safe?", "--wait").must()
 member("sync").must()
-member("roll-call", "need-help", "--position", "1,1", "--wait").must()
+member("roll-call", "need-help", "--position", "1.0,1.0", "--wait").must()
 time.sleep(5)
 
 

@@ -21,10 +21,10 @@ for number, caller in enumerate(callers):
     time.sleep(1.1)
 if OTHER:
     worker("roll-call", "safe", "--wait").must()
-worker("roll-call", "need-help", *([1] if OTHER else []), "--position", "1,1", "--wait").must()
+worker("roll-call", "need-help", *([1] if OTHER else []), "--position", "1.0,1.0", "--wait").must()
 time.sleep(2)
 moved_at = time.time() * 1000
-worker("roll-call", "need-help", "--position", "2,2", "--wait").must()
+worker("roll-call", "need-help", "--position", "2.0,2.0", "--wait").must()
 boards = []
 for caller in callers:
     caller("sync").must()

@@ -17,12 +17,12 @@ for number, caller in enumerate(callers):
     caller("roll-call", "start", f"team{number}", "Are you safe?", "--wait").must()
     worker("sync").must()
 worker("roll-call", "safe", "--wait").must()
-worker("roll-call", "safe" if CONTROL else "need-help", 1, "--position", "1,1", "--wait").must()
+worker("roll-call", "safe" if CONTROL else "need-help", 1, "--position", "1.0,1.0", "--wait").must()
 if "--again" in sys.argv:
     worker("roll-call", "safe", "--wait").must()
-    worker("roll-call", "need-help", "--note", "at the safe house", "--position", "2,2", "--wait").must()
+    worker("roll-call", "need-help", "--note", "at the safe house", "--position", "2.0,2.0", "--wait").must()
 else:
-    worker("roll-call", "safe", "--note", "at the safe house", "--position", "2,2", "--wait").must()
+    worker("roll-call", "safe", "--note", "at the safe house", "--position", "2.0,2.0", "--wait").must()
 boards = []
 for caller in callers:
     caller("sync").must()

@@ -6,9 +6,7 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{
-    Answer, AnswerState, BoardEntry, LineState, Position, SafetyCall, SafetyCallError,
-};
+use swarmpost_client::social::{Answer, AnswerState, BoardEntry, LineState, Position, SafetyCall};
 use swarmpost_client::{Error, Handle, Receive};
 
 use super::send::{Delivery, doubt_queueing};
@@ -17,6 +15,7 @@ use crate::{exit::Exit, output::Output};
 
 pub const EXAMPLES: &str = "Examples:
   swarmpost roll-call start all-staff \"Leave Goma by the north road\"
+  swarmpost roll-call correct \"Stay indoors: the north road is closed\"
   swarmpost roll-call safe
   swarmpost roll-call need-help --note \"Two hurt\" --position -1.68,29.23
   swarmpost roll-call board --csv board.csv";
@@ -46,13 +45,29 @@ pub enum SafetyCommand {
     Remind {
         /// The roll call [default: your latest]
         number: Option<u32>,
-        /// Other words than the order's
+        /// Other words than the order's. That is the same as `correct`
         #[arg(long)]
         text: Option<String>,
         #[command(flatten)]
         delivery: Delivery,
     },
-    /// Delete a roll call from this device, with the answers to it
+    /// Give the order new words, which go on top for every member, even those who have answered
+    #[command(allow_missing_positional = true)]
+    Correct {
+        /// The roll call [default: your latest]
+        number: Option<u32>,
+        order: String,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Take the order off every member's screen. Calls for help still reach the board
+    Close {
+        /// The roll call [default: your latest]
+        number: Option<u32>,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Delete a roll call from this device, with the answers to it. Members keep the order unless you `close` it first
     Delete { number: u32 },
 }
 
@@ -64,7 +79,7 @@ pub struct Answering {
     #[arg(long, allow_hyphen_values = true)]
     note: Option<String>,
     /// Where you are, in degrees
-    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true, value_parser = parse_position)]
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
     position: Option<Position>,
     #[command(flatten)]
     delivery: Delivery,
@@ -85,12 +100,6 @@ pub struct Viewing {
     csv: Option<PathBuf>,
 }
 
-fn parse_position(text: &str) -> Result<Position, SafetyCallError> {
-    let degrees = |text: &str| text.trim().parse().map_err(|_| SafetyCallError::BadPosition);
-    let (latitude, longitude) = text.split_once(',').ok_or(SafetyCallError::BadPosition)?;
-    Ok(Position { latitude: degrees(latitude)?, longitude: degrees(longitude)? })
-}
-
 pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()> {
     let (client, output) = (&session.offline()?, session.output);
     client.set_receive(Receive::Manual);
@@ -99,9 +108,20 @@ pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()
             let start = ask::StartSafetyCall { group: ask::Who::Named(group), order };
             send_order(client, output, client.call(start).map_err(doubt_queueing)?, delivery).await
         }
-        SafetyCommand::Remind { number, text, delivery } => {
+        SafetyCommand::Remind { number, text: None, delivery } => {
             let number = own(client, number)?;
-            client.call(ask::RemindSilent { number, text }).map_err(doubt_queueing)?;
+            client.call(ask::RemindSilent { number }).map_err(doubt_queueing)?;
+            send_order(client, output, number, delivery).await
+        }
+        SafetyCommand::Remind { number, text: Some(order), delivery }
+        | SafetyCommand::Correct { number, order, delivery } => {
+            let number = own(client, number)?;
+            client.call(ask::CorrectSafetyCall { number, order }).map_err(doubt_queueing)?;
+            send_order(client, output, number, delivery).await
+        }
+        SafetyCommand::Close { number, delivery } => {
+            let number = own(client, number)?;
+            client.call(ask::CloseSafetyCall { number }).map_err(doubt_queueing)?;
             send_order(client, output, number, delivery).await
         }
         SafetyCommand::Safe(given) => answer(client, output, false, given).await,
@@ -115,7 +135,11 @@ pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()
         }
         SafetyCommand::Board(viewing) => board(client, output, viewing),
         SafetyCommand::Delete { number } => {
+            let call = client.call(ask::GetSafetyCall { number })?;
             client.call(ask::DeleteSafetyCall { number })?;
+            if call.yours && !call.closed && call.replaced_by.is_none() && !call.is_cancelled() {
+                output.note("Members keep its order on top until they answer, or you start another roll call in that group.");
+            }
             output.result(
                 "roll_call_deleted",
                 &json!({ "number": number }),
@@ -160,7 +184,11 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
         client.call(ask::CheckGroup { key: group })?;
         let is_checked = || Ok(client.call(ask::GetGroupWork { key: group })?.is_checked.then_some(()));
         // An order reaches nobody who has not been invited.
-        let finish = async { owed::flush(client, &group).await.and(client.until(is_checked).await) };
+        let finish = async {
+            owed::flush(client, &group).await.and(client.until(is_checked).await)?;
+            // Only the group's posts show whether another device has given a later order.
+            if delivery.wait && client.call(ask::HasOtherDevices {})? { client.fetch().await } else { Ok(()) }
+        };
         tokio::select! {
             finished = finish => Ok(finished?),
             () = deadline => Ok(()),
@@ -189,15 +217,24 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
         }
         output.note(format!("Warning: {why}."));
     }
+    if line.superseded || call.replaced_by.is_some() {
+        let why = "another of your devices has given a later order, so members pass this one over. See `swarmpost roll-call list`, and run the command again if you still mean it";
+        if delivery.wait {
+            return Err(Exit::Failed.because(why));
+        }
+        output.note(format!("Warning: {why}."));
+    }
     verdict(delivery, line.state == LineState::Saved, line.state == LineState::Refused)
 }
 
 async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answering) -> anyhow::Result<()> {
     let Answering { number, note, position, delivery } = given;
-    let (calls, earlier) = (client.call(ask::ListSafetyCalls {})?, client.call(ask::ListHiddenAnswers {})?);
+    let calls = client.call(ask::ListSafetyCalls {})?;
     let answer = Answer { needs_help, note: note.unwrap_or_default(), position };
     let numbers = match number {
-        Some(number) => client.call(ask::AnswerSafetyCall { number, answer }).map(|()| vec![number])?,
+        Some(number) => {
+            client.call(ask::AnswerSafetyCall { number, version: None, answer }).map(|()| vec![number])?
+        }
         None => client.call(ask::AnswerCurrentSafetyCalls { answer })?,
     };
     if numbers.is_empty() {
@@ -218,11 +255,8 @@ async fn answer(client: &Handle, output: Output, needs_help: bool, given: Answer
         )
     };
     let states = |calls: &[SafetyCall]| {
-        let mut hidden = client.call(ask::ListHiddenAnswers {})?;
-        hidden.retain(|(id, state)| {
-            *state != AnswerState::Withheld && earlier.iter().all(|(old, _)| old != id)
-        });
-        let mut states = Vec::from_iter(hidden.into_iter().map(|(_, state)| state));
+        // A board is wrong until it has the answer, whichever command gave that.
+        let mut states = client.call(ask::ListUnsavedAnswers { needs_help })?;
         states.extend(calls.iter().flat_map(|call| &call.answer).map(|it| it.state));
         Ok::<_, Error>(states)
     };
@@ -265,16 +299,21 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
     let limit = viewing.limit.unwrap_or(if output.is_json() { u32::MAX } else { LISTED_FOR_A_PERSON });
     let board = client.call(ask::GetBoard { number, search: viewing.find.unwrap_or_default(), limit })?;
     let (call, counts) = (&board.call, board.counts);
+    let versions = board.versions.iter().filter(|_| board.versions.len() > 1).map(|it| {
+        let words = indented(it.text.as_deref().unwrap_or_default());
+        format!("\nVersion {} of {}, held by {}{words}", it.number, words::time(it.issued_at), it.held_by)
+    });
     let text = format!(
-        "{}\nNeed help: {}.  Silent: {}.  Have it: {}.  Safe: {}.",
+        "{}{}\nNeed help: {}.  Silent: {}.  Have it: {}.  Safe: {}.",
         describe(call),
+        String::from_iter(versions),
         counts.needs_help,
         counts.silent,
         counts.has_it,
         counts.safe
     );
     let fields = json!({
-        "call": call, "counts": counts, "partial": board.partial, "incomplete": board.incomplete,
+        "call": call, "as_of": call.as_of, "versions": board.versions, "counts": counts, "partial": board.partial, "incomplete": board.incomplete,
         "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
     });
     output.result("board", &fields, text)?;
@@ -283,7 +322,7 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
     if board.incomplete {
-        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin, or somebody says \"safe\" whom it does not know as a member.");
+        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin, or a member has a later version of the order, or somebody says \"safe\" whom it does not know as a member.");
     }
     if board.unknown_left_out > 0 {
         output.note(format!(
@@ -316,18 +355,31 @@ fn describe(call: &SafetyCall) -> String {
                 (.., Some(reason)) => format!("refused: {reason}"),
                 _ => "NOT SAVED YET: it is tried whenever you connect".to_owned(),
             };
-            format!("you {}; {fate}", if answer.said.needs_help { "need help" } else { "are safe" })
+            let said =
+                format!("you {}; {fate}", if answer.said.needs_help { "need help" } else { "are safe" });
+            if call.open { format!("not answered since the correction; before it: {said}") } else { said }
         }
         _ if !call.yours => "not answered".to_owned(),
         (_, Some(LineState::Saved | LineState::Received) | None) => {
-            format!("{} in need of help", call.in_need)
+            let as_of = call.as_of.map(|at| format!("as of {}", words::time(at)));
+            format!(
+                "{} in need of help, {}",
+                call.in_need,
+                as_of.as_deref().unwrap_or("but nothing has been fetched")
+            )
         }
         (_, Some(state)) if state.is_unsent() => "not saved yet; see `swarmpost outbox`".to_owned(),
         _ => "not sent".to_owned(),
     };
     let (group, time) = (call.group.as_deref().unwrap_or("a group"), words::time(call.called_at));
     let order = indented(call.text.as_deref().unwrap_or("(The order is no longer on this device.)"));
-    format!("Roll call {}  {time}  {caller} in {group}  ({standing}){order}", call.number)
+    let change = match (call.replaced_by, call.corrected_at) {
+        _ if call.closed => "  CLOSED".to_owned(),
+        (Some(later), _) => format!("  REPLACED by roll call {later}"),
+        (None, Some(at)) => format!("  CORRECTED {}", words::time(at)),
+        (None, None) => String::new(),
+    };
+    format!("Roll call {}  {time}  {caller} in {group}{change}  ({standing}){order}", call.number)
 }
 
 fn describe_person(person: &BoardEntry) -> String {

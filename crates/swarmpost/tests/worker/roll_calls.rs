@@ -39,7 +39,7 @@ fn replies_leave_before_a_command_ends_and_reach_the_board_and_its_file() {
     assert_eq!((lead.fetch().len(), states()), (0, json!(["has_it", "has_it"])));
 
     amina.fails(&["roll-call", "start", "team", "Stay"], 2, "admin");
-    amina.fails(&["roll-call", "safe", "--position", "91,0"], 2, "latitude");
+    amina.fails(&["roll-call", "safe", "--position", "91.0,0"], 2, "latitude");
     amina.ok(&["roll-call", "safe", "--wait"]);
     bosco.ok(&["roll-call", "need-help", "--note", "=2 hurt", "--position", "-1.68,29.23", "--wait"]);
     assert!(amina.json(&["needs"]).is_empty());

@@ -69,7 +69,7 @@ test("an admin calls the roll, reminds the silent and exports the board", async 
   await page.locator("#order").fill(ORDER);
   await screenshot("roll-call-start");
   await button("Call the roll").click();
-  await page.locator("#roll-calls", { hasText: "No call for help so far" }).waitFor();
+  await page.locator("#roll-calls", { hasText: "No call for help as of" }).waitFor();
   for (const member of [bosco, chantal]) member.run("contact", "add", "Me", me.address);
   for (const member of [amina, bosco, chantal]) member.run("sync");
   amina.run("roll-call", "need-help", "--note", "=<b>Two</b> hurt, قرب الجسر", "--position", "-1.68,29.23", "--wait");
@@ -93,4 +93,79 @@ test("an admin calls the roll, reminds the silent and exports the board", async 
   await button("Delete this roll call").click();
   await answer("Delete");
   await page.locator("#roll-calls").waitFor({ state: "hidden" });
+});
+
+const [NORTH, SOUTH] = ["Leave by the north road", "Leave by the south road"];
+
+test("a correction goes on top for somebody who has answered, and a later call takes an earlier one off", async (context) => {
+  const { amina, page, button, message, open, screenshot } = await start(context);
+  await page.setViewportSize(PHONE);
+  const top = (/** @type {string} */ hasText) => page.locator("#roll-calls", { hasText });
+  const heard = () => (amina.run("sync"), amina.run("roll-call", "board")[1]);
+  amina.run("group", "create", "Clinic", "Me", "--wait");
+  amina.run("roll-call", "start", "Clinic", NORTH, "--wait");
+  await top(NORTH).waitFor();
+  amina.run("roll-call", "delete", "1");
+  amina.run("roll-call", "start", "Clinic", SOUTH, "--wait");
+  await top(SOUTH).waitFor();
+  await button("More…").click();
+  await page.locator("#answer-help").check();
+  await page.locator("#answer-note").fill("Two hurt");
+  await page.locator("#answer-position").fill("-1,68");
+  await button("Answer").click();
+  await page.getByText("a position is a latitude").waitFor();
+  await screenshot("roll-call-half-a-position");
+  await page.locator("#answer-position").fill("-1,68 29,23");
+  await button("Answer").click();
+  await top("You need help. That is saved").waitFor();
+  assert.equal(await page.locator("#roll-calls .order").innerText(), SOUTH);
+  await screenshot("roll-call-second-answered");
+
+  amina.run("roll-call", "correct", "Stay indoors", "--wait");
+  await top("Please answer again").waitFor();
+  assert.equal(await page.locator("#roll-calls .order").innerText(), "Stay indoors");
+  assert.deepEqual([heard().state, heard().answered_version], ["needs_help", 1]);
+  await open("Clinic");
+  await message(SOUTH).filter({ hasText: "no longer stands" }).waitFor();
+  await screenshot("roll-call-corrected");
+  await button("I still need help").click();
+  await top("You need help. That is saved").waitFor();
+  const { answered_version, note, position } = heard();
+  assert.deepEqual([answered_version, note, position], [2, "Two hurt", { latitude: -1.68, longitude: 29.23 }]);
+
+  amina.run("roll-call", "close", "--wait");
+  await top("Closed").waitFor();
+  assert.equal(await page.locator("#roll-calls .order").count(), 0);
+});
+
+test("a caller corrects and closes an order, and the board says who has which version, and as of when", async (context) => {
+  const { me, amina, page, answer, button, open, screenshot } = await start(context);
+  await page.setViewportSize(PHONE);
+  const counts = (/** @type {string} */ hasText) => page.locator("#board-counts", { hasText }).waitFor();
+  me.run("group", "create", "Clinic", "Amina", "--wait");
+  me.run("roll-call", "start", "Clinic", NORTH, "--wait");
+  amina.run("sync");
+  amina.run("roll-call", "safe", "--wait");
+  await open("Clinic");
+  await page.locator("#roll-calls", { hasText: /No call for help as of \d/ }).waitFor();
+  await screenshot("roll-call-as-of");
+  await button("Board").click();
+  await counts("1 Safe");
+  await button("Correct the order").click();
+  await page.locator("#correction").fill(SOUTH);
+  await screenshot("roll-call-correcting");
+  await button("Send the correction").click();
+  await page.locator("#board-as-of", { hasText: /Version 2. Answers as of \d/ }).waitFor();
+  await counts("0 Safe");
+  assert.match(await page.locator("#board .person").innerText(), /Has only version 1[^]*Said safe to version 1/);
+  await screenshot("roll-call-board-corrected");
+  amina.run("sync");
+  await counts("1 Have it");
+  amina.run("roll-call", "safe", "--wait");
+  await counts("1 Safe");
+  await button("Close this roll call").click();
+  await answer("Close it");
+  await page.locator("#board-as-of", { hasText: "Closed" }).waitFor();
+  amina.run("sync");
+  assert.equal(amina.run("roll-call", "list")[0].closed, true);
 });

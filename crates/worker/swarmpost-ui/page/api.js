@@ -17,6 +17,7 @@ import { shell } from "./shell.js";
  * @typedef {object} Entry One message.
  * @property {number} row
  * @property {boolean} urgent
+ * @property {boolean} superseded
  * @property {string} from
  * @property {string | null} from_name
  * @property {"revoked" | "signed_out" | "unchecked" | null} [doubt] Why it does not bear its sender's name.

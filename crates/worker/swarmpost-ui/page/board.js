@@ -1,7 +1,7 @@
 // Who has answered one of the worker's own roll calls.
 
 import { call } from "./api.js";
-import { ask, attempt, find, make, showAll } from "./dom.js";
+import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { nameOr, time } from "./format.js";
 import { save } from "./save.js";
 
@@ -12,6 +12,9 @@ import { save } from "./save.js";
  * @property {string | null} name
  * @property {string | null} staff_id
  * @property {string | null} office
+ * @property {number | null} version
+ * @property {number | null} answered_version
+ * @property {boolean} behind
  * @property {number | null} answered_at
  * @property {string} note
  * @property {import("./roll-calls.js").Position | null} position
@@ -24,6 +27,7 @@ import { save } from "./save.js";
  *
  * @typedef {object} Board
  * @property {import("./roll-calls.js").RollCall} call
+ * @property {{number: number, issued_at: number, text: string | null, held_by: number}[]} versions
  * @property {Record<string, number>} counts
  * @property {boolean} partial
  * @property {boolean} incomplete
@@ -36,11 +40,19 @@ const STATES = { needs_help: "Need help", silent: "Silent", has_it: "Have it", s
 const PAGE_PEOPLE = 50;
 /** A large board is slow to make, and must leave the core time to take answers in. */
 const REST_FACTOR = 4;
+/** A quiet link does not show that nothing has come, so an open board asks this often. */
+const ASKING_MILLISECONDS = 60_000;
 
 const [dialog, choice, box] = [find("dialog", "board"), find("select", "board-choice"), find("input", "board-search")];
 
 let [number, limit, change] = [0, PAGE_PEOPLE, 0];
 let [isRunning, isStale, wake] = [false, false, () => {}];
+
+/** @param {import("./roll-calls.js").RollCall} one */
+export const asOf = ({ as_of }) => (as_of ? `as of ${time(as_of)}` : "before any fetch");
+
+const askForAnswers = () => dialog.open && void call("Fetch", { ticket: null }).catch(() => {});
+setInterval(askForAnswers, ASKING_MILLISECONDS);
 
 /** @param {import("./api.js").State} state */
 export function showBoard(state) {
@@ -59,9 +71,10 @@ export function showBoard(state) {
 /** @param {number} which */
 export function openBoard(which) {
   [number, limit, box.value, choice.value] = [which, PAGE_PEOPLE, "", String(which)];
-  for (const id of ["board-counts", "board-people"]) find("ul", id).replaceChildren();
-  for (const id of ["board-order", "board-state"]) find("p", id).textContent = "";
+  for (const id of ["board-versions", "board-counts", "board-people"]) find("ul", id).replaceChildren();
+  for (const id of ["board-order", "board-as-of", "board-warnings", "board-state"]) find("p", id).textContent = "";
   if (!dialog.open) dialog.showModal();
+  askForAnswers();
   refreshNow();
 }
 
@@ -92,14 +105,29 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({ call: { text }, counts, partial, incomplete, people, left_out, unknown_left_out }) {
+function show({ call: one, versions, counts, partial, incomplete, people, left_out, unknown_left_out }) {
   const deleted = "It was deleted here, so this has only those who have replied since.";
-  find("p", "board-order").textContent = partial ? deleted : text;
+  find("p", "board-order").textContent = partial ? deleted : one.text;
+  const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
+  const change = one.closed ? "Closed" : versions.length > 1 && `Version ${versions.length}`;
+  find("p", "board-as-of").textContent = `${change && !isUnsent ? `${change}. ` : ""}Answers ${asOf(one)}.`;
+  showAll(find("ul", "board-versions"), versions.length > 1 ? versions.toReversed() : [], (version) =>
+    make(
+      "li",
+      {},
+      `Version ${version.number}, ${time(version.issued_at)}: held by ${version.held_by.toLocaleString()}`,
+      (one.closed || version.number < versions.length) && make("bdi", {}, version.text ?? ""),
+    ),
+  );
+  find("button", "remind").hidden = one.closed || one.replaced_by !== null || one.text === null;
+  find("button", "close-call").hidden = one.closed;
+  find("button", "correct").onclick = () => askForCorrection(one.closed ? "" : (one.text ?? ""));
   const warnings = [
+    isUnsent && "Your latest post to this roll call is not sent yet.",
     incomplete && "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
     unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
   ].filter(Boolean);
-  if (warnings.length) find("p", "board-state").textContent = warnings.join(" ");
+  find("p", "board-warnings").textContent = warnings.join(" ");
   const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] }));
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
     make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
@@ -118,7 +146,10 @@ function show({ call: { text }, counts, partial, incomplete, people, left_out, u
 function draw(person) {
   const { name, address, staff_id, office, answered_at, note, position, member, disputed, has_written } = person;
   const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
+  const isOutdated = person.state === "silent" || person.state === "has_it";
   const remarks = [
+    person.behind && `Has only version ${person.version}.`,
+    isOutdated && !!person.answered_version && `Said safe to version ${person.answered_version}.`,
     !member && "Not in the group.",
     disputed && "A revoked or uninformed device of theirs says safe.",
     has_written && "Has written to you since.",
@@ -137,6 +168,17 @@ function draw(person) {
   );
 }
 
+/** @param {string} text */
+function askForCorrection(text) {
+  const [correcting, words] = [find("dialog", "correcting"), find("textarea", "correction")];
+  words.value = text;
+  submitsOnce(find("form", "correction-form"), async () => {
+    await call("CorrectSafetyCall", { number, order: words.value });
+    correcting.close();
+  });
+  correcting.showModal();
+}
+
 box.oninput = refreshNow;
 choice.onchange = () => openBoard(Number(choice.value));
 find("button", "board-more").onclick = () => {
@@ -145,15 +187,25 @@ find("button", "board-more").onclick = () => {
 };
 find("button", "remind").onclick = attempt(async () => {
   if (!(await ask("Show the order again to all who have not answered?", "Remind"))) return;
-  await call("RemindSilent", { number, text: find("p", "board-order").textContent ? null : "Are you safe?" });
+  await call("RemindSilent", { number });
   find("p", "board-state").textContent = "The reminder is queued.";
+});
+find("button", "close-call").onclick = attempt(async () => {
+  if (!(await ask("Take this order off every member’s screen? Calls for help still reach you.", "Close it"))) return;
+  await call("CloseSafetyCall", { number });
 });
 find("button", "export-board").onclick = attempt(async () => {
   const name = `roll-call-${number}.csv`;
   save(new Blob([await call("ExportBoard", { number })], { type: "text/csv" }), name);
 });
 find("button", "delete-board").onclick = attempt(async () => {
-  if (!(await ask("Delete this roll call and its answers from this device? Members are not told.", "Delete"))) return;
+  if (
+    !(await ask(
+      "Delete this roll call and its answers from this device? Members keep its order unless you close it first.",
+      "Delete",
+    ))
+  )
+    return;
   dialog.close();
   await call("DeleteSafetyCall", { number });
 });

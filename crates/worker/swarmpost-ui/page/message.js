@@ -49,7 +49,11 @@ export function drawMessage(entry, where) {
   if (resend === "failed" && reason) label = `Not sent again: ${reason}`;
   return make(
     "li",
-    { id: `m${row}`, className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },
+    {
+      id: `m${row}`,
+      className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}${entry.superseded ? " superseded" : ""}`,
+    },
+    entry.superseded && make("p", { className: "warning" }, "This order no longer stands"),
     urgent && make("p", { className: "alarm" }, "Urgent"),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     !!entry.doubt && make("p", { className: "warning" }, doubts[entry.doubt]),

@@ -1,7 +1,7 @@
 // Roll calls: starting one, and the orders that stay on top until they are answered.
 
 import { call, keyBytes } from "./api.js";
-import { openBoard } from "./board.js";
+import { asOf, openBoard } from "./board.js";
 import { attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr, time } from "./format.js";
 
@@ -9,7 +9,7 @@ import { isolated, nameOr, time } from "./format.js";
  * @typedef {{latitude: number, longitude: number}} Position
  * @typedef {{needs_help: boolean, note: string, position: Position | null}} Answer
  * @typedef {"waiting" | "queued" | "refused" | "saved" | "withheld"} AnswerState
- * @typedef {{state: AnswerState, leaves_at: number | null, reason: string | null}} Fate
+ * @typedef {{outdated: boolean, state: AnswerState, leaves_at: number | null, reason: string | null}} Fate
  *
  * @typedef {object} RollCall
  * @property {number} number
@@ -19,11 +19,16 @@ import { isolated, nameOr, time } from "./format.js";
  * @property {string | null} from_name
  * @property {boolean} yours
  * @property {number} called_at
+ * @property {string} version
+ * @property {number | null} corrected_at
+ * @property {boolean} closed
+ * @property {number | null} replaced_by
  * @property {string | null} text
  * @property {import("./api.js").Entry["state"] | null} state
  * @property {boolean} open
  * @property {(Answer & Fate) | null} answer
  * @property {number} in_need
+ * @property {number | null} as_of
  */
 
 const LOCATING_MILLISECONDS = 30_000;
@@ -36,12 +41,15 @@ const [note, place] = [find("textarea", "answer-note"), find("input", "answer-po
  */
 export function showRollCalls(calls, open) {
   const made = calls.filter(({ state }) => state !== "cancelled");
+  const asking = new Set(calls.filter((one) => one.open).map(({ key }) => key));
   const shown = calls.filter((one) => {
     const isPressing = one.open || one.in_need > 0 || (one.answer && one.answer.state !== "saved");
     const isLatest = () => one === made.find(({ key, yours }) => key === one.key && yours === one.yours);
-    return isPressing || one.answer?.needs_help || (one.key === open?.key && isLatest());
+    // An earlier order of a group is never shown without its latest.
+    const isWatched = one.key === open?.key || (!one.yours && asking.has(one.key));
+    return isPressing || one.answer?.needs_help || (isWatched && isLatest());
   });
-  shown.sort((one, other) => Number(other.open) - Number(one.open));
+  shown.sort((one, other) => Number(asking.has(other.key)) - Number(asking.has(one.key)));
   find("aside", "roll-calls").hidden = shown.length === 0;
   showAll(find("aside", "roll-calls"), shown, draw);
 
@@ -64,34 +72,58 @@ const button = (words, work, className = "") =>
 
 /** @param {RollCall} one */
 function draw(one) {
-  const { number, yours, answer } = one;
+  const { number, version, yours, answer, closed, corrected_at } = one;
   const caller = yours ? "Your roll call" : `Roll call by ${isolated(nameOr(one.from_name, one.from))}`;
-  /** @param {boolean} needs_help */
-  const give = (needs_help) => call("AnswerSafetyCall", { number, answer: { needs_help, position: null } });
+  // The caller must not lose the note and position of somebody who still needs help.
+  const need = answer?.needs_help ? answer : { note: "", position: null };
+  /** @param {Answer} answer */
+  const give = (answer) => call("AnswerSafetyCall", { number, version, answer });
+  const stands = !closed && one.replaced_by === null;
   const buttons = yours
     ? [button("Board", () => openBoard(number))]
-    : answer
+    : answer && !one.open
       ? [answer.state === "waiting" && button("Send now", sendNow), button("Change or add", () => askForAnswer(one))]
       : [
-          button("I am safe", () => give(false), "primary"),
-          button("I need help", () => give(true), "primary alarm"),
+          stands && button("I am safe", () => give({ needs_help: false, note: "", position: null }), "primary"),
+          button(
+            answer?.needs_help ? "I still need help" : "I need help",
+            () => give({ needs_help: true, note: need.note, position: need.position }),
+            stands ? "primary alarm" : "",
+          ),
           button("More…", () => askForAnswer(one)),
         ];
   const isAlarming = one.in_need > 0 || answer?.state === "queued" || answer?.state === "refused";
+  const isTold = yours ? closed && hasLeft(one) : true;
+  const change = closed
+    ? "Closed: its order no longer stands."
+    : !stands
+      ? "A later roll call has taken its place."
+      : corrected_at && `Corrected ${time(corrected_at)}.${one.open && answer ? " Please answer again." : ""}`;
+  const gone = corrected_at ? "Its words are not on this device." : "Are you safe?";
   return make(
     "section",
     {},
     make("h2", {}, `${caller} in ${isolated(one.group ?? "")} · ${time(one.called_at)}`),
-    !yours && !answer && make("p", { className: "order", dir: "auto" }, one.text ?? "Are you safe?"),
+    isTold && !!change && make("p", { className: stands ? "danger" : "" }, change),
+    !yours &&
+      stands &&
+      (one.text !== null || !answer || one.open) &&
+      make("p", { className: "order", dir: "auto" }, one.text ?? gone),
     make("div", {}, make("span", { role: "status", className: isAlarming ? "danger" : "" }, standing(one)), ...buttons),
   );
 }
 
 /** @param {RollCall} one */
-function standing({ yours, state, in_need, answer }) {
-  if (in_need > 0) return `${in_need.toLocaleString()} in need of help`;
-  if (yours && (state === "cancelled" || state === "failed")) return "Not sent.";
-  if (yours) return [null, "saved", "received"].includes(state) ? "No call for help so far." : "Not sent yet.";
+const hasLeft = ({ state }) => [null, "saved", "received"].includes(state);
+
+/** @param {RollCall} one */
+function standing(one) {
+  const { yours, state, in_need, answer } = one;
+  const unsent = state === "cancelled" || state === "failed" ? "Not sent." : "Not sent yet.";
+  if (in_need > 0) return `${in_need.toLocaleString()} in need of help ${asOf(one)}. ${hasLeft(one) ? "" : unsent}`;
+  if (yours && !hasLeft(one)) return unsent;
+  if (yours) return one.as_of ? `No call for help ${asOf(one)}.` : "No answers have been fetched.";
+  if (one.open && answer?.state === "saved") return answer.needs_help ? "Your call for help stands." : "";
   if (!answer) return "";
   const fate = {
     waiting: `It leaves by ${time((answer.leaves_at ?? 0) + 60_000)}.`,
@@ -104,7 +136,7 @@ function standing({ yours, state, in_need, answer }) {
 }
 
 /** @param {RollCall} one */
-function askForAnswer({ number, answer }) {
+function askForAnswer({ number, version, answer }) {
   const [dialog, form] = [find("dialog", "answering"), find("form", "answer-form")];
   find("input", "answer-safe").checked = answer?.needs_help === false;
   find("input", "answer-help").checked = answer?.needs_help === true;
@@ -112,22 +144,11 @@ function askForAnswer({ number, answer }) {
   place.value = answer?.position ? `${answer.position.latitude}, ${answer.position.longitude}` : "";
   submitsOnce(form, async () => {
     const needs_help = find("input", "answer-help").checked;
-    await call("AnswerSafetyCall", { number, answer: { needs_help, note: note.value, position: typedPosition() } });
+    const position = place.value.trim() ? await call("ReadPosition", { text: place.value }) : null;
+    await call("AnswerSafetyCall", { number, version, answer: { needs_help, note: note.value, position } });
     dialog.close();
   });
   dialog.showModal();
-}
-
-function typedPosition() {
-  if (!place.value.trim()) return null;
-  const degrees = place.value
-    .trim()
-    .replaceAll("−", "-")
-    .split(/\s*,\s*|\s+/);
-  if (degrees.length !== 2 || !degrees.every((text) => text && Number.isFinite(Number(text)))) {
-    throw new Error("A position is a latitude and a longitude, such as -1.68, 29.23");
-  }
-  return { latitude: Number(degrees[0]), longitude: Number(degrees[1]) };
 }
 
 find("button", "locate").onclick = attempt(async () => {

@@ -150,7 +150,11 @@ fn play(seed: u64) {
             (board.counts.needs_help, false),
             "{which}: {told}"
         );
-        let [one, other] = [away, device].map(|it| org.world.look(it, |tx| tx.safety_calls().export(1)));
+        // The last column says when that device fetched.
+        let [one, other] = [away, device].map(|it| {
+            let sheet = org.world.look(it, |tx| tx.safety_calls().export(1));
+            Vec::from_iter(sheet.lines().map(|line| line.rsplit_once(',').unwrap().0.to_owned()))
+        });
         assert_eq!(one, other, "device {which}: {told}");
     }
 }

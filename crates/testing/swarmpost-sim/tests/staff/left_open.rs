@@ -45,8 +45,7 @@ fn is_answer_counted(signs_out: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "N1832")]
-fn open_n1832_an_answer_that_leaves_while_its_devices_sign_out_cannot_is_counted() {
+fn an_answer_that_leaves_while_its_devices_sign_out_cannot_is_counted() {
     assert!(is_answer_counted(false));
     assert!(is_answer_counted(true), "N1832");
 }

@@ -15,6 +15,7 @@ mod shut_out;
 mod silence;
 mod stories;
 mod undoing;
+mod versions;
 
 use std::time::Duration;
 

@@ -97,7 +97,7 @@ fn a_board_tells_the_silent_from_those_who_have_it_and_a_reminder_spares_those_w
     assert!(org.world.look(org.registrar, |tx| tx.new_messages(9)).is_empty());
     assert!(org.world.command(amina, |tx| tx.safety_calls().board(1, "", 9)).is_err());
 
-    org.order(|tx| tx.safety_calls().remind(1, None));
+    org.order(|tx| tx.safety_calls().remind(1));
     for (worker, posts, is_open) in [(amina, 1, false), (bosco, 2, true), (chantal, 2, true)] {
         org.visit(worker);
         assert_eq!(org.world.look(worker, |tx| tx.rows_of(&tx.look_up(TEAM)?)).len(), posts);
@@ -528,7 +528,7 @@ fn a_reminder_and_a_second_call_come_last_although_the_clock_was_set_back() {
         org.try_sync(device);
         assert_eq!(org.calls(device)[0].text.as_deref(), Some("again"));
     }
-    org.order(|tx| tx.safety_calls().remind(1, Some("not north")));
+    org.order(|tx| tx.safety_calls().correct(1, "not north"));
     for worker in [registrar, amina] {
         org.visit(worker);
         assert!(org.calls(worker).iter().any(|call| call.text.as_deref() == Some("not north")));
@@ -636,9 +636,9 @@ fn a_reminder_from_a_device_that_is_behind_leaves_the_later_words_in_force() {
     org.call_roll();
     let phone = link(&mut org, registrar).unwrap();
     org.visit(phone);
-    org.order(|tx| tx.safety_calls().remind(1, Some("not north")));
+    org.order(|tx| tx.safety_calls().correct(1, "not north"));
     org.world.set_device_clock(phone, clock(&org.world) + Duration::from_mins(5));
-    org.world.command(phone, |tx| tx.safety_calls().remind(1, None)).unwrap();
+    org.world.command(phone, |tx| tx.safety_calls().remind(1)).unwrap();
     for device in [phone, registrar, amina] {
         org.visit(device);
         assert_eq!(org.calls(device)[0].text.as_deref(), Some("not north"));

@@ -1,7 +1,7 @@
 //! Roll calls: asking a group who is safe, and answering.
 
-use swarmpost_base::{MailboxId, MessageId, Now};
-use swarmpost_mail::social::{Addressed, Answer, AnswerState, Board, SafetyCall};
+use swarmpost_base::{MailboxId, Now};
+use swarmpost_mail::social::{Addressed, Answer, AnswerState, Board, Position, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -29,9 +29,19 @@ queries!(
         tx.safety_calls().export(number)
     }
 
-    /// The answers to deleted calls that are not saved, each with how far it has come.
-    fn ListHiddenAnswers(tx: &Tx) -> Result<Vec<(MessageId, AnswerState)>> {
-        tx.safety_calls().hidden_answers()
+    /// How far the worker's unsaved calls for help have come, or without `needs_help` the answers that end those.
+    fn ListUnsavedAnswers(tx: &Tx, needs_help: bool) -> Result<Vec<AnswerState>> {
+        tx.safety_calls().unsaved_answers(needs_help)
+    }
+
+    /// Whether the worker is known to have another device, which may have given a later order.
+    fn HasOtherDevices(tx: &Tx) -> Result<bool> {
+        tx.has_other_devices()
+    }
+
+    /// A position as people type it.
+    fn ReadPosition(_tx: &Tx, text: String) -> Result<Position> {
+        Ok(text.parse::<Position>()?)
     }
 
     /// Whether any answer or receipt has been neither saved nor refused.
@@ -51,14 +61,27 @@ commands!(
         Ok(number)
     }
 
-    /// Gives the worker's answer, or changes it.
-    fn AnswerSafetyCall(tx: &Tx, number: u32, answer: Answer) -> Result<()> {
-        tx.safety_calls().answer(number, &answer)
+    /// Gives the worker's answer, or changes it. `version` is the one that they were shown, or else the one in force.
+    fn AnswerSafetyCall(tx: &Tx, number: u32, version: Option<String>, answer: Answer) -> Result<()> {
+        match version {
+            Some(version) => tx.safety_calls().answer_version(number, &version, &answer),
+            None => tx.safety_calls().answer(number, &answer),
+        }
     }
 
-    /// Shows the order again, or a new `text`, to all who have not answered.
-    fn RemindSilent(tx: &Tx, number: u32, text: Option<String>) -> Result<()> {
-        tx.safety_calls().remind(number, text.as_deref())
+    /// Shows the order again to all who have not answered it.
+    fn RemindSilent(tx: &Tx, number: u32) -> Result<()> {
+        tx.safety_calls().remind(number)
+    }
+
+    /// Gives the order new words, which every member is asked to answer.
+    fn CorrectSafetyCall(tx: &Tx, number: u32, order: String) -> Result<()> {
+        tx.safety_calls().correct(number, &order)
+    }
+
+    /// Takes the order off every member's screen.
+    fn CloseSafetyCall(tx: &Tx, number: u32) -> Result<()> {
+        tx.safety_calls().close(number)
     }
 
     /// Removes a roll call from this device, with its posts and the answers to it.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::BATCH_ITEMS_MAX;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, WallTime, codec};
-use swarmpost_envelope::{Address, Content, Destination, GroupKeys, Opened, Stamp};
+use swarmpost_envelope::{Address, Content, Destination, GroupKeys, Opened, Postscript, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, MembershipId, PostedNote};
 use swarmpost_store::Keys;
@@ -225,7 +225,10 @@ impl Groups<'_> {
         let content = Content::Group(codec::encode_versioned(VERSION, notice).into());
         let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
         let stamp = Stamp { has_checked_address, ..Stamp::default() };
-        Ok(swarmpost_envelope::seal_head(&self.0.keys()?, &to, id, stamp, &content)?)
+        // A reply counts only under a key that the lock has. Other notices wait for a claim.
+        let is_moving = matches!(notice, Notice::SafetyReply(_)) && self.0.is_signing_out()?;
+        let postscript = Postscript { is_moving, ..Postscript::default() };
+        Ok(swarmpost_envelope::seal_letter(&self.0.keys()?, &to, postscript, id, stamp, &content)?)
     }
 
     pub(crate) fn seal_safety_reply(self, to: Address, id: MessageId, reply: Reply) -> Result<Item> {
@@ -368,7 +371,9 @@ impl Groups<'_> {
             Ok(Notice::SafetyReply(reply)) => {
                 let (saved_at, is_new) =
                     (saved_at.unwrap_or(self.0.wall()), self.0.first_sight(mailbox, id)?);
-                self.0.safety_calls().hear(from, reply, saved_at, endorser, is_new)?;
+                for key in [endorser].into_iter().chain(letter.former_endorser.map(Some)) {
+                    self.0.safety_calls().hear(from, reply.clone(), saved_at, key, is_new)?;
+                }
                 if is_endorsed {
                     return Ok(());
                 }

@@ -111,6 +111,8 @@ pub struct Line {
     pub text: String,
     /// Whether its sender marked it urgent, and there is no `doubt`.
     pub urgent: bool,
+    /// Whether it is a roll call's order that has since been corrected or closed. It is then not `urgent`.
+    pub superseded: bool,
     /// The seconds that it stays once it is read, or has left the outbox.
     pub disappears_after: Option<u32>,
     /// By the sender's clock.
@@ -307,6 +309,7 @@ impl Tx<'_> {
         let request = request && !(about.group.is_none() && former.is_some() && doubt.is_none());
         let name = self.name_of(&entry.from)?.or(former);
         let (from_name, doubted_name) = if doubt.is_none() { (name, None) } else { (None, name) };
+        let superseded = self.safety_calls().is_superseded(&entry)?;
         Ok(Line {
             file,
             sending_again,
@@ -321,7 +324,8 @@ impl Tx<'_> {
             group: about.group.and(about.name),
             request,
             text: entry.message.text,
-            urgent: entry.message.urgent && doubt.is_none(),
+            urgent: entry.message.urgent && doubt.is_none() && !superseded,
+            superseded,
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),

@@ -19,7 +19,7 @@ pub use crate::features::devices::{
     BACKUP_WINDOW_BYTES, BackupPlace, DeviceError, Devices, Grant, OtherDevice, Restoring, Tally, is_backup,
 };
 pub use crate::features::safety_calls::{
-    Answer, AnswerState, Board, BoardEntry, Headcount, OwnAnswer, Position, Safety, SafetyCall,
+    Answer, AnswerState, Board, BoardEntry, BoardVersion, Headcount, OwnAnswer, Position, Safety, SafetyCall,
     SafetyCallError, SafetyCalls,
 };
 pub use crate::groups::staff::{

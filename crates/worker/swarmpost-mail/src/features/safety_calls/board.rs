@@ -10,7 +10,8 @@ use swarmpost_store::{Among, Record};
 
 use super::heard::Heard;
 use super::judging::Verdict;
-use super::{Answer, Call, Position, SafetyCall, SafetyCalls};
+use super::versions::{Order, Step, Version, Wording};
+use super::{Answer, Call, Position, SafetyCall, SafetyCalls, words_of};
 use crate::people::contacts::About;
 use crate::people::names::fold;
 use crate::social::GROUP_MEMBERS_MAX;
@@ -27,11 +28,11 @@ const UNKNOWN_PEOPLE_MAX: usize = 20;
 pub enum Safety {
     /// They have said so.
     NeedsHelp,
-    /// Nothing has come from them.
+    /// Nothing shows that they have the words in force.
     Silent,
-    /// A device of theirs has the order, and they have not answered.
+    /// A device of theirs has those words, and they have not answered them.
     HasIt,
-    /// They have said so.
+    /// They have said so, under those words.
     Safe,
 }
 
@@ -57,6 +58,8 @@ pub struct Headcount {
 pub struct Board {
     /// The call.
     pub call: SafetyCall,
+    /// The order's versions that this device knows, oldest first.
+    pub versions: Vec<BoardVersion>,
     /// Of everybody, whoever is listed.
     pub counts: Headcount,
     /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
@@ -69,6 +72,19 @@ pub struct Board {
     pub people: Vec<BoardEntry>,
     /// How many more would be listed but for the limit.
     pub left_out: u32,
+}
+
+/// One version of a board's order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BoardVersion {
+    /// From 1.
+    pub number: u32,
+    /// By the caller's clock.
+    pub issued_at: WallTime,
+    /// Unless it has been deleted. Escape it before showing it.
+    pub text: Option<String>,
+    /// How many have it, and no later one.
+    pub held_by: u32,
 }
 
 /// One person on a board. Escape its texts before showing them.
@@ -84,6 +100,12 @@ pub struct BoardEntry {
     pub staff_id: Option<String>,
     /// Likewise.
     pub office: Option<String>,
+    /// The latest [`BoardVersion::number`] that a device of theirs has.
+    pub version: Option<u32>,
+    /// The latest that they have answered.
+    pub answered_version: Option<u32>,
+    /// Whether they have an earlier version, and not the one in force.
+    pub behind: bool,
     /// By their own clock.
     pub answered_at: Option<WallTime>,
     /// It may be empty.
@@ -118,11 +140,27 @@ impl BoardEntry {
             let place = said.position.map(|it| format!(" at {},{}", it.latitude, it.longitude));
             format!("also said {:?}{}", said.note, place.unwrap_or_default())
         });
-        Vec::from_iter(
-            all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned()).chain(earlier),
-        )
-        .join(", and ")
+        let behind = self.version.filter(|_| self.behind).map(|it| format!("has only version {it}"));
+        let is_outdated = matches!(self.state, Safety::Silent | Safety::HasIt);
+        let was_safe =
+            self.answered_version.filter(|_| is_outdated).map(|it| format!("said safe to version {it}"));
+        let flags = all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned());
+        Vec::from_iter(behind.into_iter().chain(was_safe).chain(flags).chain(earlier)).join(", and ")
     }
+}
+
+/// A board's versions, each with its wording. The first has none if this device never had it.
+fn numbered<'a>(call: &Call, order: &'a Order) -> (Vec<Option<&'a Wording>>, Vec<BoardVersion>) {
+    let lacks_first = order.asking().next().is_none_or(|it| it.since != Version::FIRST);
+    let wordings = Vec::from_iter(lacks_first.then_some(None).into_iter().chain(order.asking().map(Some)));
+    let describe = |(number, it): (u32, &Option<&Wording>)| BoardVersion {
+        number,
+        issued_at: it.filter(|_| number > 1).map_or(call.called_at, |it| it.since.time()),
+        text: it.and_then(|it| it.post.as_ref()).map(|post| words_of(&post.message.text).to_owned()),
+        held_by: 0,
+    };
+    let versions = (1..).zip(&wordings).map(describe).collect();
+    (wordings, versions)
 }
 
 impl SafetyCalls<'_> {
@@ -162,10 +200,23 @@ impl SafetyCalls<'_> {
         let surplus = self.surplus_unknowns(&call, &self.in_need(&call)?)?;
         all.retain(|(it, heard)| (it.has_it || !call.is_partial) && !surplus.contains(&heard.person));
 
+        let order = self.order(&call)?;
+        let (wordings, mut versions) = numbered(&call, &order);
+        let number_in = |named: &BTreeSet<Version>| {
+            let is_seen =
+                |it: &Option<&Wording>| named.iter().any(|named| it.is_none_or(|it| it.is_seen_in(*named)));
+            wordings.iter().rposition(is_seen).map(|place| place as u32 + 1)
+        };
+        // Another of the caller's devices has corrected the order, or a cancelled correction had left already.
+        let is_later = |it: &Version| it.step() == Some(Step::Correction) && *it > order.version();
+        let lacks_version =
+            all.iter().any(|(it, heard)| members.contains(&heard.person) && it.had.iter().any(is_later));
+
         let (mut counts, mut found) = ([0; 4], Vec::new());
         for (verdict, heard) in &all {
-            let (state, entry) = (verdict.state(), staff.get(&heard.person));
+            let (state, entry) = (verdict.state_under(&order), staff.get(&heard.person));
             counts[state as usize] += 1;
+            number_in(&verdict.had).into_iter().for_each(|number| versions[number as usize - 1].held_by += 1);
             let name = contacts.get(&heard.person).or(entry.map(|entry| &entry.details.name));
             if !search.is_empty() {
                 let note = verdict.shown.as_ref().map(|given| given.answer().note);
@@ -204,6 +255,9 @@ impl SafetyCalls<'_> {
                 name: name.cloned(),
                 staff_id: entry.map(|entry| entry.id.clone()),
                 office: entry.map(|entry| entry.details.office.clone()),
+                version: number_in(&verdict.had),
+                answered_version: number_in(&verdict.answered),
+                behind: !verdict.had.is_empty() && !order.is_seen_in(verdict.had.iter().copied()),
                 answered_at: given.map(|given| given.at),
                 note: answer.note,
                 position: answer.position,
@@ -221,11 +275,13 @@ impl SafetyCalls<'_> {
         let is_admin = tx.group(&call.group)?.is_some() && tx.admins(&call.group)?.contains(&call.caller);
         Ok(Board {
             call: self.describe(&call)?,
+            versions,
             counts,
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
             incomplete: self.may_have_missed(call.id)?
                 || is_unchecked
+                || lacks_version
                 || may_omit_departed
                 || silent > 0 && !is_admin,
             people,
@@ -235,7 +291,8 @@ impl SafetyCalls<'_> {
 
     /// The whole board, as CSV.
     pub fn export(self, number: u32) -> Result<String> {
-        let headings = "state,name,id,office,answered (UTC),note,latitude,longitude,remarks,address";
+        let headings =
+            "state,name,id,office,answered (UTC),note,latitude,longitude,remarks,address,version,as of (UTC)";
         let mut sheet = Sheet::default();
         sheet.add(headings.split(',').map(Cell::Text));
         let board = self.board(number, "", u32::MAX)?;
@@ -263,6 +320,8 @@ impl SafetyCalls<'_> {
                 Cell::Number(one.position.map(|it| it.longitude)),
                 Cell::Text(format!("{gaps} {}", one.remarks()).trim()),
                 Cell::Text(&one.address),
+                Cell::Number(one.version.map(f64::from)),
+                Cell::Time(board.call.as_of),
             ]);
         }
         Ok(sheet.finish())

@@ -7,7 +7,7 @@ use swarmpost_envelope::Address;
 use super::heard::{Heard, Origin};
 use super::released::Judged;
 use super::sending::LAST_ANSWERED;
-use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls};
+use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls, Void, WITHDRAWN};
 use crate::Result;
 
 /// So many fit a backup's frame, even with the longest notes from every device.
@@ -17,7 +17,7 @@ const HEARD_AT_ONCE: usize = 2;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Shared {
     Call(Box<Call>),
-    /// All that 0.5.0 reads or writes of a board.
+    /// A board as 0.5.0 wrote it.
     Judged(CallId, Vec<Judged>),
     /// An answer to this caller that had yet to be saved. Sending it late or twice does no harm.
     Unsent(Address, Reply),
@@ -48,16 +48,18 @@ impl SafetyCalls<'_> {
     /// A call, less any answer that has yet to be saved, which the other device would take for saved.
     pub(crate) fn share(self, key: CallKey) -> Result<Option<Shared>> {
         let Some(mut call) = self.get(key)? else { return Ok(None) };
-        let unsent = self.unsent(&call)?.and_then(|unsent| Some(unsent.reply.given?.without_details()));
+        let unsent =
+            self.unsent(&call)?.and_then(|unsent| Some(unsent.reply.word.given()?.without_details()));
         call.answers.0.retain(|given| Some(given.without_details()) != unsent);
+        // Without its post, the other device could not tell that a version does not count.
+        let sound = self.posts_but(&call, &[Void::Cancelled, Void::ShutOut])?;
+        call.posts = if sound.is_empty() { call.posts } else { sound };
         Ok(Some(Shared::Call(call.into())))
     }
 
     /// What the worker has heard from one person.
-    pub(crate) fn share_heard(self, id: CallId, person: Address) -> Result<[Shared; 2]> {
-        let heard = self.heard_from(id, person)?;
-        let judged = Shared::Judged(id, self.as_released(&heard)?);
-        Ok([Shared::Heard(id, vec![heard]), judged])
+    pub(crate) fn share_heard(self, id: CallId, person: Address) -> Result<[Shared; 1]> {
+        Ok([Shared::Heard(id, vec![self.heard_from(id, person)?])])
     }
 
     /// Everybody who has called the worker, or replied to them.
@@ -102,7 +104,12 @@ impl SafetyCalls<'_> {
                 Some(mut own) => {
                     // This device has not deleted it, and has only heard of its answer.
                     if own.is_deleted && !own.is_partial && !theirs.is_deleted {
-                        (own.is_deleted, own.posts) = (false, theirs.posts);
+                        own.is_deleted = false;
+                    }
+                    for (version, id) in theirs.posts {
+                        if id != WITHDRAWN || !own.has_version(version) {
+                            own.add_post((version, id));
+                        }
                     }
                     let before = own.answers.clone();
                     theirs.answers.0.into_iter().for_each(|given| own.answers.add(given));
@@ -132,8 +139,10 @@ impl SafetyCalls<'_> {
     }
 
     /// Returns its call, if it has been queued.
-    fn take_unsent(self, caller: Address, Reply { call, given }: Reply) -> Result<Option<Call>> {
-        let Some((mut call, given)) = self.get((caller, call))?.zip(given) else { return Ok(None) };
+    fn take_unsent(self, caller: Address, Reply { call, word }: Reply) -> Result<Option<Call>> {
+        let Some((mut call, given)) = self.get((caller, call))?.zip(word.given().cloned()) else {
+            return Ok(None);
+        };
         call.answers.add(given.clone());
         self.put(&call)?;
         if call.answers.in_force() != Some(&given) {

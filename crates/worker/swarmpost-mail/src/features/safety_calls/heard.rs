@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime, codec};
 use swarmpost_envelope::Address;
 
-use super::replies::Given;
+use super::replies::{Given, Word};
 use super::{Call, CallId, Reply, Safety, SafetyCalls};
 use crate::Result;
 use crate::table::{Kind, Table};
@@ -31,8 +31,7 @@ pub(crate) struct Heard {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Said {
     pub saved_at: WallTime,
-    /// Absent in a receipt.
-    pub given: Option<Given>,
+    pub word: Word,
     pub origin: Origin,
 }
 
@@ -47,13 +46,13 @@ pub(super) enum Origin {
 
 impl Said {
     pub fn needs_help(&self) -> bool {
-        self.given.as_ref().is_some_and(|given| given.needs_help)
+        self.word.given().is_some_and(|given| given.needs_help)
     }
 
     /// Whether `other` adds nothing. A reply that is sent again after a loss keeps its first date.
     fn covers(&self, other: &Self) -> bool {
         let is_dated = |said: &Self| matches!(said.origin, Origin::Endorser(_));
-        self.given == other.given
+        self.word == other.word
             && (self.origin == other.origin && self.saved_at <= other.saved_at
                 || is_dated(self) && !is_dated(other))
     }
@@ -74,13 +73,12 @@ impl SafetyCalls<'_> {
     pub(crate) fn hear(
         self,
         from: Address,
-        Reply { call: id, given }: Reply,
+        Reply { call: id, word }: Reply,
         saved_at: WallTime,
         endorser: Option<PublicKey>,
         is_new: bool,
     ) -> Result<()> {
-        let given = given.filter(|given| given.check().is_ok());
-        let said = Said { saved_at, given, origin: Origin::Endorser(endorser) };
+        let said = Said { saved_at, word: word.checked(), origin: Origin::Endorser(endorser) };
         if id != self.sealed(id.0) || !self.admit(id, is_new && said.needs_help())? {
             return Ok(());
         }
@@ -92,7 +90,8 @@ impl SafetyCalls<'_> {
     /// Hears that the device which is signed in has claimed a reply.
     pub(crate) fn hear_claimed(self, from: Address, reply: Reply) -> Result<()> {
         let (tx, kept) = (self.0, self.heard_from(reply.call, from)?.replies);
-        let saved_at = kept.iter().find(|said| said.given == reply.given).map_or(tx.wall(), |it| it.saved_at);
+        let word = reply.word.clone().checked();
+        let saved_at = kept.iter().find(|said| said.word == word).map_or(tx.wall(), |it| it.saved_at);
         self.hear(from, reply, saved_at, tx.locks().moves(&from)?.latest().map(|(_, key)| key), true)
     }
 
@@ -128,7 +127,7 @@ impl SafetyCalls<'_> {
 
     /// What a person's calls for help are known by once they are deleted.
     fn marks_of_needs(self, id: CallId, heard: &Heard) -> Vec<[u8; 16]> {
-        let needs = heard.replies.iter().filter_map(|said| said.given.as_ref()).filter(|it| it.needs_help);
+        let needs = heard.replies.iter().filter_map(|said| said.word.given()).filter(|it| it.needs_help);
         let mark = |need: &Given| {
             let what = codec::encode(&(id, heard.person, need.at, need.turn_and_name()));
             let secret = self.0.identity().derive_secret("swarmpost 6 deleted need", &what);

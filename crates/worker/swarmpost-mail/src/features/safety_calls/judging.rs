@@ -2,6 +2,7 @@
 //!
 //! No verdict is stored, so the order in which the caller hears of replies, sign-outs and revocations does not matter.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::WallTime;
@@ -9,7 +10,8 @@ use swarmpost_envelope::Address;
 
 use super::heard::{Heard, Origin, Said};
 use super::replies::{Answers, Given};
-use super::{Safety, SafetyCalls};
+use super::versions::Order;
+use super::{Safety, SafetyCalls, Version};
 use crate::Result;
 use crate::table::{Kind, Table};
 
@@ -34,6 +36,9 @@ enum Weight {
 pub(super) struct Verdict {
     pub has_it: bool,
     pub shown: Option<Given>,
+    /// The versions of the order that they have had, and those that they have answered.
+    pub had: BTreeSet<Version>,
+    pub answered: BTreeSet<Version>,
     pub is_disputed: bool,
     pub is_signed_out: bool,
     /// Whether it may change once their lock has been read.
@@ -52,10 +57,20 @@ impl Verdict {
         }
     }
 
+    /// "Safe" counts only under the words in force. A call for help stands under any.
+    pub fn state_under(&self, order: &Order) -> Safety {
+        match self.state() {
+            Safety::NeedsHelp => Safety::NeedsHelp,
+            Safety::Safe if order.is_seen_in(self.answered.iter().copied()) => Safety::Safe,
+            _ if order.is_seen_in(self.had.iter().copied()) => Safety::HasIt,
+            _ => Safety::Silent,
+        }
+    }
+
     /// Only its author's own word, given in knowledge of it, ends a call for help.
     fn of(all: &[(Weight, &Said)], wrongly_ended: Option<Given>) -> Self {
         let given = |weights: &'static [Weight]| {
-            all.iter().filter(|(weight, _)| weights.contains(weight)).filter_map(|it| it.1.given.as_ref())
+            all.iter().filter(|(weight, _)| weights.contains(weight)).filter_map(|it| it.1.word.given())
         };
         let sound = Answers::from_iter(given(&[Weight::Sound]));
         // Whoever has a device that is shut out must not call its owner safe, or say that they are elsewhere.
@@ -83,7 +98,20 @@ impl Verdict {
         }
         let has = |wanted| all.iter().any(|(weight, _)| *weight == wanted);
         let has_it = shown.is_some() || has(Weight::Sound);
-        Self { has_it, shown, is_disputed, is_signed_out, is_unchecked: has(Weight::Unchecked), others }
+        let answered = BTreeSet::from_iter(sound.versions().chain(shown.as_ref().map(|it| it.version)));
+        let receipts =
+            all.iter().filter(|(weight, _)| *weight == Weight::Sound).map(|it| it.1.word.version());
+        let had = receipts.chain(answered.iter().copied()).collect();
+        Self {
+            has_it,
+            shown,
+            had,
+            answered,
+            is_disputed,
+            is_signed_out,
+            is_unchecked: has(Weight::Unchecked),
+            others,
+        }
     }
 
     /// That of somebody who is not known to have moved or been revoked, and whose lock is not being read.
@@ -105,7 +133,7 @@ impl Said {
 /// The last sound call for help, and when a sound "safe" that ended it was saved.
 fn last_ended(all: &[(Weight, &Said)]) -> Option<(Given, WallTime)> {
     let sound = all.iter().filter(|(weight, _)| matches!(weight, Weight::Sound | Weight::Replaced));
-    let answers = sound.filter_map(|(_, said)| Some((said.given.as_ref()?, said.saved_at)));
+    let answers = sound.filter_map(|(_, said)| Some((said.word.given()?, said.saved_at)));
     let need = Answers::from_iter(answers.clone().map(|it| it.0).filter(|given| given.needs_help)).0.pop()?;
     let ended_at = answers.filter(|(given, _)| given.replaces(&need)).map(|(_, at)| at).min()?;
     Some((need, ended_at))
@@ -117,13 +145,6 @@ impl SafetyCalls<'_> {
         let mut verdict = self.verdict(person, &self.weigh(heard)?)?;
         verdict.is_unchecked |= !heard.replies.is_empty() && tx.staff().is_being_dated(person)?;
         Ok(verdict)
-    }
-
-    /// The answers that count, and the last call for help that they have ended.
-    pub(super) fn sound_answers(self, heard: &Heard) -> Result<(Answers, Option<Given>)> {
-        let all = self.weigh(heard)?;
-        let sound = all.iter().filter(|(weight, _)| *weight == Weight::Sound);
-        Ok((sound.filter_map(|(_, said)| said.given.as_ref()).collect(), last_ended(&all).map(|it| it.0)))
     }
 
     fn verdict(self, person: &Address, all: &[(Weight, &Said)]) -> Result<Verdict> {

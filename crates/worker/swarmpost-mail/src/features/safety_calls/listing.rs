@@ -2,10 +2,12 @@
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, WallTime};
+use swarmpost_base::WallTime;
+use swarmpost_wire::mail::Refusal;
 
 use super::replies::Given;
-use super::{Answer, CALLS, Call, HEADING, SafetyCalls};
+use super::versions::Order;
+use super::{Answer, CALLS, Call, SafetyCalls, Version, words_of};
 use crate::social::{Line, LineState};
 use crate::{Result, Row};
 
@@ -26,18 +28,29 @@ pub struct SafetyCall {
     pub yours: bool,
     /// By the caller's clock, or on their other devices by the swarm's.
     pub called_at: WallTime,
-    /// Its latest post, unless that has disappeared.
+    /// It names the words in force, for [`SafetyCalls::answer_version`].
+    pub version: String,
+    /// When those replaced earlier ones, by the caller's clock.
+    pub corrected_at: Option<WallTime>,
+    /// Whether the caller has closed it.
+    pub closed: bool,
+    /// The number of a call that its caller has since made in its group.
+    pub replaced_by: Option<u32>,
+    /// The latest post of the version in force, unless that has disappeared.
     pub row: Option<Row>,
     /// That post's order, as the caller wrote it: escape it before showing it.
     pub text: Option<String>,
     /// How far that post has come.
     pub state: Option<LineState>,
-    /// Whether it waits for the worker's answer. A stranger's never does, nor one that does not bear its sender's name.
+    /// Whether it waits for the worker's answer to the words in force. A stranger's never does, nor one that does not bear
+    /// its sender's name, or is closed or replaced.
     pub open: bool,
     /// The worker's, from any of their devices.
     pub answer: Option<OwnAnswer>,
     /// For the caller: how many have asked for help.
     pub in_need: u32,
+    /// For the caller: when this device last had every answer that was saved.
+    pub as_of: Option<WallTime>,
 }
 
 impl SafetyCall {
@@ -55,6 +68,8 @@ pub struct OwnAnswer {
     pub said: Answer,
     /// By the clock of the device that gave it.
     pub answered_at: WallTime,
+    /// Whether the order has been corrected since.
+    pub outdated: bool,
     /// How far it has come.
     pub state: AnswerState,
     /// When it leaves, if it is waiting.
@@ -82,7 +97,8 @@ pub enum AnswerState {
 impl SafetyCalls<'_> {
     /// The latest first.
     pub fn list(self) -> Result<Vec<SafetyCall>> {
-        self.all()?.iter().map(|call| self.describe(call)).collect()
+        let stored = CALLS.all(self.0)?;
+        self.all()?.iter().map(|call| self.describe_among(call, &stored)).collect()
     }
 
     /// One of them.
@@ -90,47 +106,65 @@ impl SafetyCalls<'_> {
         self.describe(&self.numbered(number)?)
     }
 
-    /// The IDs of the answers to deleted calls, and how far they have come, unless they are saved or their callers revoked.
-    pub fn hidden_answers(self) -> Result<Vec<(MessageId, AnswerState)>> {
+    /// How far each answer has come whose caller's board is wrong without it, those to deleted calls too. They are the
+    /// worker's calls for help if `needs_help`, and otherwise the ends of those. A revoked caller's do not count.
+    pub fn unsaved_answers(self, needs_help: bool) -> Result<Vec<AnswerState>> {
+        let is_change = |it: &Given| it.turn_and_name().is_some_and(|(turn, _)| turn > 1);
         let mut states = Vec::new();
-        for call in CALLS.all(self.0)?.iter().filter(|call| call.is_deleted) {
+        for call in &CALLS.all(self.0)? {
             if let Some(unsent) = self.unsent(call)?
+                && unsent
+                    .reply
+                    .word
+                    .given()
+                    .is_some_and(|it| it.needs_help == needs_help && (needs_help || is_change(it)))
+                && unsent.refusal != Some(Refusal::Revoked)
                 && !self.0.staff().has_revoked(&call.caller)?
             {
-                states.extend(self.describe(call)?.answer.map(|answer| (unsent.id, answer.state)));
+                states.extend(self.describe(call)?.answer.map(|answer| answer.state));
             }
         }
+        states.retain(|state| *state != AnswerState::Withheld);
         Ok(states)
     }
 
-    /// The last that was not cancelled, or else the first.
-    fn post_in_force(self, call: &Call) -> Result<Option<Line>> {
-        let mut found = None;
-        for row in self.rows(call)?.into_iter().rev() {
-            if found.insert(self.0.line(self.0.entry(row)?)?).state != LineState::Cancelled {
-                break;
-            }
-        }
-        Ok(found)
+    /// Whether it is somebody else's, who is neither a stranger nor in doubt.
+    pub(super) fn is_heeded(self, call: &Call) -> Result<bool> {
+        Ok(call.caller != self.0.identity().address()
+            && !self.is_doubted(call, self.line_of(&self.order(call)?)?.as_ref())?
+            && !self.is_strangers(&call.group, &call.caller)?)
+    }
+
+    fn is_doubted(self, call: &Call, line: Option<&Line>) -> Result<bool> {
+        line.map_or_else(|| self.0.staff().has_revoked(&call.caller), |line| Ok(line.doubt.is_some()))
+    }
+
+    fn line_of(self, order: &Order) -> Result<Option<Line>> {
+        order.post().map(|post| self.0.line(post.clone())).transpose()
     }
 
     pub(super) fn describe(self, call: &Call) -> Result<SafetyCall> {
-        let (tx, yours) = (self.0, call.caller == self.0.identity().address());
-        let line = self.post_in_force(call)?;
-        let is_doubted = match &line {
-            Some(line) => line.doubt.is_some(),
-            None => tx.staff().has_revoked(&call.caller)?,
-        };
+        self.describe_among(call, &CALLS.all(self.0)?)
+    }
+
+    fn describe_among(self, call: &Call, all: &[Call]) -> Result<SafetyCall> {
+        let (tx, yours, order) = (self.0, call.caller == self.0.identity().address(), self.order(call)?);
+        let (line, closed) = (self.line_of(&order)?, order.is_closed());
+        let (is_doubted, replaced_by) =
+            (self.is_doubted(call, line.as_ref())?, self.replacement(call, &order, all)?);
+        let is_answered = order.is_seen_in(call.answers.versions());
+        let since = order.asking().next_back().map(|it| it.since);
         // A deleted call keeps its answers in another form than that in which they leave.
         let is_told =
             |given: Option<&Given>| given == call.answers.in_force() || call.is_deleted && given.is_some();
-        let unsent = self.unsent(call)?.filter(|unsent| is_told(unsent.reply.given.as_ref()));
+        let unsent = self.unsent(call)?.filter(|unsent| is_told(unsent.reply.word.given()));
         let leaves_at = unsent.as_ref().and_then(|unsent| unsent.waits_until(tx.wall()));
         let is_withheld = unsent.as_ref().map_or(Ok(false), |unsent| self.is_withheld(unsent))?;
         let is_ended = is_withheld && !self.is_in_need()?;
         let answer = call.answers.in_force().map(|given| OwnAnswer {
             said: if is_ended { Answer::default() } else { given.answer() },
             answered_at: given.at,
+            outdated: !is_answered,
             state: match &unsent {
                 None => AnswerState::Saved,
                 Some(_) if is_withheld => AnswerState::Withheld,
@@ -149,13 +183,15 @@ impl SafetyCalls<'_> {
             from_name: tx.name_of(&call.caller)?.filter(|_| !is_doubted),
             yours,
             called_at: call.called_at,
+            version: format!("{:x}", order.to_name().0),
+            corrected_at: since.filter(|since| *since != Version::FIRST).map(Version::time),
+            closed,
+            replaced_by,
             row: line.as_ref().map(|line| line.row),
             state: line.as_ref().map(|line| line.state),
-            text: line.map(|line| line.text.strip_prefix(HEADING).unwrap_or(&line.text).to_owned()),
-            open: !yours
-                && answer.is_none()
-                && !is_doubted
-                && !self.is_strangers(&call.group, &call.caller)?,
+            text: line.map(|line| words_of(&line.text).to_owned()),
+            open: !is_answered && !closed && replaced_by.is_none() && self.is_heeded(call)?,
+            as_of: if yours { tx.last_sync()? } else { None },
             answer,
             in_need: if yours { self.count_in_need(call)? } else { 0 },
         })

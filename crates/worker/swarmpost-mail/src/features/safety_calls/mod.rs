@@ -12,38 +12,41 @@ mod replies;
 mod sending;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
-use swarmpost_envelope::{Address, Content, Destination, Message, Opened};
+use swarmpost_envelope::{Address, Destination, Message};
 use swarmpost_store::{Body, Record, Setting};
 
-pub use board::{Board, BoardEntry, Headcount, Safety};
+pub use board::{Board, BoardEntry, BoardVersion, Headcount, Safety};
 pub(crate) use carrying::Shared;
 pub use listing::{AnswerState, OwnAnswer, SafetyCall};
 use replies::Answers;
 pub(crate) use replies::Reply;
 pub use replies::{Answer, Position};
+use versions::{Step, Version, Void};
 
-use crate::social::{Doubt, InputError, LineState, is_request};
+use crate::social::{Doubt, InputError, is_request};
 use crate::table::{Kind, Table};
 use crate::{Draft, Error, MessageRef, Result, Row, Tx};
 
 /// By [`Call::key`].
 const CALLS: Table<Call> = Table::new(Kind::SafetyCall);
 const LAST_NUMBER: Setting<u32> = Setting::new("roll calls");
-/// The call's ID follows. A reminder's label goes on after that.
+/// See [`Label`].
 const LABEL: &str = "roll-call-";
-/// It leads the text, for readers whose release shows only a post.
-const HEADING: &str = "Roll call: ";
+/// One leads the text, which is also read as a post. By [`Step`].
+const HEADINGS: [&str; 3] = ["Roll call: ", "Roll call, corrected: ", "Roll call closed: "];
+const CLOSING_WORDS: &str = "This order no longer stands, and needs no answer.";
 /// So that the order travels in a head, which low-data mode never holds back.
 const ORDER_BYTES_MAX: usize = 2000;
 /// Anyone can make a group, and its calls must not flood the list. Older ones show once it is accepted.
 const STRANGERS_CALLS_MAX: usize = 4;
-/// It keeps the place of a post that was deleted by hand, or cancelled and then erased.
+/// It keeps the version of a post that was deleted by hand.
 const WITHDRAWN: MessageId = MessageId([0; 16]);
 
 /// Why a roll call, or an answer to one, was turned down.
@@ -54,7 +57,9 @@ pub enum SafetyCallError {
     BadOrder,
     #[error("a note has at most {} bytes", replies::NOTE_BYTES_MAX)]
     LongNote,
-    #[error("a position is a latitude from -90 to 90 and a longitude from -180 to 180, such as -1.68,29.23")]
+    #[error(
+        "a position is a latitude from -90 to 90 and a longitude from -180 to 180, with a space between or a decimal point, such as -1.68, 29.23"
+    )]
     BadPosition,
     #[error("this device has no roll call {0}")]
     Unknown(u32),
@@ -62,8 +67,12 @@ pub enum SafetyCallError {
     NotYours,
     #[error("you called that roll call yourself")]
     Yours,
-    #[error("that roll call's order was cancelled or has disappeared; give the reminder a text")]
+    #[error("that roll call's order was cancelled or has disappeared; correct it with new words")]
     OrderGone,
+    #[error("that roll call is closed; correct it to open it again")]
+    Closed,
+    #[error("roll call {0} has taken that one's place; correct that one to put it on top again")]
+    Replaced(u32),
 }
 
 impl From<SafetyCallError> for Error {
@@ -84,8 +93,8 @@ pub(crate) struct Call {
     id: CallId,
     group: PublicKey,
     called_at: WallTime,
-    /// The order and its reminders, by [`place_of`].
-    posts: Vec<(WallTime, MessageId)>,
+    /// The order, its corrections and their reminders, by version. A deleted call keeps the versions.
+    posts: Vec<(Version, MessageId)>,
     is_deleted: bool,
     /// Whether replies have been deleted, so that nobody can be called silent.
     is_partial: bool,
@@ -105,26 +114,31 @@ fn subject((caller, id): CallKey) -> Vec<u8> {
     [&caller.as_bytes()[..], &id.0].concat()
 }
 
-/// The call that a post's label names, and whether the post is a reminder.
-fn named_by(label: Option<&str>) -> Option<(CallId, bool)> {
-    let (id, rest) = label?.strip_prefix(LABEL)?.split_at_checked(32)?;
-    Some((CallId(HEXLOWER.decode(id.as_bytes()).ok()?.try_into().ok()?), !rest.is_empty()))
+/// What a post's label says: the call's ID, then `-` and some random bytes in all but its first post, then `@` and the version.
+struct Label {
+    id: CallId,
+    is_first: bool,
+    version: Version,
 }
 
-fn named_in(record: &Record) -> Option<(CallId, bool)> {
-    let Body::Chat { label, .. } = &record.body else { return None };
-    named_by(label.as_deref())
+impl Label {
+    fn parse(label: Option<&str>, written_at: WallTime) -> Option<Self> {
+        let (id, rest) = label?.strip_prefix(LABEL)?.split_at_checked(32)?;
+        let id = CallId(HEXLOWER.decode(id.as_bytes()).ok()?.try_into().ok()?);
+        let version = rest.split_once('@').and_then(|(_, hex)| u64::from_str_radix(hex, 16).ok());
+        let version = version.map_or(Version::bare(written_at), Version);
+        Some(Self { id, is_first: !rest.starts_with('-'), version })
+    }
+
+    fn of(record: &Record) -> Option<Self> {
+        let Body::Chat { label, .. } = &record.body else { return None };
+        Self::parse(label.as_deref(), record.written_at)
+    }
 }
 
-fn key_of(record: &Record) -> Option<CallKey> {
-    Some((Address(record.from), named_in(record)?.0))
-}
-
-/// Where a post stands among its call's. A reminder's label says, since the caller's clock may have been set back.
-fn place_of(record: &Record) -> WallTime {
-    let Body::Chat { label: Some(label), .. } = &record.body else { return record.written_at };
-    let place = label.split_once('@').and_then(|(_, place)| u64::from_str_radix(place, 16).ok());
-    place.map_or(record.written_at, WallTime)
+/// A post's text, less its heading.
+fn words_of(text: &str) -> &str {
+    HEADINGS.iter().find_map(|heading| text.strip_prefix(heading)).unwrap_or(text)
 }
 
 /// What the engine, the core and the rest of this crate need of roll calls.
@@ -143,50 +157,73 @@ impl SafetyCalls<'_> {
     pub fn start(self, group: &PublicKey, order: &str) -> Result<u32> {
         let id = self.sealed(self.0.random_id().0);
         self.note_start(id)?;
-        self.post(group, format!("{LABEL}{}", HEXLOWER.encode(&id.0)), order)?;
+        let version = self.next_version(group, Step::Start)?;
+        self.post(group, Label { id, is_first: true, version }, order)?;
         Ok(self.get((self.0.identity().address(), id))?.ok_or(InputError::NotAdmin)?.number)
     }
 
-    /// Posts the order again, or a new `text`. Devices that have answered pass it over.
-    pub fn remind(self, number: u32, text: Option<&str>) -> Result<()> {
+    /// Posts the order again, under the version that it has. Devices that have answered it, or know a later one, pass it over.
+    pub fn remind(self, number: u32) -> Result<()> {
         let call = self.own(number)?;
-        let (row, order) = Some(self.describe(&call)?)
-            .filter(|it| !it.is_cancelled())
-            .and_then(|it| it.row.zip(it.text))
-            .unzip();
-        // Copied words keep their place, since another device may have replaced them.
-        let place = match row.filter(|_| text.is_none()) {
-            Some(row) => place_of(&self.0.listed(row)?.record).0,
-            None => call.posts.last().map_or(0, |(last, _)| last.0.saturating_add(1)).max(self.0.wall().0),
-        };
-        let text = text.map(str::to_owned).or(order).ok_or(SafetyCallError::OrderGone)?;
-        let [id, end] = [&call.id.0[..], &self.0.random_id().0[..4]].map(|bytes| HEXLOWER.encode(bytes));
-        self.post(&call.group, format!("{LABEL}{id}-{end}@{place:x}"), &text)
+        let shown = self.describe(&call)?;
+        if shown.closed {
+            return Err(SafetyCallError::Closed.into());
+        } else if let Some(later) = shown.replaced_by {
+            return Err(SafetyCallError::Replaced(later).into());
+        }
+        let order = self.order(&call)?;
+        match order.post() {
+            Some(post) if self.why_void(post)?.is_none() => {
+                let label = Label { id: call.id, is_first: false, version: order.version() };
+                self.post(&call.group, label, words_of(&post.message.text))
+            }
+            _ => Err(SafetyCallError::OrderGone.into()),
+        }
+    }
+
+    /// Posts a new version of the order, which every member is asked to answer.
+    pub fn correct(self, number: u32, order: &str) -> Result<()> {
+        self.advance(number, Step::Correction, order)
+    }
+
+    /// Takes the order off every member's screen. The board stays, and calls for help still reach it.
+    pub fn close(self, number: u32) -> Result<()> {
+        self.advance(number, Step::Closing, CLOSING_WORDS)
+    }
+
+    fn advance(self, number: u32, step: Step, words: &str) -> Result<()> {
+        let call = self.own(number)?;
+        let version = self.next_version(&call.group, step)?;
+        self.post(&call.group, Label { id: call.id, is_first: false, version }, words)
     }
 
     /// Removes a call from this device, with its posts and the answers to it. An answer that waits to leave still does.
     pub fn delete(self, number: u32) -> Result<()> {
         let call = self.numbered(number)?;
         self.rows(&call)?.into_iter().try_for_each(|row| self.0.delete(row))?;
-        self.forget(call)
+        self.forget(self.get(call.key())?.unwrap_or(call))
     }
 
-    fn post(self, group: &PublicKey, label: String, order: &str) -> Result<()> {
+    fn post(self, group: &PublicKey, Label { id, is_first, version }: Label, order: &str) -> Result<()> {
         let (tx, order) = (self.0, order.trim());
         if !(1..=ORDER_BYTES_MAX).contains(&order.len()) {
             return Err(SafetyCallError::BadOrder.into());
         }
         tx.check_access()?;
         tx.groups().check_administered(group)?;
+        let apart = (!is_first).then(|| format!("-{}", HEXLOWER.encode(&tx.random_id().0[..4])));
+        let label = format!("{LABEL}{}{}@{:x}", HEXLOWER.encode(&id.0), apart.unwrap_or_default(), version.0);
+        let heading = HEADINGS[version.step().unwrap_or(Step::Start) as usize];
         let message =
-            Message { label: Some(label), urgent: true, ..Message::text([HEADING, order].concat()) };
+            Message { label: Some(label), urgent: true, ..Message::text([heading, order].concat()) };
         // Its ID is random, since a swarm can tell one that comes from a label.
         tx.queue(&Draft::new(Destination::Members(*group), message)).map(drop)
     }
 
     /// Hears of a message that has been queued, or received with this `number`.
     pub(crate) fn note_post(self, group: &PublicKey, record: &Record, number: Option<u64>) -> Result<()> {
-        let (tx, Some(key @ (caller, _))) = (self.0, key_of(record)) else { return Ok(()) };
+        let (tx, Some(Label { id, version, .. })) = (self.0, Label::of(record)) else { return Ok(()) };
+        let key @ (caller, _) = (Address(record.from), id);
         let was_admin =
             || number.map_or(Ok(false), |number| tx.groups().was_demoted_after(group, &caller, number));
         if tx.group(group)?.is_none() || !tx.admins(group)?.contains(&caller) && !was_admin()? {
@@ -199,14 +236,14 @@ impl SafetyCalls<'_> {
         let at = record.saved_at.filter(|_| is_own).unwrap_or(record.written_at);
         let mut call = known.map_or_else(|| self.new_call(key, *group, at), Ok)?;
         (call.group, call.called_at, call.is_deleted) = (*group, call.called_at.min(at), false);
-        let post = (place_of(record), record.id);
-        if !call.posts.contains(&post) {
-            call.posts.insert(call.posts.partition_point(|(at, _)| *at <= post.0), post);
-        }
+        let before = self.order(&call)?.in_force().map(|it| it.since);
+        call.add_post((version, record.id));
         self.put(&call)?;
+        let order = self.order(&call)?;
+        let is_news = (is_first || order.in_force().map(|it| it.since) != before) && !order.is_closed();
         if is_own {
             self.note_members(&call)
-        } else if is_first && !is_strangers && !tx.staff().doubts(record)? {
+        } else if is_news && !is_strangers && !tx.staff().doubts(record)? {
             // A receipt shows that the worker is online, so a stranger gets none.
             self.queue_reply(&call, None)
         } else {
@@ -219,30 +256,27 @@ impl SafetyCalls<'_> {
         Ok(is_request(self.0, group)? && !self.0.is_contact(caller)?)
     }
 
-    /// Whether a post only reminds of a call that the worker has answered.
-    pub(crate) fn is_needless(self, post: &Opened) -> Result<bool> {
-        let Content::Chat { message, .. } = &post.content else { return Ok(false) };
-        let Some((id, true)) = named_by(message.label.as_deref()) else { return Ok(false) };
-        Ok(self.get((post.from, id))?.is_some_and(|call| call.answers.in_force().is_some()))
-    }
-
     /// Hears that a message is about to be deleted. A call goes with its last post, unless a timer has ended the order.
     pub(crate) fn note_deleting(self, row: Row, record: &Record) -> Result<()> {
-        let Some(mut call) = key_of(record).map_or(Ok(None), |key| self.get(key))? else { return Ok(()) };
+        let Some(label) = Label::of(record) else { return Ok(()) };
+        let Some(mut call) = self.get((Address(record.from), label.id))? else { return Ok(()) };
         let (tx, is_last) = (self.0, self.rows(&call)? == [row]);
         let ends_at = tx.timers().countdown(row, record.id)?.and_then(|(_, at)| at);
         let is_asked = ends_at.is_none_or(|at| at > tx.wall());
-        let is_cancelled = record.to.is_some() && tx.line(tx.entry(row)?)?.state == LineState::Cancelled;
+        let why_void = self.why_void(&tx.entry(row)?)?;
+        let is_cancelled = why_void == Some(Void::Cancelled);
+        // Without its post, nothing would show that its version does not count.
+        call.posts.retain(|(_, id)| why_void.is_none() || *id != record.id);
         // Only the post shows that a call is a signed-out device's.
         let doubt = tx.staff().doubt(&call.caller, record.id, record.saved_at.unwrap_or(record.stored_at))?;
         let is_thiefs = doubt == Some(Doubt::SignedOut)
             && call.caller != tx.identity().address()
             && call.answers.in_force().is_none();
         if !is_asked && !is_cancelled && !is_thiefs {
-            return Ok(());
+            return self.put(&call);
         }
         call.posts.iter_mut().filter(|(_, id)| *id == record.id).for_each(|(_, id)| *id = WITHDRAWN);
-        let is_order = !is_cancelled && named_in(record).is_some_and(|(_, is_reminder)| !is_reminder);
+        let is_order = !is_cancelled && label.is_first;
         let is_unwanted = is_order || !call.is_partial && call.posts.iter().all(|(_, id)| *id == WITHDRAWN);
         if is_last && is_unwanted { self.forget(call) } else { self.put(&call) }
     }
@@ -258,7 +292,9 @@ impl SafetyCalls<'_> {
         if call.caller == self.0.identity().address() {
             self.forget_replies(call.id)?;
         }
-        self.put(&Call { posts: Vec::new(), is_deleted: true, is_partial: true, ..call })
+        let mut posts = Vec::from_iter(call.posts.iter().map(|(version, _)| (*version, WITHDRAWN)));
+        posts.dedup();
+        self.put(&Call { posts, is_deleted: true, is_partial: true, ..call })
     }
 
     fn new_call(self, (caller, id): CallKey, group: PublicKey, called_at: WallTime) -> Result<Call> {

@@ -5,7 +5,7 @@ use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
 
 use super::heard::{Heard, Origin, Said};
-use super::replies::Answers;
+use super::replies::{Answers, Word};
 use super::{CALLS, CallId, Reply, SafetyCalls};
 use crate::Result;
 use crate::table::{Kind, Table};
@@ -33,9 +33,9 @@ type Waiting = (MessageId, WallTime, Option<PublicKey>, bool, Reply);
 impl Judged {
     /// Each answer is dated `heard_at`, or else by its sender.
     pub(super) fn upgraded(self, origin: Origin, heard_at: Option<WallTime>) -> Heard {
-        let receipt = (self.has_it && self.answers.0.is_empty()).then_some((WallTime(0), None));
-        let all = self.answers.0.into_iter().map(|given| (heard_at.unwrap_or(given.at), Some(given)));
-        let replies = all.chain(receipt).map(|(saved_at, given)| Said { saved_at, given, origin }).collect();
+        let receipt = (self.has_it && self.answers.0.is_empty()).then_some((WallTime(0), Word::HasFirst));
+        let all = self.answers.0.into_iter().map(|given| (heard_at.unwrap_or(given.at), Word::Answer(given)));
+        let replies = all.chain(receipt).map(|(saved_at, word)| Said { saved_at, word, origin }).collect();
         Heard { person: self.person, was_called: self.was_called, replies }
     }
 }
@@ -78,15 +78,6 @@ impl SafetyCalls<'_> {
         }
         taken_back.clear(tx)
     }
-
-    /// For a linked device that has yet to be upgraded.
-    pub(super) fn as_released(self, heard: &Heard) -> Result<Vec<Judged>> {
-        let ((mut answers, ended), verdict) = (self.sound_answers(heard)?, self.judge(heard)?);
-        verdict.shown.filter(|_| !verdict.is_signed_out).into_iter().for_each(|given| answers.add(given));
-        let (&Heard { person, was_called, .. }, has_it) = (heard, verdict.has_it);
-        let all = [answers].into_iter().chain(ended.map(|given| Answers(vec![given])));
-        Ok(all.map(|answers| Judged { person, was_called, has_it, answers }).collect())
-    }
 }
 
 #[cfg(test)]
@@ -125,7 +116,7 @@ mod tests {
             TAKEN_BACK.within(tx, &id.0).put(tx, safe.as_bytes(), &(old(safe, &need), WallTime(77)))?;
             let apart = IN_NEED.within(tx, &[&id.0[..], b"signed out"].concat());
             apart.put(tx, signed_out.as_bytes(), &old(signed_out, &need))?;
-            let reply = Reply { call: id, given: need.in_force().cloned() };
+            let reply = Reply { call: id, word: Word::Answer(need.0[0].clone()) };
             let all = vec![(MessageId([1; 16]), WallTime(8), None, true, reply)];
             WAITING.put(tx, waiting.as_bytes(), &(waiting, all))?;
 
@@ -136,7 +127,11 @@ mod tests {
             assert_eq!((board.call.in_need, board.counts.safe, board.counts.has_it), (3, 1, 1));
             assert_eq!(board.people.iter().filter(|it| it.note == "bridge" && !it.signed_out).count(), 2);
             let kept = calls.heard_from(id, safe)?;
-            assert!(calls.sound_answers(&kept)?.1.as_ref() == need.in_force());
+            assert!(
+                kept.replies
+                    .iter()
+                    .any(|it| it.origin == Origin::Replaced && it.word.given() == need.in_force())
+            );
             assert_eq!(kept.replies.last().unwrap().saved_at, WallTime(77));
             Ok::<_, crate::Error>(())
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 
-use super::{CallId, SafetyCallError};
+use super::{CallId, Label, SafetyCallError, Version};
 
 pub(super) const NOTE_BYTES_MAX: usize = 500;
 /// A step is about a metre.
@@ -23,6 +23,24 @@ pub struct Position {
     /// East of Greenwich.
     #[serde(deserialize_with = "any_number")]
     pub longitude: f64,
+}
+
+impl std::str::FromStr for Position {
+    type Err = SafetyCallError;
+
+    /// Takes `-1.68, 29.23` and `-1,68 29,23`. It refuses `-1,68`, which may be one number with a decimal comma.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.replace('−', "-").replace(';', " ");
+        let words = text.split_whitespace().map(|word| word.trim_matches(','));
+        let numbers = match Vec::from_iter(words.filter(|word| !word.is_empty()))[..] {
+            [both] if both.contains('.') => both.split_once(',').filter(|(_, east)| !east.contains(',')),
+            [north, east] => Some((north, east)),
+            _ => None,
+        };
+        let (north, east) = numbers.ok_or(SafetyCallError::BadPosition)?;
+        let degrees = |text: &str| text.replace(',', ".").parse().map_err(|_| SafetyCallError::BadPosition);
+        Ok(Self { latitude: degrees(north)?, longitude: degrees(east)? })
+    }
 }
 
 /// JSON writes 29.0 as a whole number, which CBOR does not take for a fraction.
@@ -51,11 +69,52 @@ pub struct Answer {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub(super) call: CallId,
-    pub(super) given: Option<Given>,
+    pub(super) word: Word,
+}
+
+/// What a reply says. New variants go at the end.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Word {
+    /// A device has the order's first words.
+    HasFirst,
+    Answer(Given),
+    Has(Version),
+    /// Its sender keeps a hash and a sealed copy, but not the salt. So those cannot test a guess at a note or position.
+    Salted(Given, [u8; 8]),
+}
+
+impl Word {
+    pub fn receipt(version: Version) -> Self {
+        if version == Version::FIRST { Self::HasFirst } else { Self::Has(version) }
+    }
+
+    pub fn given(&self) -> Option<&Given> {
+        match self {
+            Self::Answer(given) | Self::Salted(given, _) => Some(given),
+            Self::HasFirst | Self::Has(_) => None,
+        }
+    }
+
+    /// Of the order that its sender had.
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Has(version) => *version,
+            other => other.given().map_or(Version::FIRST, |given| given.version),
+        }
+    }
+
+    /// As the caller keeps it. An answer that is past the limits counts as a receipt.
+    pub fn checked(self) -> Self {
+        match self.given().filter(|given| given.check().is_ok()) {
+            Some(given) => Self::Answer(given.clone()),
+            None => Self::receipt(self.version()),
+        }
+    }
 }
 
 /// An [`Answer`], as it travels and rests.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredGiven", into = "StoredGiven")]
 pub(super) struct Given {
     pub needs_help: bool,
     pub at: WallTime,
@@ -63,6 +122,44 @@ pub(super) struct Given {
     turns: BTreeMap<u32, u64>,
     note: String,
     position: Option<[i32; 2]>,
+    /// Of the order that its author had been shown.
+    pub version: Version,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredGiven(Gist, WallTime, BTreeMap<u32, u64>, String, Option<[i32; 2]>);
+
+/// The first two answer [`Version::FIRST`], and are all that releases up to 0.6.0 wrote.
+#[derive(Serialize, Deserialize)]
+enum Gist {
+    Safe,
+    NeedsHelp,
+    SafeUnder(Version),
+    NeedsHelpUnder(Version),
+}
+
+impl From<StoredGiven> for Given {
+    fn from(StoredGiven(gist, at, turns, note, position): StoredGiven) -> Self {
+        let (needs_help, version) = match gist {
+            Gist::Safe => (false, Version::FIRST),
+            Gist::NeedsHelp => (true, Version::FIRST),
+            Gist::SafeUnder(version) => (false, version),
+            Gist::NeedsHelpUnder(version) => (true, version),
+        };
+        Self { needs_help, at, turns, note, position, version }
+    }
+}
+
+impl From<Given> for StoredGiven {
+    fn from(Given { needs_help, at, turns, note, position, version }: Given) -> Self {
+        let gist = match (needs_help, version) {
+            (false, Version::FIRST) => Gist::Safe,
+            (true, Version::FIRST) => Gist::NeedsHelp,
+            (false, version) => Gist::SafeUnder(version),
+            (true, version) => Gist::NeedsHelpUnder(version),
+        };
+        Self(gist, at, turns, note, position)
+    }
 }
 
 impl Given {
@@ -82,6 +179,10 @@ impl Given {
             self.position.map(|both| both.map(|steps| f64::from(steps) / f64::from(STEPS_IN_DEGREE)));
         let position = degrees.map(|[latitude, longitude]| Position { latitude, longitude });
         Answer { needs_help: self.needs_help, note: self.note.clone(), position }
+    }
+
+    pub fn under(self, version: Version) -> Self {
+        Self { version, ..self }
     }
 
     pub fn has_details(&self) -> bool {
@@ -137,6 +238,10 @@ impl Answers {
         self.in_force().is_some_and(|given| given.needs_help)
     }
 
+    pub fn versions(&self) -> impl Iterator<Item = Version> {
+        self.0.iter().map(|given| given.version)
+    }
+
     /// Whether another device said "safe" without knowing of that call.
     pub fn is_disputed(&self) -> bool {
         self.needs_help() && !self.0[0].needs_help
@@ -165,7 +270,7 @@ impl Answers {
         Self(others.into()).next(&bare, name, WallTime(need.at.0.saturating_sub(1))).ok()
     }
 
-    /// What replaces them all.
+    /// What replaces them all, under the latest version that they answer.
     pub fn next(&self, answer: &Answer, name: u32, at: WallTime) -> Result<Given, SafetyCallError> {
         let mut turns = BTreeMap::new();
         for (name, turn) in self.0.iter().flat_map(|given| &given.turns) {
@@ -180,8 +285,8 @@ impl Answers {
             false => i32::MAX,
         };
         let position = answer.position.map(|it| [it.latitude, it.longitude].map(steps));
-        let given =
-            Given { needs_help: answer.needs_help, at, turns, note: answer.note.trim().into(), position };
+        let (note, version) = (answer.note.trim().into(), self.versions().max().unwrap_or_default());
+        let given = Given { needs_help: answer.needs_help, at, turns, note, position, version };
         given.check().map(|()| given)
     }
 }
@@ -193,7 +298,8 @@ impl Reply {
         answer: Option<&Answer>,
         at: WallTime,
     ) -> Result<Self, SafetyCallError> {
-        let (call, _) = super::named_by(Some(label)).ok_or(SafetyCallError::BadOrder)?;
-        Ok(Self { call, given: answer.map(|answer| Answers::default().next(answer, 0, at)).transpose()? })
+        let call = Label::parse(Some(label), at).ok_or(SafetyCallError::BadOrder)?.id;
+        let given = answer.map(|answer| Answers::default().next(answer, 0, at)).transpose()?;
+        Ok(Self { call, word: given.map_or(Word::HasFirst, Word::Answer) })
     }
 }

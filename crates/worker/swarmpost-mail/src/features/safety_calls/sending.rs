@@ -9,8 +9,8 @@ use swarmpost_envelope::Address;
 use swarmpost_store::Setting;
 use swarmpost_wire::mail::{Op, Refusal};
 
-use super::replies::Given;
-use super::{Answer, CALLS, Call, Reply, SafetyCallError, SafetyCalls, subject};
+use super::replies::{Given, Word};
+use super::{Answer, CALLS, Call, Reply, SafetyCallError, SafetyCalls, Version, subject};
 use crate::Result;
 use crate::social::{Task, TaskName, Urgency};
 use crate::table::{Kind, Table};
@@ -59,16 +59,26 @@ impl Unsent {
 impl SafetyCalls<'_> {
     /// Gives the worker's answer, or changes it.
     pub fn answer(self, number: u32, answer: &Answer) -> Result<()> {
-        self.answer_each(vec![number], answer).map(drop)
+        self.answer_each(vec![number], answer, None).map(drop)
+    }
+
+    /// The same for the [`super::SafetyCall::version`] that they were shown, since a correction may have come meanwhile.
+    pub fn answer_version(self, number: u32, version: &str, answer: &Answer) -> Result<()> {
+        let version = u64::from_str_radix(version, 16).map_err(|_| SafetyCallError::Unknown(number))?;
+        self.answer_each(vec![number], answer, Some(Version(version))).map(drop)
     }
 
     /// The same for all calls that wait for an answer, or else those that were last answered. Returns their numbers.
     pub fn answer_current(self, answer: &Answer) -> Result<Vec<u32>> {
-        let (mut open, mut answered) = (Vec::new(), Vec::new());
+        let (mut open, mut answered, mut ended) = (Vec::new(), Vec::new(), None);
         for call in self.all()? {
-            if self.describe(&call)?.open {
+            let shown = self.describe(&call)?;
+            if shown.open {
                 open.push(call.number);
             } else if !self.0.staff().has_revoked(&call.caller)? {
+                if !shown.yours && (shown.closed || shown.replaced_by.is_some()) && self.is_heeded(&call)? {
+                    ended.get_or_insert(call.number);
+                }
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
             }
         }
@@ -80,9 +90,12 @@ impl SafetyCalls<'_> {
         // An answer that only spread to a call has no details.
         let likeliest = answered.iter().rev().max_by_key(|(_, given)| (given.at, given.has_details()));
         let ends_every_need = open.is_empty() && !answer.needs_help;
-        let choices = [open, last, Vec::from_iter(likeliest.map(|it| it.0))];
-        let meant =
-            self.answer_each(choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(), answer)?;
+        let choices = [open, last, Vec::from_iter(likeliest.map(|it| it.0).or(ended))];
+        let meant = self.answer_each(
+            choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(),
+            answer,
+            None,
+        )?;
         for call in self.all()?.into_iter().filter(|call| ends_every_need && call.answers.needs_help()) {
             self.give_unasked(&Answer::default(), self.stamp(), call)?;
         }
@@ -112,16 +125,16 @@ impl SafetyCalls<'_> {
         self.put(&Call { is_deleted: false, ..call }).map(|()| true)
     }
 
-    fn answer_each(self, numbers: Vec<u32>, answer: &Answer) -> Result<Vec<u32>> {
+    fn answer_each(self, numbers: Vec<u32>, answer: &Answer, shown: Option<Version>) -> Result<Vec<u32>> {
         let stamp = self.stamp();
-        numbers.iter().try_for_each(|number| self.spread(*number, answer, stamp))?;
+        numbers.iter().try_for_each(|number| self.spread(*number, answer, stamp, shown))?;
         self.0.set_setting(LAST_ANSWERED, &numbers)?;
         Ok(numbers)
     }
 
     /// No board may call them safe while they need help. So that goes to every open or recent call, even a deleted one,
     /// and any "safe" takes it back from all. A note or position goes only to the caller whom it was meant for.
-    fn spread(self, number: u32, answer: &Answer, stamp: Stamp) -> Result<()> {
+    fn spread(self, number: u32, answer: &Answer, stamp: Stamp, shown: Option<Version>) -> Result<()> {
         let (tx, call) = (self.0, self.numbered(number)?);
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
@@ -138,15 +151,19 @@ impl SafetyCalls<'_> {
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
                 Some(_) => self.is_lately_safe(&other)?,
-                None => self.describe(&other)?.open,
+                None => self.is_heeded(&other)? && !self.order(&other)?.is_closed(),
             };
             let told =
                 other.answers.in_force().filter(|given| given.needs_help && answer.needs_help).cloned();
-            let unsent = self.unsent(&other)?.and_then(|unsent| unsent.reply.given);
+            let unsent = self.unsent(&other)?.and_then(|unsent| unsent.reply.word.given().cloned());
             // It may have had a note, which went when its call was deleted here or on another device.
             let may_be_stripped =
                 |told: &Given| other.is_deleted || !told.has_details() && unsent.as_ref() != Some(told);
-            if is_meant && other.caller == call.caller && !other.is_deleted {
+            if other.number == number {
+                // Only here have they read the words. A correction of another call still waits for them.
+                let version = shown.map_or_else(|| self.order(&other).map(|it| it.to_name()), Ok)?;
+                self.add_answer(other.answers.next(answer, stamp.name, stamp.at)?.under(version), other)?;
+            } else if is_meant && other.caller == call.caller && !other.is_deleted {
                 self.give(answer, stamp, other)?;
             } else if told.as_ref().is_some_and(may_be_stripped) {
                 // One that has yet to leave is known to no other device, so no "safe" can have ended it.
@@ -184,7 +201,7 @@ impl SafetyCalls<'_> {
 
     /// It may have waited for weeks, so it leaves only while it agrees with what the worker has said on other devices.
     pub(super) fn is_withheld(self, unsent: &Unsent) -> Result<bool> {
-        let needs_help = unsent.reply.given.as_ref().is_some_and(|given| given.needs_help);
+        let needs_help = unsent.reply.word.given().is_some_and(|given| given.needs_help);
         Ok(unsent.awaits_reinstatement()
             && (!self.0.staff().vouches_for(&unsent.to)? || needs_help != self.is_in_need()?))
     }
@@ -262,7 +279,9 @@ impl SafetyCalls<'_> {
         let tx = self.0;
         call.answers.add(given.clone());
         self.put(&call)?;
-        self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;
+        if self.order(&call)?.is_seen_in(call.answers.versions()) {
+            self.rows(&call)?.into_iter().try_for_each(|row| tx.mark_one_read(row))?;
+        }
         self.queue_reply(&call, Some(given))
     }
 
@@ -290,7 +309,7 @@ impl SafetyCalls<'_> {
     /// For each answer that is not saved, why its swarm last refused it. Nobody is told of receipts.
     pub(crate) fn owed(self) -> Result<Vec<Option<Refusal>>> {
         let mut owed = Vec::new();
-        for unsent in self.on_their_way()?.into_iter().filter(|it| it.reply.given.is_some()) {
+        for unsent in self.on_their_way()?.into_iter().filter(|it| it.reply.word.given().is_some()) {
             // One that a revoked caller's mailbox refuses is kept only in case they are reinstated.
             if unsent.refusal.is_none() || !self.0.staff().has_revoked(&unsent.to)? {
                 owed.push(unsent.refusal);
@@ -301,7 +320,8 @@ impl SafetyCalls<'_> {
 
     pub(crate) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         let due = self.on_their_way()?.into_iter().filter(|it| it.waits_until(self.0.wall()).is_none());
-        let urgency = |it: &Unsent| if it.reply.given.is_some() { Urgency::Plain } else { Urgency::Optional };
+        let urgency =
+            |it: &Unsent| if it.reply.word.given().is_some() { Urgency::Plain } else { Urgency::Optional };
         Ok(due.map(|unsent| (TaskName::SafetyReply(unsent.id), urgency(&unsent))).collect())
     }
 
@@ -318,8 +338,13 @@ impl SafetyCalls<'_> {
             return self.put_unsent(&Unsent { refusal: refusal.cloned(), ..unsent });
         }
         UNSENT.remove(tx, &unsent.subject())?;
-        if unsent.reply.given.is_none() {
-            return Ok(());
+        let Some(given) = unsent.reply.word.given() else { return Ok(()) };
+        // A correction has come while the answer waited.
+        if let Some(call) = self.get((unsent.to, unsent.reply.call))?
+            && !self.order(&call)?.is_seen_in([given.version])
+            && self.describe(&call)?.open
+        {
+            self.queue_reply(&call, None)?;
         }
         tx.devices().note_answer((unsent.to, unsent.reply.call))?;
         tx.groups().note_saved_safety_reply(unsent.to, id, unsent.reply)
@@ -329,11 +354,16 @@ impl SafetyCalls<'_> {
         let tx = self.0;
         let leaves_at = match self.unsent(call)? {
             _ if given.as_ref().is_some_and(|given| given.needs_help) => WallTime(0),
-            Some(_) if given.is_none() => return Ok(()),
+            Some(earlier) if given.is_none() && earlier.reply.word.given().is_some() => return Ok(()),
             Some(earlier) if !earlier.awaits_reinstatement() => earlier.leaves_at,
             _ => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
         };
-        let reply = Reply { call: call.id, given };
+        let word = match given {
+            Some(given) if given.has_details() => Word::Salted(given, tx.random(|random| random.random())),
+            Some(given) => Word::Answer(given),
+            None => Word::receipt(self.order(call)?.to_name()),
+        };
+        let reply = Reply { call: call.id, word };
         self.put_unsent(&Unsent { to: call.caller, id: tx.random_id(), reply, leaves_at, refusal: None })
     }
 
