@@ -5,42 +5,24 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::ShardId;
+use swarmpost_base::{ShardId, codec, limits::REPLY_FRAME_BYTES_MAX};
 
-use crate::{Column, Map, Network, Roster};
+use crate::{Column, Date, Map, Network, Roster, lives};
 
 /// In the map, by shard.
 const EPOCHS: Column<Epochs> = Column::new(16);
-/// In the roster.
-const TIME: Column<ServedTime> = Column::new(16);
 /// In the roster, by shard: a sender has claimed a loss there.
 const CLAIMED: Column<()> = Column::new(17);
-/// In the roster: the life of mail when the time last advanced, unless that life has ended since.
-const LIFE: Column<u32> = Column::new(18);
-/// In the map.
-const LIVES: Column<Lives> = Column::new(17);
 /// In the map: the versions before and after each run that an accepted loss has skipped.
 const SKIPPED: Column<Vec<(u64, u64)>> = Column::new(18);
 
-/// The most epochs that a shard lists. They fit one reply.
-const EPOCHS_MAX: usize = 768;
+/// A shard lists as many epochs as fit one reply.
+const LIST_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX - 1100;
 /// So many of the latest are in the map, and at most as many earlier losses.
-const PUBLISHED_MAX: usize = 32;
-const LIVES_MAX: usize = 32;
+pub(crate) const PUBLISHED_MAX: usize = 32;
 const SKIPS_MAX: usize = 16;
 /// Shards that start within this time of each other have been restored together.
 const RESTORE_TIME: Duration = Duration::from_hours(1);
-
-/// Seconds for which the directory has seen every shard served. Mail ages at least as fast, and a restore takes it back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ServedTime(pub u32);
-
-impl ServedTime {
-    /// Zero if `earlier` is in fact later.
-    pub fn since(self, earlier: Self) -> Duration {
-        Duration::from_secs(self.0.saturating_sub(earlier.0).into())
-    }
-}
 
 /// Random, since a restored shard would count the same numbers again. The default names the epoch of a shard's founding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,18 +30,77 @@ pub struct EpochName(pub [u8; 4]);
 
 /// A stretch of a shard's log in which no saved mail can have gone unnoticed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredEpoch", into = "StoredEpoch")]
 pub struct Epoch {
     /// Its name.
     pub name: EpochName,
     /// How much earlier mail it has.
     pub kept: Kept,
-    /// When it began.
-    pub began: ServedTime,
+    /// [`Roster::time`] when it began. A restore takes that back, so all the epochs that one restore begins have the same.
+    pub began: Date,
     /// Set if a loss became known in it.
     pub loss: Option<LossKind>,
+    /// `None` if a release up to 0.6.0 began it.
+    pub start: Option<Start>,
+}
+
+/// What tells the mail that an epoch has lost from that which had expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// When it began.
+    pub at: Date,
+    /// The retention then.
+    pub retention_seconds: u32,
+    /// The index through which the log before it is known to have expired, if that is past what it kept.
+    pub expired: u64,
+    /// Whether that is all that had expired, since the directory watched the shard until it was lost.
+    pub is_expiry_known: bool,
+    /// The index of the first lost mail that was stored again in it.
+    pub first_back: Option<u64>,
+}
+
+impl Start {
+    /// The age by which mail has certainly expired in a shard that runs. It is a day more than the default retention.
+    pub(crate) fn life(&self) -> Duration {
+        Duration::from_secs(lives::life_seconds(Duration::from_secs(self.retention_seconds.into())).into())
+    }
+}
+
+/// Maps, logs, stores and backups all hold epochs. So the newer form takes a third tag where the older had an `Option`.
+#[derive(Serialize, Deserialize)]
+struct StoredEpoch(EpochName, Kept, Date, Rest);
+
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Nothing,
+    Loss(LossKind),
+    Dated(Option<LossKind>, Start),
+}
+
+impl From<StoredEpoch> for Epoch {
+    fn from(StoredEpoch(name, kept, began, rest): StoredEpoch) -> Self {
+        let (loss, start) = match rest {
+            Rest::Nothing => (None, None),
+            Rest::Loss(loss) => (Some(loss), None),
+            Rest::Dated(loss, start) => (loss, Some(start)),
+        };
+        Self { name, kept, began, loss, start }
+    }
+}
+
+impl From<Epoch> for StoredEpoch {
+    fn from(Epoch { name, kept, began, loss, start }: Epoch) -> Self {
+        let undated = loss.map_or(Rest::Nothing, Rest::Loss);
+        Self(name, kept, began, start.map_or(undated, |start| Rest::Dated(loss, start)))
+    }
 }
 
 impl Epoch {
+    /// When it began.
+    pub fn date(&self) -> Date {
+        self.start.map_or(self.began, |start| start.at)
+    }
+
     /// Whether one start of the whole network may have begun both.
     pub fn is_near(&self, other: &Self) -> bool {
         self.began.since(other.began).max(other.began.since(self.began)) <= RESTORE_TIME
@@ -94,7 +135,8 @@ impl Kept {
         (self != Self::default()).then(|| self.index())
     }
 
-    fn index(self) -> u64 {
+    /// The index, or 0.
+    pub fn index(self) -> u64 {
         self.0 % (1 << Self::INDEX_BITS)
     }
 
@@ -124,18 +166,7 @@ pub struct SavedAt {
     /// No entry of that mail has a higher log index.
     pub index: u64,
     /// When.
-    pub time: ServedTime,
-}
-
-/// How long mail lived under each earlier retention, oldest first: until when, and for how many seconds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lives(Vec<(ServedTime, u32)>);
-
-impl Lives {
-    /// When the retention last changed.
-    pub fn changed_at(&self) -> ServedTime {
-        self.0.last().map(|(until, _)| *until).unwrap_or_default()
-    }
+    pub time: Date,
 }
 
 /// One shard's epochs. That of its founding is never listed.
@@ -144,11 +175,11 @@ pub struct Epochs {
     /// The one before those listed.
     before: EpochName,
     /// Oldest first.
-    listed: Vec<Epoch>,
-    /// Mail that is this many seconds old has certainly expired.
-    life_seconds: u32,
+    pub(crate) listed: Vec<Epoch>,
+    /// For [`crate::Lives`]: mail that was this many seconds old had certainly expired.
+    pub(crate) life_seconds: u32,
     /// The epochs that ended by then are too old to be named, and their mail is left to rest.
-    forgotten: Option<ServedTime>,
+    pub(crate) forgotten: Option<Date>,
 }
 
 impl Epochs {
@@ -222,39 +253,6 @@ impl Epochs {
         self.listed.split_at(self.listed.len().saturating_sub(PUBLISHED_MAX))
     }
 
-    /// Whether the shard lost that mail before it expired.
-    pub fn has_lost(&self, saved: SavedAt, lives: &Lives) -> bool {
-        let cut = match self.after(saved.epoch) {
-            Some(later) => cut(later, saved),
-            None if Some(saved.time) <= self.forgotten => None,
-            None if self.may_have_another_clock(saved) => return true,
-            // Its whole epoch was given up, and no sooner than this.
-            None => match self.listed.first() {
-                None => return true,
-                first => first,
-            },
-        };
-        cut.is_some_and(|cut| self.was_waiting(saved, cut, lives))
-    }
-
-    /// Whether that mail may have been saved on older disks than these. Its time then says nothing of its age.
-    pub fn may_have_another_clock(&self, saved: SavedAt) -> bool {
-        self.after(saved.epoch).is_none()
-            && self.listed.iter().any(|epoch| epoch.loss == Some(LossKind::Restored))
-    }
-
-    /// Whether that mail may have been unexpired when `epoch` began.
-    pub fn was_waiting(&self, saved: SavedAt, epoch: &Epoch, Lives(lives): &Lives) -> bool {
-        let ended = lives.partition_point(|(until, _)| *until < epoch.began);
-        let last = (epoch.began, lives.get(ended).map_or(self.life_seconds, |(_, life)| *life));
-        let all = || lives[..ended].iter().chain([&last]);
-        // It may have been saved just before the time took a step, of the size that was then in force.
-        let first_step = all().find(|(until, _)| *until > saved.time).map_or(0, |&(_, life)| step_of(life));
-        all().all(|&(until, life)| {
-            until.since(saved.time).as_secs() < u64::from(life) + first_step.saturating_sub(step_of(life))
-        })
-    }
-
     /// Whether that mail shows a loss later than the last that is known.
     pub fn is_news_of_loss(&self, saved: SavedAt) -> bool {
         let told = self.last_loss();
@@ -270,17 +268,23 @@ impl Epochs {
 
     /// Adds an epoch, and forgets the oldest.
     pub fn begin(&mut self, epoch: Epoch, retention: Duration) {
-        self.life_seconds = life_seconds(retention);
+        if !epoch.began.is_known() {
+            self.life_seconds = lives::life_seconds(retention);
+        }
         self.push(epoch);
     }
 
     fn push(&mut self, epoch: Epoch) {
-        let life = Duration::from_secs(self.life_seconds.into());
+        let listed_for = Self::LISTED_FOR.max(self.life_in(&epoch));
         self.listed.push(epoch);
         while let [first, second, ..] = self.listed[..] {
-            if epoch.began.since(second.began) > Self::LISTED_FOR.max(life) {
-                self.forgotten = Some(first.began);
-            } else if self.listed.len() <= EPOCHS_MAX {
+            // An undated epoch began before the first dated one. The roster's time goes on from before any reboot, so a
+            // clock that is wrong after one makes nothing old.
+            let ended =
+                self.listed[1..].iter().map(Epoch::date).find(|it| it.is_known() == epoch.began.is_known());
+            if epoch.began.min(epoch.date()).since(ended.unwrap_or(second.date())) > listed_for {
+                self.forgotten = Some(first.date());
+            } else if codec::encoded_len(self) <= LIST_BYTES_MAX {
                 break;
             }
             self.before = first.name;
@@ -291,12 +295,18 @@ impl Epochs {
     /// Whether a true stub could now show a loss that nobody knows of, and fail to prove it.
     ///
     /// The shard's first key was then drawn at a cold start, which may have been from a backup by an earlier release.
-    pub fn may_hide_a_loss(&self, now: ServedTime) -> bool {
+    pub fn may_hide_a_loss(&self, now: Date) -> bool {
         self.before == EpochName::default()
             && self.last_loss().is_none()
-            && self.listed.first().is_some_and(|first| {
-                first.kept == Kept::default() && now.since(first.began).as_secs() < self.life_seconds.into()
-            })
+            && self
+                .listed
+                .first()
+                .is_some_and(|first| first.kept == Kept::default() && self.is_recent(first, now))
+    }
+
+    /// Whether mail that `epoch` has lost could still be waiting.
+    fn is_recent(&self, epoch: &Epoch, now: Date) -> bool {
+        now.since(epoch.date()) < self.life_in(epoch)
     }
 
     /// Notes that a sender has shown a loss.
@@ -306,25 +316,9 @@ impl Epochs {
 }
 
 /// The first of the epochs after that of `saved` to lack it.
-fn cut(later: &[Epoch], saved: SavedAt) -> Option<&Epoch> {
+pub(crate) fn cut(later: &[Epoch], saved: SavedAt) -> Option<&Epoch> {
     let next = later.first().filter(|epoch| epoch.kept.term() < saved.term);
     next.or_else(|| later.iter().find(|epoch| epoch.kept.index() < saved.index))
-}
-
-/// A shard's clock loses a little at each restart, and a leader's time may be one step old.
-fn life_seconds(retention: Duration) -> u32 {
-    let life = retention.saturating_add(retention / 14 + 2 * time_step(retention));
-    life.as_secs().try_into().unwrap_or(u32::MAX)
-}
-
-/// The seconds of a [`time_step`] under that life. Between the limits on a step, a life has seventeen.
-fn step_of(life: u32) -> u64 {
-    time_step(Duration::from_secs(life.into()) / 17 * 14).as_secs()
-}
-
-/// How often the directory advances [`Roster::time`].
-pub fn time_step(retention: Duration) -> Duration {
-    (retention / 14).clamp(Duration::from_secs(30), Duration::from_hours(1))
 }
 
 impl Map {
@@ -355,26 +349,6 @@ impl Map {
             .any(|&(after, to)| after < version && version < to)
     }
 
-    /// The earlier retentions.
-    pub fn lives(&self) -> Lives {
-        self.annex.get(LIVES, 0).unwrap_or_default()
-    }
-
-    /// Adds to them, if the retention has changed since the time last advanced.
-    pub fn note_retention(&mut self, roster: &mut Roster) {
-        let ended = roster.annex.get(LIFE, 0).filter(|&life| life != life_seconds(roster.policy.retention));
-        let Some(life) = ended else { return };
-        roster.annex.remove(LIFE, 0);
-        let Lives(mut lives) = self.lives();
-        lives.push((roster.time(), life));
-        if lives.len() > LIVES_MAX {
-            // The longer life can only cause a needless resend.
-            let (_, oldest) = lives.remove(0);
-            lives[0].1 = lives[0].1.max(oldest);
-        }
-        self.annex.set(LIVES, 0, &Lives(lives));
-    }
-
     /// Whether a sender has proved a restore of every node to some shard, and one with these `epochs` has yet to tell of it.
     pub fn proves_restore_of(&self, epochs: &Epochs) -> bool {
         let published =
@@ -394,12 +368,11 @@ impl Map {
     }
 
     /// The shards whose last loss no operator has declared, if a sender proved it within a message's life of `now`.
-    pub fn proven_losses(&self, now: ServedTime) -> Vec<ShardId> {
+    pub fn proven_losses(&self, now: Date) -> Vec<ShardId> {
         let is_proven = |epochs: &Epochs| {
-            epochs.last_loss().is_some_and(|epoch| {
-                epoch.loss == Some(LossKind::Proven)
-                    && now.since(epoch.began).as_secs() < epochs.life_seconds.into()
-            })
+            epochs
+                .last_loss()
+                .is_some_and(|epoch| epoch.loss == Some(LossKind::Proven) && epochs.is_recent(epoch, now))
         };
         let rows = self.annex.rows(EPOCHS).filter(|(_, epochs)| is_proven(epochs));
         rows.map(|(shard, _)| ShardId(shard as u32)).collect()
@@ -419,24 +392,12 @@ impl Roster {
     pub fn note_claimed_loss(&mut self, shard: ShardId) {
         self.annex.set(CLAIMED, shard.0.into(), &());
     }
-
-    /// The time, at most one [`time_step`] ago.
-    pub fn time(&self) -> ServedTime {
-        self.annex.get(TIME, 0).unwrap_or_default()
-    }
-
-    /// Sets it.
-    pub fn set_time(&mut self, time: ServedTime) {
-        self.annex.set(TIME, 0, &time);
-        self.annex.set(LIFE, 0, &life_seconds(self.policy.retention));
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use swarmpost_base::{codec, limits::REPLY_FRAME_BYTES_MAX};
-
     use super::*;
+    use crate::Lives;
 
     const DAY: u32 = 24 * 3600;
 
@@ -457,14 +418,15 @@ mod tests {
         let epoch = Epoch {
             name: EpochName([name; 4]),
             kept: Kept::new(kept, Some(3)),
-            began: ServedTime(day * DAY),
+            began: Date(day * DAY),
             loss: None,
+            start: None,
         };
         epochs.begin(epoch, Duration::from_hours(14 * 24));
     }
 
     fn saved(name: u8, index: u64, day: u32) -> SavedAt {
-        SavedAt { epoch: EpochName([name; 4]), term: 3, index, time: ServedTime(day * DAY) }
+        SavedAt { epoch: EpochName([name; 4]), term: 3, index, time: Date(day * DAY) }
     }
 
     #[test]
@@ -521,35 +483,37 @@ mod tests {
 
     #[test]
     fn a_shorter_retention_makes_no_mail_older_by_a_step_of_the_former() {
-        let (hour, mut epochs) = (ServedTime(3600), Epochs::default());
-        let lives = Lives(vec![(hour, life_seconds(Duration::from_hours(14 * 24)))]);
-        let loss = |began| Epoch { name: EpochName([1; 4]), kept: Kept::default(), began, loss: None };
+        let (hour, mut epochs) = (Date(3600), Epochs::default());
+        let lives = Lives(vec![(hour, lives::life_seconds(Duration::from_hours(14 * 24)))]);
+        let loss =
+            |began| Epoch { name: EpochName([1; 4]), kept: Kept::default(), began, loss: None, start: None };
         epochs.begin(loss(hour), Duration::from_secs(600));
         assert!(epochs.has_lost(saved(0, 5, 0), &lives));
-        assert!(!epochs.was_waiting(saved(0, 5, 0), &loss(ServedTime(3600 + 700)), &lives));
+        assert!(!epochs.was_waiting(saved(0, 5, 0), &loss(Date(3600 + 700)), &lives));
     }
 
     #[test]
     fn the_longest_list_fits_a_reply() {
-        let (kept, began) = (Kept::new(1 << 39, Some(u8::MAX)), ServedTime(u32::MAX));
-        let epoch = Epoch { name: EpochName([1; 4]), kept, began, loss: Some(LossKind::Proven) };
-        let all = Epochs { listed: vec![epoch; EPOCHS_MAX], ..Epochs::default() };
-        assert!(codec::encoded_len(&all) + 1024 < REPLY_FRAME_BYTES_MAX);
+        let (kept, began) = (Kept::new(1 << 39, Some(u8::MAX)), Date(u32::MAX));
+        let start = Start { at: began, retention_seconds: u32::MAX, expired: 1 << 39, ..Start::default() };
+        let (mut all, loss) = (Epochs::default(), Some(LossKind::Proven));
+        for _ in 0..1000 {
+            all.push(Epoch { name: EpochName([1; 4]), kept, began, loss, start: Some(start) });
+            assert!(all.note_back((1 << 39) + 1) && codec::encoded_len(&all) + 1024 < REPLY_FRAME_BYTES_MAX);
+        }
+        assert!(all.listed.len() > 300);
     }
 
     #[test]
     fn a_claim_counts_only_while_a_first_key_from_a_cold_start_may_hide_the_loss() {
         assert!(
-            !Epochs::default().may_hide_a_loss(ServedTime(0))
-                && !epochs(&[(1, 0, 0)]).may_hide_a_loss(ServedTime(0))
+            !Epochs::default().may_hide_a_loss(Date(0)) && !epochs(&[(1, 0, 0)]).may_hide_a_loss(Date(0))
         );
         let mut keyless = epochs(&[(1, 0, 0), (2, 50, 1)]);
         keyless.listed[0].kept = Kept::default();
-        assert!(
-            keyless.may_hide_a_loss(ServedTime(14 * DAY)) && !keyless.may_hide_a_loss(ServedTime(16 * DAY))
-        );
+        assert!(keyless.may_hide_a_loss(Date(14 * DAY)) && !keyless.may_hide_a_loss(Date(16 * DAY)));
         keyless.note_proof();
-        assert!(!keyless.may_hide_a_loss(ServedTime(DAY)));
+        assert!(!keyless.may_hide_a_loss(Date(DAY)));
     }
 
     #[test]

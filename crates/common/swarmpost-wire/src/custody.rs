@@ -14,6 +14,8 @@ pub const LOST: Extra<Stub> = Extra::new(1);
 pub const READS_IN: Extra<EpochName> = Extra::new(2);
 /// In a fetch: [`Epochs::names`] as they were when the reader showed mail that may since have been lost.
 pub const SHOWN_IN: Extra<Vec<EpochName>> = Extra::new(3);
+/// In a send, a post or a probe: its mail was saved before, and has been lost.
+pub const AGAIN: Extra<()> = Extra::new(4);
 /// In a probe: zeros that give it the size of a send. No node reads them.
 pub const FILLER: Extra<Bytes> = Extra::new(15);
 

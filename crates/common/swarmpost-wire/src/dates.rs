@@ -2,6 +2,8 @@
 //!
 //! `journal/bugs/K51-earlier-mail-loses-its-name.md` has the other ways that were weighed.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extra, PublicKey, WallTime, codec};
 
@@ -17,6 +19,8 @@ pub const HANDED_OVER: Extra<Vec<u64>> = Extra::new(19);
 const TAG_RANDOM_BITS: u32 = 20;
 /// The others are zeros in a head that was handed over, and in no other.
 const HANDED_OVER_RANDOM_BITS: u32 = 14;
+const AGE_MAX: Duration = Duration::from_hours(365 * 24);
+const LEAD_MAX: Duration = Duration::from_hours(24);
 const KEYS_MAX: usize = 16;
 
 impl Tag {
@@ -39,6 +43,11 @@ impl Tag {
     /// That time. It is noise if an earlier release drew the tag.
     pub fn date(self) -> WallTime {
         WallTime(u64::from_le_bytes(self.0) >> TAG_RANDOM_BITS)
+    }
+
+    /// That time, unless it is far from `now`, as nearly all noise is.
+    pub fn credible_date(self, now: WallTime) -> Option<WallTime> {
+        Some(self.date()).filter(|date| now - *date < AGE_MAX && *date - now < LEAD_MAX)
     }
 }
 
@@ -120,12 +129,6 @@ mod tests {
         let mut read: Page = codec::decode(&codec::encode(&page)).unwrap();
         read.set_steps(&page.steps());
         assert_eq!((page.steps()[0], read), (0, page));
-    }
-
-    #[test]
-    #[should_panic(expected = "it passes for handed over")]
-    fn open_n2921_no_tag_of_the_last_release_passes_for_handed_over() {
-        assert!(!Tag([7, 7, 0x70, 7, 7, 7, 7, 7]).is_handed_over(), "it passes for handed over");
     }
 
     #[test]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{Extra, Extras, NodeId, ShardId, WallTime};
-use swarmpost_map::{Endorsement, EpochName, Epochs, OnionKey, Policy, Renumbering, SiteId, WebKey};
+use swarmpost_map::{Endorsement, EpochName, Epochs, Expiry, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
 use crate::{machine::Machine, peer::PeerFrame, testimony::Silence};
@@ -91,6 +91,8 @@ pub enum Control {
     RoundTrips(RoundTrips),
     /// From a storage node to the directory: the epochs of shards that it leads, where its map has others.
     Epochs(BTreeMap<ShardId, Epochs>),
+    /// Likewise: how far their mail has expired, where its roster says otherwise.
+    Expired(BTreeMap<ShardId, Expiry>),
     /// After `Progress` or `Record`: the epoch in which each shard had got that far.
     ReachedIn(BTreeMap<ShardId, (Reached, EpochName)>),
     /// From a guard, ahead of a report, while its map lacks this.
@@ -119,8 +121,6 @@ pub struct Hindrances {
     pub awaiting_locks: Vec<ShardId>,
     /// Those with a damaged entry that no member has mended.
     pub unmended: Vec<ShardId>,
-    /// Whether mail does not age in some shard, since it cannot be read.
-    pub is_stalled: bool,
 }
 
 /// Among a middle's extras: the highest number that its map has given a node, and the storage nodes to which it has no link

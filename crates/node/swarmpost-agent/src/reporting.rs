@@ -21,6 +21,10 @@ impl<R: Role> Agent<R> {
             send(out, to, &Control::Progress(progress.clone()));
             send(out, to, &progress::reached_in(&progress, &epochs, &self.network));
             self.progress_told = progress;
+            let expired = role.unpublished_expiry(&self.network.roster);
+            if !expired.is_empty() {
+                send(out, to, &Control::Expired(expired));
+            }
         }
         if !epochs.is_empty() {
             send(out, to, &Control::Epochs(epochs));

@@ -1,23 +1,17 @@
-//! Publishing shards' epochs, and keeping the time by which senders judge them.
+//! Publishing shards' epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now, ShardId};
-use swarmpost_map::{Epochs, ServedTime, time_step};
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_map::Epochs;
 
 use crate::{fleet::Fleet, state::Draft};
 
-/// A new leader starts again. Shards repeat themselves, and a clock that is slow only causes needless resends.
+/// A new leader starts again, since shards repeat themselves.
 #[derive(Default)]
 pub(crate) struct EpochNews {
     heard: BTreeMap<(ShardId, NodeId), Epochs>,
     claimed: BTreeSet<(ShardId, NodeId)>,
-    /// Since the roster's time last advanced.
-    served: Duration,
-    /// All of that was under this.
-    retention: Duration,
-    all_served_at: Option<Moment>,
 }
 
 impl EpochNews {
@@ -31,7 +25,7 @@ impl EpochNews {
             .extend(shards.into_iter().filter(|shard| shard.0 < shard_count).map(|shard| (shard, from)));
     }
 
-    pub fn publish(&mut self, now: Now, Draft { map, roster, .. }: &mut Draft, fleet: &Fleet) {
+    pub fn publish(&mut self, Draft { map, roster, .. }: &mut Draft, fleet: &Fleet) {
         let leader = |shard: ShardId| fleet.view(shard, roster.shards.get(shard.0 as usize)?).leader;
         for ((shard, from), epochs) in std::mem::take(&mut self.heard) {
             if leader(shard) == Some(from) && !map.epochs(shard).is_later_than(&epochs) {
@@ -42,22 +36,6 @@ impl EpochNews {
         claimed.retain(|&(shard, from)| {
             leader(shard) == Some(from) && map.epochs(shard).may_hide_a_loss(roster.time())
         });
-        // Mail does not age in a shard that cannot be read.
-        let is_served = !fleet.has_stalled_shard()
-            && (0..)
-                .map(ShardId)
-                .zip(&roster.shards)
-                .all(|(shard, plan)| plan.founder.is_none() && leader(shard).is_some());
         claimed.into_iter().for_each(|(shard, _)| roster.note_claimed_loss(shard));
-        let before = std::mem::replace(&mut self.all_served_at, is_served.then_some(now.running));
-        self.served += before.filter(|_| is_served).map_or(Duration::ZERO, |before| now.running - before);
-        if std::mem::replace(&mut self.retention, roster.policy.retention) != self.retention {
-            self.served = Duration::ZERO;
-        }
-        map.note_retention(roster);
-        if self.served >= time_step(roster.policy.retention) {
-            let seconds = std::mem::take(&mut self.served).as_secs().try_into().unwrap_or(0);
-            roster.set_time(ServedTime(roster.time().0.saturating_add(seconds)));
-        }
     }
 }

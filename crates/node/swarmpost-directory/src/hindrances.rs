@@ -33,11 +33,6 @@ impl HindranceNews {
 }
 
 impl Fleet {
-    /// Whether the clock of some shard stands still.
-    pub fn has_stalled_shard(&self) -> bool {
-        self.hindered().any(|(hindrances, _)| hindrances.is_stalled)
-    }
-
     pub fn awaits_locks(&self) -> bool {
         self.hindered().any(|(_, since)| since.is_some())
     }

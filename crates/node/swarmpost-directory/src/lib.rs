@@ -10,6 +10,7 @@ mod comparison;
 mod decisions;
 mod departures;
 mod epochs;
+mod expiry;
 mod fleet;
 mod founding;
 mod hindrances;

@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use swarmpost_base::{Extras, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
-use swarmpost_map::{Epochs, Founder};
+use swarmpost_map::{Epochs, Expiry, Founder};
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, Hindrances, NodeReport, Order, RoundTrips, encode_call};
 
 use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
 use crate::epochs::EpochNews;
+use crate::expiry::ExpiryNews;
 use crate::fleet::Fleet;
 use crate::recall::{self, Recall};
 use crate::requests::STILL_HEARD;
@@ -43,6 +44,7 @@ pub(crate) struct Office {
     fleet: Fleet,
     steward: Steward,
     epochs: EpochNews,
+    expiry: ExpiryNews,
     last_round: Moment,
     has_news: bool,
     /// The version that the last draft makes, which may not be committed yet.
@@ -109,6 +111,7 @@ impl Office {
             fleet: Fleet::new(cx.now.moment, &state.network.roster, state.ledger.shard_count),
             steward: Steward::default(),
             epochs: EpochNews::default(),
+            expiry: ExpiryNews::default(),
             last_round: Moment::default(),
             has_news: true,
             drafted_version: 0,
@@ -182,6 +185,10 @@ impl Office {
     pub fn hear_epochs(&mut self, from: NodeId, epochs: BTreeMap<ShardId, Epochs>, state: &State) {
         self.epochs.hear(from, epochs, state.ledger.shard_count);
         self.has_news = true;
+    }
+
+    pub fn hear_expired(&mut self, from: NodeId, expired: BTreeMap<ShardId, Expiry>, state: &State) {
+        self.expiry.hear(from, expired, &state.network.roster, &self.fleet);
     }
 
     pub fn hear_claims(&mut self, from: NodeId, shards: Vec<ShardId>, state: &State) {
@@ -470,7 +477,8 @@ impl Office {
             draft.doubt_absentees(&state.network, &self.fleet);
         }
         draft.outrun_lost_maps(&state.network);
-        self.epochs.publish(cx.now, &mut draft, &self.fleet);
+        self.epochs.publish(&mut draft, &self.fleet);
+        self.expiry.publish(cx.now, &mut draft.roster, &self.fleet);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;
         if draft.map.about.history != state.network.map.about.history {

@@ -182,6 +182,7 @@ impl Seat {
                 office.hear(cx, from, (*report, extras), &self.state, &mut self.updates);
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
+            Control::Expired(expired) => office.hear_expired(from, expired, &self.state),
             Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
             Control::Hindrances(hindrances) if role == Some(NodeRole::Storage) => {
                 office.hear_hindrances(from, hindrances)

@@ -1,17 +1,14 @@
 //! After a loss, a member may yet return with a group's posts. Their keys are in the record's history, so admins must keep that.
 
-use std::time::Duration;
-
 use swarmpost_wire::{held::Held, record::HISTORY};
 
-const WAIT_MAX: Duration = Duration::from_hours(90 * 24);
 /// Every newcomer fetches the history, and a full record could remove nobody.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 
 /// The number of the oldest record whose lost posts may still come. If there is none, it is that of `held`.
-pub fn oldest_awaited_record(held: &Held, since_loss: Option<Duration>) -> u32 {
+pub fn oldest_awaited_record(held: &Held, may_be_handed_over: bool) -> u32 {
     let (mut oldest, mut bytes) = (held.id().number, 0);
-    if since_loss.is_some_and(|since| since <= WAIT_MAX) {
+    if may_be_handed_over {
         for ancestor in held.slots().on(HISTORY).rev().filter(|slot| slot.index < held.id().number) {
             bytes += ancestor.bytes();
             if bytes > HISTORY_BYTES_MAX {
@@ -42,14 +39,8 @@ mod tests {
 
     #[test]
     fn only_a_loss_has_a_history_kept_and_never_enough_to_fill_a_record() {
-        assert_eq!(oldest_awaited_record(&record(500), None), 500);
-        assert_eq!(oldest_awaited_record(&record(500), Some(WAIT_MAX)), 0);
-        assert!((3900..4000).contains(&oldest_awaited_record(&record(5000), Some(Duration::ZERO))));
-    }
-
-    #[test]
-    #[should_panic(expected = "their keys are dropped")]
-    fn open_n2706_a_busy_groups_posts_are_awaited_however_late_their_member_is() {
-        assert_eq!(oldest_awaited_record(&record(500), Some(2 * WAIT_MAX)), 0, "their keys are dropped");
+        assert_eq!(oldest_awaited_record(&record(500), false), 500);
+        assert_eq!(oldest_awaited_record(&record(500), true), 0);
+        assert!((3900..4000).contains(&oldest_awaited_record(&record(5000), true)));
     }
 }

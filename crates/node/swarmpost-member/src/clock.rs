@@ -53,10 +53,6 @@ impl Clock {
         }
     }
 
-    pub fn is_stopped(&self) -> bool {
-        self.stopped_at.is_some()
-    }
-
     pub fn read(&self, now: Now) -> ShardTime {
         self.logged + (self.stopped_at.unwrap_or(now.running) - self.since)
     }

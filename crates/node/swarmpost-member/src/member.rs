@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::limits::{REPLY_FRAME_BYTES_MAX, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::{Epochs, Founder, Map, Network, NodeRole};
+use swarmpost_map::{Epochs, Expiry, Founder, Map, Network, NodeRole, Roster};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
@@ -44,9 +44,6 @@ const AFTER_STALL_MS: u32 = 1000;
 /// A member that has stood still for this long may take its peers for dead.
 const MISSED_HEARTBEATS: Duration = Duration::from_secs(1);
 
-/// The directory notices a longer stall by itself.
-const UNNOTICED_STALL_MAX: Duration = Duration::from_secs(30);
-
 const BALLAST_BYTES_MAX: u64 = 16 << 20;
 
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
@@ -78,8 +75,6 @@ pub struct Member {
     life: Life,
     next_turn: Moment,
     writes_from: Moment,
-    /// Its shards' clocks lose the time of a stall, so the directory's is held for a while afterwards.
-    owes_time_until: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,7 +137,6 @@ impl Member {
             life: Life::Serving,
             next_turn: now.moment,
             writes_from: now.moment,
-            owes_time_until: now.moment,
         })
     }
 
@@ -236,12 +230,18 @@ impl Member {
         }
     }
 
+    /// The ledgers of the shards that it leads, once they have all of the earlier terms.
+    fn led_ledgers(&self) -> impl Iterator<Item = (ShardId, &crate::ledger::Ledger)> {
+        self.shards.held.iter().filter_map(|(&id, shard)| {
+            let Lead::Here { start, .. } = shard.lead? else { return None };
+            Some((id, shard.serving().filter(|ledger| ledger.applied() >= start)?))
+        })
+    }
+
     fn notice_stall(&mut self, cx: &Context<'_>) {
         let now = cx.now.moment;
         if now - self.next_turn >= MISSED_HEARTBEATS {
             self.errands.note_stall(now);
-            self.owes_time_until =
-                self.owes_time_until.max(now + 2 * (now - self.next_turn).min(UNNOTICED_STALL_MAX));
         }
         if now - self.next_turn >= stall_limit(cx.network.roster.policy.retention) {
             self.writes_from = now + Duration::from_millis(AFTER_STALL_MS.into());
@@ -495,7 +495,6 @@ impl Role for Member {
         for (&id, shard) in led.filter_map(|copy| held.get_key_value(&copy.shard)) {
             all.awaiting_locks
                 .extend((shard.leader.is_some() && shard.awaits_locks(id, network, replicas)).then_some(id));
-            all.is_stalled |= shard.clock.is_stopped() || now.moment < self.owes_time_until;
         }
         // A leader that has just started knows of no damage yet. A new history that lacks its members reports it itself.
         let is_at_work = |copy: &&ShardReport| {
@@ -508,14 +507,20 @@ impl Role for Member {
     }
 
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {
-        let led = self.shards.held.iter().filter_map(|(&id, shard)| {
-            let Lead::Here { start, .. } = shard.lead? else { return None };
-            Some((
-                id,
-                shard.serving().filter(|ledger| ledger.applied() >= start)?.custody()?.epochs.abridged(),
-            ))
-        });
+        let led =
+            self.led_ledgers().filter_map(|(id, ledger)| Some((id, ledger.custody()?.epochs.abridged())));
         led.filter(|(id, epochs)| map.epochs(*id) != *epochs).collect()
+    }
+
+    fn unpublished_expiry(&self, roster: &Roster) -> BTreeMap<ShardId, Expiry> {
+        let news = self.led_ledgers().filter_map(|(id, ledger)| {
+            // Until its epoch has begun, a new history needs what the roster has of the last.
+            let custody = ledger.custody().filter(|it| it.term_in_epoch(ledger.applied_term()).is_some())?;
+            let (through, known) = (ledger.expired().main, roster.expiry(id));
+            let epoch = if through > 0 { custody.epochs.current() } else { Default::default() };
+            Some((id, Expiry { epoch, through, is_stale: false })).filter(|(_, expiry)| *expiry != known)
+        });
+        news.collect()
     }
 
     fn check_files(&mut self) {

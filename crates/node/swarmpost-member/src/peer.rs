@@ -56,7 +56,6 @@ impl Message {
     fn extras(&mut self) -> Option<&mut Extras> {
         match self {
             Self::Forward(_, UncheckedRequest { extras, .. })
-            | Self::HandOver(_, Parcel { extras, .. })
             | Self::Outcome(_, Outcome::Done(_, extras)) => Some(extras),
             _ => None,
         }

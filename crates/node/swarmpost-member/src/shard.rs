@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
-use swarmpost_map::{Lives, Network, SavedAt, ServedTime};
+use swarmpost_map::{Network, SavedAt};
 use swarmpost_replica::{Entry, KIND_DATA, KIND_EMPTY, Lead, ReadError, Replicas};
 
 use crate::clock::Clock;
@@ -106,8 +106,7 @@ impl Shard {
         let is_lost = |(index, _)| {
             let term = replicas.term(id, index).and_then(|term| own.term_in_epoch(term)).unwrap_or(u8::MAX);
             index > ledger.expired().main
-                && theirs
-                    .has_lost(SavedAt { epoch, term, index, time: ServedTime(u32::MAX) }, &Lives::default())
+                && theirs.cut_of(SavedAt { epoch, term, index, ..SavedAt::default() }).is_some()
         };
         theirs.after(epoch).is_none_or(|later| later.is_empty() || later.iter().any(|it| it.loss.is_some()))
             || ledger.witness().is_some_and(is_lost)

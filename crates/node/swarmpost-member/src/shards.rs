@@ -372,6 +372,7 @@ impl Shards {
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));
         Some(Desk {
+            is_again: false,
             now: cx.now,
             shard: id,
             leader,

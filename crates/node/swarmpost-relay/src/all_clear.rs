@@ -11,6 +11,8 @@ use crate::NEVER;
 
 /// Each change costs a packet on every link. So once it is withdrawn, it stays so for this long.
 const WITHDRAWN_FOR_MIN: Duration = Duration::from_secs(10);
+/// When a whole network starts, its middles are heard one by one. A withdrawal that early shows no unsteadiness.
+const STARTING_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct AllClear {
@@ -18,6 +20,7 @@ pub struct AllClear {
     pub is_warranted: bool,
     is_given: bool,
     withdrawn_until: Moment,
+    started_at: Option<Moment>,
 }
 
 impl AllClear {
@@ -27,11 +30,12 @@ impl AllClear {
 
     /// What to tell the workers, if it has changed.
     pub fn review(&mut self, now: Moment) -> Option<bool> {
+        let is_starting = now - *self.started_at.get_or_insert(now) < STARTING_TIME;
         let is_due = self.is_warranted && now >= self.withdrawn_until;
         if std::mem::replace(&mut self.is_given, is_due) == is_due {
             return None;
         }
-        if !is_due {
+        if !is_due && !is_starting {
             self.withdrawn_until = now + WITHDRAWN_FOR_MIN;
         }
         Some(is_due)

@@ -13,6 +13,7 @@ mod leave;
 mod library;
 mod lines;
 mod notices;
+mod overwritten;
 mod peer_check;
 mod persist;
 mod read;
@@ -31,6 +32,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::Log;
 use swarmpost_wire::peer::Channel;
 
+pub use self::overwritten::Overwritten;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
@@ -58,6 +60,8 @@ pub struct ShardCopy {
     owner_declines_lead: bool,
     /// A leader's snapshot and its last part, until the owner has said whether the log may go.
     pub waiting_snapshot: Option<(NodeId, swarmpost_log::Snapshot, crate::wire::SnapshotPart)>,
+    /// Until the host has set it aside.
+    pub overwritten: Option<Overwritten>,
     /// Whether it would rather not have, for any reason, at the last tick.
     declined_lead: bool,
     /// Under way once the operator has accepted a loss.
@@ -129,6 +133,7 @@ impl ShardCopy {
             plan,
             owner_declines_lead: false,
             waiting_snapshot: None,
+            overwritten: None,
             declined_lead: false,
             survey: None,
             outgrown_until: Moment::default(),

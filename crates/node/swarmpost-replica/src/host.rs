@@ -482,6 +482,14 @@ impl Replicas {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.flush(&mut self.node);
         group.trim_memory(memory_share);
+        if let Some(end) = group.overwritten.take() {
+            let (folder, salt) = (self.set_aside.clone(), rand::RngExt::random(&mut self.node.random));
+            _ = swarmpost_service::Running::start(io.last_job, io.out, move || {
+                if let Err(error) = folder.keep_end(id, end, salt) {
+                    tracing::warn!(group = %id, %error, "could not set aside the end of a log");
+                }
+            });
+        }
         if group.end.is_some() {
             return self.park(id);
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::{Epochs, Map, Network};
+use swarmpost_map::{Epochs, Expiry, Map, Network, Roster};
 use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{Hindrances, Order, Reached, RoleReport, ShardReport};
@@ -44,6 +44,10 @@ pub trait Role {
     }
     /// The epochs of the shards that it leads, where `map` has others.
     fn unpublished_epochs(&self, _map: &Map) -> BTreeMap<ShardId, Epochs> {
+        BTreeMap::new()
+    }
+    /// How far the mail of the shards that it leads has expired, where `roster` says otherwise.
+    fn unpublished_expiry(&self, _roster: &Roster) -> BTreeMap<ShardId, Expiry> {
         BTreeMap::new()
     }
     /// The shards that it leads in which a sender has lately claimed a loss, with no proof.

@@ -69,7 +69,7 @@ pub enum Loss {
     Expired = 1,
     /// Another of the worker's devices dropped them.
     Dropped = 2,
-    /// The swarm gave them up after a failure. If the message is outgoing, the device no longer has them either.
+    /// The swarm gave them up after a failure. An outgoing message then waits for its sender, or no longer has them.
     GivenUp = 3,
     /// They are not what the head announced.
     Wrong = 4,

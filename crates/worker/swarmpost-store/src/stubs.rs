@@ -79,12 +79,6 @@ impl Stubs<'_> {
         )
     }
 
-    /// The oldest of them that is a notice's.
-    pub fn first_notice(&self, shard: ShardId) -> Result<Option<StubId>> {
-        let sql = "SELECT place FROM stubs WHERE shard = ? AND (row IS NULL) = 1 AND NOT is_lost ORDER BY place LIMIT 1";
-        Ok(self.0.column(sql, [shard.0])?.pop().map(StubId))
-    }
-
     /// Notes that a stub's mail is lost, which leaves no use for a dummy.
     pub fn mark_lost(&self, id: StubId) -> Result<()> {
         self.0.outbox().remove(Row(id.dummy_place()))?;

@@ -1,6 +1,6 @@
 //! What a signer makes of a leader's changes to relays, storage nodes and shards.
 
-use swarmpost_map::{Departure, Duty, Epoch, EpochName, Epochs, Founder, Host, Kept, LossKind, ServedTime};
+use swarmpost_map::{Date, Departure, Duty, Epoch, EpochName, Epochs, Founder, Host, Kept, LossKind};
 
 use super::*;
 use crate::{state::Draft, warrant};
@@ -131,8 +131,10 @@ fn open_k38_no_signer_lets_the_leader_hide_a_new_relay_from_workers() {
 
 fn a_proven_loss() -> Epochs {
     let (mut epochs, loss) = (Epochs::default(), Some(LossKind::Proven));
-    epochs
-        .begin(Epoch { name: EpochName([1; 4]), kept: Kept::default(), began: ServedTime(0), loss }, SECOND);
+    epochs.begin(
+        Epoch { name: EpochName([1; 4]), kept: Kept::default(), began: Date(0), loss, start: None },
+        SECOND,
+    );
     epochs
 }
 

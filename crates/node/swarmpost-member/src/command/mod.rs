@@ -12,7 +12,7 @@ use swarmpost_base::{
     MailboxId, MessageId,
     limits::{HEAD_BYTES_MAX, PART_BYTES_MAX, PART_GRACE},
 };
-use swarmpost_map::{Network, ServedTime};
+use swarmpost_map::{Date, Network};
 use swarmpost_replica::Topics;
 use swarmpost_wire::deposits::Deposit;
 use swarmpost_wire::keeping::Age;
@@ -61,8 +61,8 @@ pub enum Command<'a> {
     Deposits(Vec<Deposit>),
     /// Every lock that the losses up to this age may have taken is back.
     LocksSettled(Age),
-    /// The time in the stubs of the mail that follows. Each `Rules` of feature level 5 or more sets it to zero.
-    Served(ServedTime),
+    /// Only release 0.6.0 wrote it: the time in the stubs of the mail that follows.
+    Served(Date),
 }
 
 impl<'a> Command<'a> {
@@ -180,11 +180,6 @@ impl Rules {
             mailbox_bytes_max: policy.mailbox_bytes_max,
             feature_level: policy.feature_level,
         }
-    }
-
-    /// Whether the log gives the time of the mail that follows these. Logs from before 0.6.0 do not.
-    pub fn dates_mail(&self) -> bool {
-        self.feature_level >= 5
     }
 
     /// Whether these are newer than `other`, and say something else.

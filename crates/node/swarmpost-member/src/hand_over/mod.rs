@@ -9,15 +9,14 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extra, Extras, MailboxId, Moment, NodeId, ShardId, WallTime};
-use swarmpost_map::{EpochName, Epochs, Lives, Map, SavedAt, ServedTime};
+use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, WallTime};
+use swarmpost_map::{Date, EpochName, Epochs, Lives, Map, SavedAt};
 use swarmpost_replica::{Lead, SetAside};
 use swarmpost_service::{Context, Running};
 use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
 
 use self::old_log::{OldLog, Receipt};
-use crate::checkpoints::{seal, unseal};
 use crate::peer::{Message, Outcome, Ticket};
 use crate::shards::Shards;
 
@@ -29,7 +28,6 @@ const TRIES_MAX: u32 = 20;
 /// For a log that cannot be read or marked.
 const REST: Duration = Duration::from_secs(60);
 const NEVER: Moment = Moment(u64::MAX);
-const RECEIPT_VERSION: u8 = 1;
 
 /// Posts whose records are not back are offered again after an eighth of the time that they have waited, within these.
 const ROUND_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
@@ -41,21 +39,18 @@ pub struct Parcel {
     /// No leader of an earlier history may take it.
     pub history: u64,
     pub mail: Vec<OldMail>,
-    #[serde(skip)]
-    pub extras: Extras,
 }
-
-/// With a parcel: when each item was first saved.
-pub const DATES: Extra<Vec<WallTime>> = Extra::new(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldMail {
     pub mailbox: MailboxId,
     /// The number of the record that it was posted under, and its tag if the log still shows that.
     pub record: (u32, Option<[u8; 16]>),
-    /// It travels in [`DATES`], since release 0.5.0 has no such field.
-    #[serde(skip)]
     pub saved_at: WallTime,
+    /// The first epoch that lacked it.
+    pub lost_in: EpochName,
+    /// Whether it is from a log's end, which a plain power cut may have left uncommitted.
+    pub may_be_unsaved: bool,
     pub item: Item,
 }
 
@@ -224,7 +219,7 @@ impl HandOver {
         }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
-        let (time, is_marked) = (roster.time(), task.doubted_in.is_some());
+        let (time, wall, is_marked) = (roster.time(), cx.now.wall, task.doubted_in.is_some());
         let job = move || {
             if starts_again || is_marked && is_lost_again(&folder, &name, &epochs, &lives)? {
                 folder.unmark(&name)?;
@@ -232,7 +227,7 @@ impl HandOver {
             if is_marked {
                 Ok(None)
             } else {
-                read_on(&folder, (shard, &name), (log, taken), (&epochs, &lives, time))
+                read_on(&folder, (shard, &name), (log, taken), (&epochs, &lives), (time, wall))
             }
         };
         task.step = Step::Reading(cx.start_job(job));
@@ -241,7 +236,7 @@ impl HandOver {
 
 /// Whether a shard with these `epochs` may lack mail of a marked log.
 fn is_lost_again(folder: &SetAside, name: &str, epochs: &Epochs, lives: &Lives) -> std::io::Result<bool> {
-    let receipt = folder.receipt(name)?.and_then(|bytes| unseal::<Receipt>(RECEIPT_VERSION, &bytes));
+    let receipt = folder.receipt(name)?.and_then(|bytes| Receipt::read(&bytes));
     Ok(receipt.is_some_and(|receipt| receipt.is_void(epochs, lives)))
 }
 
@@ -250,7 +245,8 @@ fn read_on(
     folder: &SetAside,
     (shard, name): (ShardId, &str),
     (log, taken): (Option<OldLog>, Option<SavedAt>),
-    (epochs, lives, time): (&Epochs, &Lives, ServedTime),
+    (epochs, lives): (&Epochs, &Lives),
+    (time, wall): (Date, WallTime),
 ) -> swarmpost_log::Result<Option<Read>> {
     let log = match log {
         None => match folder.open(shard, name) {
@@ -262,7 +258,7 @@ fn read_on(
             found => {
                 let left = folder.part_mark(name).ok().flatten().unwrap_or_default();
                 found?.map(|(log, _)| {
-                    let mut log = OldLog::new(log, &left, SetAside::is_unchecked(name));
+                    let mut log = OldLog::new(log, &left, name, wall);
                     log.taken = taken;
                     log
                 })
@@ -277,10 +273,12 @@ fn read_on(
             Ok(Some((log, Vec::new())))
         }
         Some(log) if log.is_needless() => Ok(folder.delete(name).map(|()| None)?),
-        None if SetAside::is_unchecked(name) => Ok(folder.delete(name).map(|()| None)?),
+        None if SetAside::is_unchecked(name) || SetAside::is_end(name) => {
+            Ok(folder.delete(name).map(|()| None)?)
+        }
         Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
         spent => {
-            let receipt = spent.and_then(|log| log.receipt()).map(|receipt| seal(RECEIPT_VERSION, &receipt));
+            let receipt = spent.and_then(|log| log.receipt()).map(|receipt| receipt.bytes());
             Ok(folder.mark(name, &receipt.unwrap_or_default()).map(|()| None)?)
         }
     }
@@ -297,9 +295,7 @@ impl Task {
             Lead::Absent => self.hint.or(plan.holders.iter().copied().cycle().nth(self.tries as usize)),
             _ => None,
         };
-        let dates = self.mail.iter().map(|mail| mail.saved_at).collect();
-        let extras = Extras::default().with(DATES, &dates);
-        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone(), extras };
+        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone() };
         (self.step, self.tries) = (Step::Sent(ticket, cx.now.moment + ANSWER_WAIT), self.tries + 1);
         match leader.filter(|leader| *leader != cx.me) {
             Some(leader) => Message::HandOver(ticket, parcel).send(cx, leader),

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, MessageId};
+use swarmpost_base::{MailboxId, MessageId, WallTime};
 use swarmpost_log::{Entry, Error, Log, Result};
-use swarmpost_map::{Epochs, Lives, LossKind, SavedAt, ServedTime};
-use swarmpost_replica::KIND_DATA;
+use swarmpost_map::{Date, EpochName, Epochs, Fate, Lives, SavedAt};
+use swarmpost_replica::{KIND_DATA, SetAside};
 use swarmpost_wire::mail::{ItemId, Lane};
 
 use super::OldMail;
 use crate::checkpoints::{seal, unseal};
-use crate::command::{Command, Lanes};
+use crate::command::{Command, Lanes, Mail};
 use crate::custody::Custody;
 use crate::ledger;
 
@@ -20,47 +20,50 @@ const SCAN_BYTES: usize = 4 << 20;
 const PARCEL_ITEMS_MAX: usize = 256;
 const PARCEL_BYTES: usize = 128 << 10;
 const LEFT_VERSION: u8 = 1;
+const RECEIPT_VERSION: u8 = 2;
+/// Stands for the epoch of a log's end, which does not say. Only dates then count.
+const UNNAMED: EpochName = EpochName([u8::MAX; 4]);
 
 /// The posts whose records are not back. After a restart only these are offered, since the rest may have come and expired.
 #[derive(Serialize, Deserialize)]
 struct Left {
-    since: ServedTime,
+    since: Date,
     posts: BTreeMap<u64, MailboxId>,
 }
 
-/// What tells whether a log must be offered again.
-#[derive(Serialize, Deserialize)]
-pub struct Receipt {
-    /// Covers all that the shard has taken of it.
-    taken: SavedAt,
-    /// Whether mail was passed over as expired, by a clock that may not be the shard's.
-    has_guessed: bool,
-}
+/// Covers all that the shard has taken of a log, and so tells whether that must be offered again.
+pub struct Receipt(SavedAt);
 
 impl Receipt {
-    /// Whether the shard has lost what it took, or has since been declared restored, which makes that guess wrong.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let released = || unseal::<(SavedAt, bool)>(1, bytes).map(|(taken, _)| taken);
+        unseal(RECEIPT_VERSION, bytes).or_else(released).map(Self)
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        seal(RECEIPT_VERSION, &self.0)
+    }
+
+    /// Whether the shard has lost what it took.
     pub fn is_void(&self, epochs: &Epochs, lives: &Lives) -> bool {
-        let mut later = epochs.after(self.taken.epoch).unwrap_or_default().iter();
-        epochs.has_lost(self.taken, lives)
-            || self.has_guessed
-                && later.any(|it| {
-                    it.loss == Some(LossKind::Restored) && epochs.was_waiting(self.taken, it, lives)
-                })
+        epochs.fate(self.0, lives) == Fate::Lost
     }
 }
 
 pub struct OldLog {
     log: Box<Log>,
-    /// These two make its [`Receipt`].
+    /// Whether it is only the uncommitted end of a log, which a later leader has overwritten.
+    is_end: bool,
+    opened_at: WallTime,
+    /// For its [`Receipt`].
     pub taken: Option<SavedAt>,
-    has_guessed: bool,
     unscanned: RangeInclusive<u64>,
     /// The lost mail that has yet to be offered, by index.
     lost: BTreeMap<u64, MailboxId>,
-    /// Those of them for which the log has named no time so far.
-    undated: Vec<SavedAt>,
-    /// The indexes of the other parts, by message. The shard may have let them expire, if it lost their head.
-    other_parts: BTreeMap<(MailboxId, MessageId), Vec<u64>>,
+    /// From each index on, the epoch that lost it.
+    lost_in: BTreeMap<u64, EpochName>,
+    /// The indexes of parts, by message. All go with a lost head, since the shard may have let those that it kept expire.
+    parts: BTreeMap<(MailboxId, MessageId), Vec<u64>>,
     /// The mailboxes whose records are not back. Their posts wait for the next round.
     postponed: BTreeSet<MailboxId>,
     /// The posts that this round has come to, each with its ID if it has been offered.
@@ -71,8 +74,8 @@ pub struct OldLog {
     seems_needless: bool,
     is_damaged: bool,
     custody: Option<Custody>,
-    /// The time of the mail that is being scanned, if the log has said.
-    served: Option<ServedTime>,
+    /// The time of the mail that is being scanned, if release 0.6.0 logged one.
+    served: Option<Date>,
     expired: Lanes<u64>,
     dropped: BTreeMap<MailboxId, Lanes<u64>>,
     /// The tag of each record, by its number.
@@ -80,21 +83,22 @@ pub struct OldLog {
 }
 
 impl OldLog {
-    pub fn new(log: Box<Log>, left: &[u8], is_unchecked: bool) -> Self {
+    pub fn new(log: Box<Log>, left: &[u8], name: &str, opened_at: WallTime) -> Self {
         let (custody, expired) = ledger::custody_and_expiry(&log.snapshot().data);
-        let (lost, undated, other_parts, postponed, posts, dropped, records) = Default::default();
+        let (lost, lost_in, parts, postponed, posts, dropped, records) = Default::default();
         Self {
             unscanned: log.first_index()..=log.last_index(),
             log,
             taken: None,
-            has_guessed: false,
+            is_end: SetAside::is_end(name),
+            opened_at,
             lost,
-            undated,
-            other_parts,
+            lost_in,
+            parts,
             postponed,
             posts,
             left: unseal(LEFT_VERSION, left),
-            seems_needless: is_unchecked && left.is_empty(),
+            seems_needless: SetAside::is_unchecked(name) && left.is_empty(),
             is_damaged: false,
             custody,
             served: None,
@@ -105,7 +109,7 @@ impl OldLog {
     }
 
     pub fn receipt(&self) -> Option<Receipt> {
-        self.taken.map(|taken| Receipt { taken, has_guessed: self.has_guessed })
+        self.taken.map(Receipt)
     }
 
     /// A sound log without epochs is an earlier release's. It may have lain here for any time, so it has nothing to offer.
@@ -114,12 +118,12 @@ impl OldLog {
     }
 
     fn predates_epochs(&self) -> bool {
-        self.custody.is_none() && !self.is_damaged
+        self.custody.is_none() && !self.is_damaged && !self.is_end
     }
 
-    /// Whether the cold start that it missed was only a reboot, as far as its mail goes.
+    /// Whether the cold start that it missed was only a reboot, as far as its mail goes, or it is an end that is spent.
     pub fn is_needless(&self) -> bool {
-        self.unscanned.is_empty() && self.seems_needless && (!self.has_guessed || self.predates_epochs())
+        self.unscanned.is_empty() && self.seems_needless || self.is_end && self.is_spent()
     }
 
     /// Has this post, and its mailbox's later ones, wait for the next round.
@@ -143,14 +147,17 @@ impl OldLog {
     }
 
     /// A new such note.
-    pub fn note_posts_left(&mut self, now: ServedTime) -> Vec<u8> {
+    pub fn note_posts_left(&mut self, now: Date) -> Vec<u8> {
         let since = self.left.as_ref().map_or(now, |left| left.since);
         seal(LEFT_VERSION, self.left.insert(Left { since, posts: self.postponed_posts() }))
     }
 
     /// Once those are noted, has them offered again, unless they have waited for `wait_max`. Returns whether there are any.
-    pub fn start_round(&mut self, now: ServedTime, wait_max: Duration) -> bool {
+    pub fn start_round(&mut self, now: Date, wait_max: Duration) -> bool {
         let is_due = self.is_spent() && !self.postponed.is_empty() && !self.has_unnoted_posts();
+        if let Some(left) = self.left.as_mut().filter(|left| !left.since.is_known()) {
+            left.since = now;
+        }
         let Some(left) = self.left.as_ref().filter(|left| is_due && now.since(left.since) < wait_max) else {
             return false;
         };
@@ -183,47 +190,18 @@ impl OldLog {
         let raise =
             |gone: &mut Lanes<u64>, to: Lanes<u64>| *gone = Lanes::from_fn(|lane| gone[lane].max(to[lane]));
         match Command::decode(data) {
-            Ok(Command::Mail(mail)) => {
-                let own = self.custody.as_ref();
-                let epoch = own.map(|own| own.epochs.current()).unwrap_or_default();
-                let term = own.map_or(0, |own| own.term_in_epoch(term).unwrap_or(u8::MAX));
-                // Parts live as long as their head does.
-                let time = self.served.filter(|_| mail.kind.lane() == Lane::Main);
-                let saved = SavedAt { epoch, term, index, time: time.unwrap_or(ServedTime(u32::MAX)) };
-                let is_left = self.left.as_ref().is_none_or(|left| left.posts.contains_key(&index));
-                if is_left && epochs.has_lost(saved, lives) {
-                    // Any reboot may cut off entries that were never committed.
-                    let follows_loss =
-                        epochs.after(epoch).is_none_or(|later| later.iter().any(|it| it.loss.is_some()));
-                    let may_be_saved = index <= self.log.hard_state().commit || follows_loss;
-                    self.seems_needless &= !may_be_saved || self.predates_epochs();
-                    self.lost.insert(index, mail.mailbox);
-                    self.undated.extend((time.is_none() && mail.kind.lane() == Lane::Main).then_some(saved));
-                    if let Some(parts) = mail.parts {
-                        let others = self.other_parts.remove(&(mail.mailbox, mail.id)).unwrap_or_default();
-                        let claimed = others.into_iter().filter(|&part| part >= parts.first_index);
-                        self.lost.extend(claimed.map(|part| (part, mail.mailbox)));
-                    }
-                } else if mail.kind.lane() == Lane::Bulk {
-                    self.other_parts.entry((mail.mailbox, mail.id)).or_default().push(index);
-                } else {
-                    self.has_guessed |= is_left && epochs.after(epoch).is_none();
-                }
+            Ok(Command::Mail(mail)) if mail.kind.lane() == Lane::Bulk => {
+                self.parts.entry((mail.mailbox, mail.id)).or_default().push(index)
+            }
+            Ok(Command::Mail(head))
+                if self.left.as_ref().is_none_or(|left| left.posts.contains_key(&index)) =>
+            {
+                self.note_head(&head, (index, term), epochs, lives)
             }
             Ok(Command::Drop { mailbox, through }) => {
                 raise(self.dropped.entry(mailbox).or_default(), through)
             }
-            Ok(Command::Served(time)) => {
-                self.served = Some(time);
-                // They were saved no later than this.
-                for saved in
-                    self.undated.drain(..).filter(|&it| !epochs.has_lost(SavedAt { time, ..it }, lives))
-                {
-                    self.lost.remove(&saved.index);
-                    self.has_guessed |= epochs.after(saved.epoch).is_none();
-                }
-            }
-            Ok(Command::Rules(rules)) => self.served = rules.dates_mail().then_some(ServedTime(0)),
+            Ok(Command::Served(time)) => self.served = Some(time),
             Ok(Command::Expire(through)) => raise(&mut self.expired, through),
             Ok(Command::Put { mailbox, put, .. } | Command::Copy { mailbox, put, .. }) if put.last => {
                 let id = put.record.id();
@@ -231,6 +209,36 @@ impl OldLog {
             }
             Ok(Command::Custody(custody)) => self.custody = Some(*custody),
             _ => {}
+        }
+    }
+
+    fn note_head(&mut self, head: &Mail<'_>, (index, term): (u64, u64), epochs: &Epochs, lives: &Lives) {
+        let own = self.custody.as_ref();
+        let epoch =
+            if self.is_end { UNNAMED } else { own.map(|own| own.epochs.current()).unwrap_or_default() };
+        let term = own.map_or(0, |own| own.term_in_epoch(term).unwrap_or(u8::MAX));
+        let time = head.tag.credible_date(self.opened_at).map_or(Date::UNKNOWN, Date::of);
+        let saved = SavedAt { epoch, term, index, time };
+        let is_kept = self.served.is_some_and(|time| !epochs.has_lost(SavedAt { time, ..saved }, lives));
+        let fate = if is_kept { Fate::Kept } else { epochs.fate(saved, lives) };
+        let Some(cut) = epochs.cut_of(saved).filter(|_| fate != Fate::Kept) else { return };
+        // Any reboot may cut off entries that were never committed.
+        let later = epochs.after(cut.name).unwrap_or_default();
+        let follows_loss = later.iter().chain([cut]).any(|it| it.loss.is_some());
+        let may_be_saved =
+            index <= self.log.hard_state().commit || follows_loss || epochs.after(epoch).is_none();
+        self.seems_needless &= !may_be_saved || self.predates_epochs();
+        // A post that was never saved must not come in after its author's removal.
+        if fate == Fate::InDoubt || self.is_end && head.record > 0 && !follows_loss {
+            return;
+        }
+        let parts = self.parts.get(&(head.mailbox, head.id)).into_iter().flatten();
+        let parts = parts.filter(|&&part| head.parts.is_some_and(|parts| part >= parts.first_index));
+        for &index in parts.chain([&index]) {
+            self.lost.insert(index, head.mailbox);
+            if self.lost_in.range(..=index).next_back().is_none_or(|(_, name)| *name != cut.name) {
+                self.lost_in.insert(index, cut.name);
+            }
         }
     }
 
@@ -255,7 +263,9 @@ impl OldLog {
                 all.push(OldMail {
                     mailbox: mail.mailbox,
                     record,
-                    saved_at: mail.tag.date(),
+                    saved_at: mail.tag.credible_date(self.opened_at).unwrap_or(self.opened_at),
+                    lost_in: self.lost_in.range(..=index).next_back().map_or(UNNAMED, |(_, name)| *name),
+                    may_be_unsaved: self.is_end,
                     item: mail.item(&data),
                 });
             }
@@ -278,19 +288,18 @@ mod tests {
     use swarmpost_base::{MessageId, PublicKey};
     use swarmpost_disk::MemoryDisk;
     use swarmpost_log::{Config, HardState, Snapshot};
-    use swarmpost_map::{Epoch, EpochName, Kept};
+    use swarmpost_map::{Epoch, Kept, Start};
     use swarmpost_wire::mail::{ItemKind, Tag};
 
     use super::*;
-    use crate::command::Mail;
 
-    /// Whether a text from the first day is offered after a loss on the hundredth, if `time` follows it in the log.
-    fn is_offered(time: Command<'_>) -> bool {
+    /// Whether a text from the first day is offered after a loss on the hundredth, if the log has this `time` for it.
+    fn is_offered(time: Command<'_>, start: Option<Start>) -> bool {
         let (mailbox, id, kind) =
             (MailboxId(PublicKey([1; 32])), MessageId([2; 16]), ItemKind::Head { parts: 0 });
         let mail =
             Mail { mailbox, number: 1, tag: Tag([3; 8]), record: 0, id, kind, parts: None, body: b"old" };
-        let commands = [Command::Custody(Box::default()), Command::Mail(mail), time];
+        let commands = [Command::Custody(Box::default()), time, Command::Mail(mail)];
         let entry = |(command, index): (&Command<'_>, _)| Entry {
             index,
             term: 1,
@@ -303,21 +312,25 @@ mod tests {
         let mut log = Log::create(disk, "log", config, 1, snapshot, state.clone()).unwrap();
         log.append(&Vec::from_iter(commands.iter().zip(2..).map(entry)), state).unwrap();
 
-        let (mut log, mut epochs) = (OldLog::new(Box::new(log), &[], false), Epochs::default());
+        let (mut log, mut epochs) =
+            (OldLog::new(Box::new(log), &[], "0-1", WallTime(1_800_000_000_000)), Epochs::default());
         let loss = Epoch {
             name: EpochName([1; 4]),
             kept: Kept::default(),
-            began: ServedTime(100 * 86_400),
+            began: Date(100 * 86_400),
             loss: None,
+            start,
         };
         epochs.begin(loss, Duration::from_hours(14 * 24));
         (0..2).any(|_| !log.step(&epochs, &Lives::default()).unwrap().is_empty())
     }
 
     #[test]
-    #[should_panic(expected = "expired mail is back")]
-    fn open_n1806_a_log_of_the_last_release_revives_no_expired_mail() {
-        assert!(!is_offered(Command::Served(ServedTime(1))));
-        assert!(!is_offered(Command::Confirm), "expired mail is back");
+    fn a_log_of_an_earlier_release_revives_no_expired_mail_and_offers_the_rest() {
+        let expired_through = |expired| Some(Start { expired, is_expiry_known: true, ..Start::default() });
+        assert!(!is_offered(Command::Served(Date(1)), None));
+        assert!(is_offered(Command::Served(Date(99 * 86_400)), None));
+        assert!(!is_offered(Command::Confirm, expired_through(4)), "expired mail is back");
+        assert!(is_offered(Command::Confirm, expired_through(3)));
     }
 }

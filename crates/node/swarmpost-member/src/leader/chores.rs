@@ -31,8 +31,6 @@ impl Desk<'_> {
             || (self.ledger.reserved() > 0 && now - calendar.time() >= LEASE_STEP)
         {
             self.propose(&Command::Stamp { through: self.ledger.applied(), at: now })?;
-            // A compaction may take the time that stands before some mail. This one then dates it.
-            self.log_served_time()?;
         }
         self.end_leases()?;
         let claimed = self.leader.draft.claimed_parts().map(|(_, parts)| parts.first_index).min();

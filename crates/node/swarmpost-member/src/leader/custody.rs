@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::{Extras, Moment};
-use swarmpost_map::{Epoch, EpochName, Kept, LossKind, SavedAt, ServedTime};
+use swarmpost_map::{Date, Epoch, EpochName, Epochs, Expiry, Kept, LossKind, SavedAt, Start};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::History;
 use swarmpost_wire::custody::{CHECKED, EPOCHS, EXPIRED, LOST, STUB, Stub};
@@ -74,7 +74,13 @@ impl Desk<'_> {
         let (term, age) = (self.leader.term, self.age_after(&custody));
         let published = self.network.map.epochs(self.shard);
         let is_behind = self.custody().is_none() || published.is_later_than(&custody.epochs);
-        if age.history != custody.age.history && is_behind {
+        let is_new_history = age.history != custody.age.history;
+        let own =
+            Expiry { epoch: custody.epochs.current(), through: self.ledger.expired().main, is_stale: false };
+        if let Some(index) = published.first_back().filter(|_| published.current() == own.epoch) {
+            custody.epochs.note_back(index);
+        }
+        if is_new_history && is_behind {
             // The loss took some epochs too, and only the map still knows when they began.
             (custody.epochs, kept) =
                 (custody.epochs.followed_by(&published).unwrap_or(published), Kept::default());
@@ -89,7 +95,8 @@ impl Desk<'_> {
             let epoch = Epoch {
                 name: EpochName(self.leader.random.random_range(1..=u32::MAX).to_le_bytes()),
                 kept,
-                began: self.served_time(&custody),
+                began: self.roster_time(&custody),
+                start: Some(self.start_after(&custody.epochs, own, kept, is_new_history)),
                 loss: (age != custody.age || ends_restore).then_some(kind),
             };
             custody.epochs.begin(epoch, self.rules().retention);
@@ -114,26 +121,45 @@ impl Desk<'_> {
         )
     }
 
-    fn served_time(&self, custody: &Custody) -> ServedTime {
-        custody
-            .epochs
-            .listed()
-            .last()
-            .iter()
-            .map(|epoch| epoch.began)
-            .fold(self.network.roster.time(), Ord::max)
+    /// What is known, as an epoch begins, of the mail that had expired in the earlier ones.
+    fn start_after(&self, earlier: &Epochs, own: Expiry, kept: Kept, is_new_history: bool) -> Start {
+        let heard = self.network.roster.expiry(self.shard);
+        let [by_directory, by_log] = [heard, own].map(|expiry| earlier.expired_by(expiry));
+        Start {
+            at: Date::of(self.now.wall),
+            retention_seconds: self.rules().retention.as_secs().try_into().unwrap_or(u32::MAX),
+            expired: by_directory.max(by_log).filter(|through| *through > kept.index()).unwrap_or(0),
+            // Any other start may be a restore, which the directory has shared.
+            is_expiry_known: is_new_history && by_directory.is_some() && !heard.is_stale,
+            first_back: None,
+        }
+    }
+
+    /// It never falls along a shard's epochs.
+    fn roster_time(&self, custody: &Custody) -> Date {
+        let began = custody.epochs.listed().last().map(|epoch| epoch.began);
+        began.unwrap_or_default().max(self.network.roster.time())
     }
 
     /// When the mail at `index` was saved, since a repeat gives it no new life.
     ///
-    /// The shard's clock may have run ahead of the directory's, so this is never before the epoch or the retention began.
-    fn time_of(&self, index: u64, custody: &Custody) -> ServedTime {
-        let now = self.served_time(custody);
-        let Some(stored) = self.ledger.calendar().stored_by(index) else { return now };
-        let age = (self.ledger.calendar().time() - stored).as_secs().try_into().unwrap_or(u32::MAX);
-        let began = custody.epochs.listed().last().map(|epoch| epoch.began).unwrap_or_default();
-        let earliest = began.max(self.network.map.lives().changed_at()).0.saturating_add(1);
-        ServedTime(now.0.saturating_sub(age).max(earliest)).min(now)
+    /// It is never before its epoch began, so that its stub can prove that epoch lost.
+    fn date_of(&self, index: u64, custody: &Custody) -> Date {
+        let (now, calendar) =
+            (Date::of(self.now.wall).max(self.network.roster.time()), self.ledger.calendar());
+        let age = calendar.stored_by(index).map_or(0, |stored| (calendar.time() - stored).as_secs());
+        let began =
+            custody.epochs.listed().last().map_or(Date::UNKNOWN, |epoch| epoch.began.max(Date::UNKNOWN));
+        Date(now.0.saturating_sub(age.try_into().unwrap_or(u32::MAX)).max(began.0.saturating_add(1)))
+    }
+
+    /// Logs that lost mail is back at `index`, if it is the first. Once that expires, no old log may hand any over.
+    pub(super) fn note_back(&mut self, index: u64) {
+        let Some(mut custody) = self.custody().cloned() else { return };
+        if custody.epochs.note_back(index) {
+            // The mail is stored, so nothing may be refused now. The next to come back stands in for it.
+            self.propose(&Command::Custody(Box::new(custody))).ok();
+        }
     }
 
     /// A stub for all the mail so far.
@@ -143,22 +169,13 @@ impl Desk<'_> {
             epoch: custody.epochs.current(),
             term: custody.term_in_epoch(self.leader.term)?,
             index: self.last_mail(),
-            time: self.served_time(custody),
+            time: self.date_of(u64::MAX, custody),
         };
         Some(Stub::new(&custody.stub_key, saved))
     }
 
     fn last_mail(&self) -> u64 {
         self.ledger.last_mail().max(self.leader.draft.last_mail)
-    }
-
-    /// So that a member which is away for long can tell which of its mail has expired since.
-    pub(super) fn log_served_time(&mut self) -> Result<(), Refusal> {
-        let time = self.custody().map(|custody| self.served_time(custody)).unwrap_or_default();
-        if time != self.leader.draft.served {
-            self.propose(&Command::Served(time))?;
-        }
-        Ok(())
     }
 
     /// Does what must come before a request is judged.
@@ -220,7 +237,7 @@ impl Desk<'_> {
     }
 
     /// What goes with `reply`. Like an acknowledgment, it holds only if this node still leads.
-    pub(super) fn reply_extras(&self, asked: &UncheckedRequest, reply: &Reply) -> Result<Extras, Fault> {
+    pub(super) fn reply_extras(&mut self, asked: &UncheckedRequest, reply: &Reply) -> Result<Extras, Fault> {
         let mut extras = Extras::default();
         let Some((checked, custody)) = asked.extras.get(CHECKED).zip(self.custody()) else {
             return Ok(extras);
@@ -229,17 +246,22 @@ impl Desk<'_> {
         if checked.epoch != epoch || asked.extras.get(LOST).is_some() {
             extras.set(EPOCHS, &custody.epochs.for_sender_in(checked.epoch));
         }
-        let mut last = None;
+        let mut indexes = Vec::new();
         for head in called_saved(&asked.request.op, reply).into_iter().filter(|item| item.part.is_none()) {
-            last = last.max(self.find(&asked.request.mailbox, head)?.map(|place| place.index));
+            indexes.extend(self.find(&asked.request.mailbox, head)?.map(|place| place.index));
         }
-        if let Some(index) = last {
+        if let Some(&index) = indexes.iter().max() {
             let term = custody.term_in_epoch(self.leader.term).unwrap_or(u8::MAX);
-            let saved = SavedAt { epoch, term, index, time: self.time_of(index, custody) };
+            let saved = SavedAt { epoch, term, index, time: self.date_of(index, custody) };
             extras.set(STUB, &Stub::new(&custody.stub_key, saved));
             if let through @ 1.. = self.ledger.expired().main {
                 extras.set(EXPIRED, &through);
             }
+        }
+        if let Some(&first) =
+            indexes.iter().min().filter(|_| self.is_again && custody.epochs.first_back().is_none())
+        {
+            self.note_back(first);
         }
         Ok(extras)
     }

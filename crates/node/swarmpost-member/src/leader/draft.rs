@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use std::ops::RangeInclusive;
 
 use swarmpost_base::{MailboxId, MessageId, codec};
-use swarmpost_map::ServedTime;
 use swarmpost_wire::mail::{Cursor, ItemId, Lane};
 
 use crate::command::{Command, Lanes, Parts, Rules};
@@ -19,8 +18,6 @@ pub struct Draft {
     pub rules: Option<Rules>,
     /// Likewise.
     pub custody: Option<Custody>,
-    /// The time that this term has last logged for its mail.
-    pub served: ServedTime,
     /// When a sender last showed a stub of lost mail that is older than the shard's key.
     pub loss_claimed_at: Option<swarmpost_base::Moment>,
     /// The log index of the newest mail proposed in this term.
@@ -100,12 +97,12 @@ impl Draft {
             Command::Confirm
             | Command::Lapse(_)
             | Command::Note { .. }
+            | Command::Served(_)
             | Command::Deposits(_)
             | Command::LocksSettled(_) => {}
             Command::Stamp { .. } => self.last_chore = index,
             Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
-            Command::Rules(rules) => (self.rules, self.served) = (Some(rules), ServedTime(0)),
-            Command::Served(time) => self.served = time,
+            Command::Rules(rules) => self.rules = Some(rules),
             Command::Custody(ref custody) => self.custody = Some(Custody::clone(custody)),
         }
     }

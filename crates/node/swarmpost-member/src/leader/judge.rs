@@ -210,7 +210,6 @@ impl Desk<'_> {
     ) -> Result<Place, Stop> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
-        self.log_served_time()?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let random = self.leader.random.random();
         let tag = match (item.kind.lane(), first_saved) {
@@ -260,8 +259,12 @@ impl Desk<'_> {
 
     fn free_bytes(&self, mailbox: &MailboxId) -> u64 {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
+        // Lost mail that goes again may be some that its reader had dropped. It must not keep new mail out.
+        let is_healing = self.custody().is_some_and(|it| it.epochs.is_healing(self.network.roster.time()));
+        let quotas = if is_healing && !self.is_again { 2 } else { 1 };
         self.rules()
             .mailbox_bytes_max
+            .saturating_mul(quotas)
             .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.bytes()) + proposed)
     }
 

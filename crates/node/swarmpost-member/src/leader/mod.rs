@@ -96,6 +96,8 @@ pub struct Desk<'a> {
     /// The rules in this node's map.
     pub published: Rules,
     pub network: &'a Network,
+    /// Whether the request in hand is for lost mail.
+    pub is_again: bool,
 }
 
 /// How a request was judged.
@@ -181,6 +183,7 @@ impl Desk<'_> {
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
         let (mailbox, op) = (unchecked.request.mailbox, &unchecked.request.op);
+        self.is_again = unchecked.extras.get(swarmpost_wire::custody::AGAIN).is_some();
         let admitted = Backlog::of(self.leader, self.now.moment)
             .admit(node, self.replicas.sync_time(self.now, self.shard))
             .or_else(|refusal| match refusal {

@@ -1,13 +1,13 @@
 //! Taking the mail that a member hands over from a log which it has set aside.
 
-use swarmpost_base::{Extras, WallTime};
+use swarmpost_base::Extras;
 use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::record::RecordId;
 
 use super::judge::Stop;
 use super::{Asker, Desk, Held};
-use crate::hand_over::{DATES, OldMail, Parcel};
+use crate::hand_over::{OldMail, Parcel};
 use crate::ledger::Fault;
 use crate::peer::Outcome;
 
@@ -20,9 +20,8 @@ impl Desk<'_> {
         let Some(custody) = self.custody().filter(|_| is_ready) else { return declined(Refusal::NoQuorum) };
         let mut extras = Extras::default().with(EPOCHS, &custody.epochs);
         let (mut saved, mut rest) = (0, None);
-        let mut dates = parcel.extras.get(DATES).unwrap_or_default().into_iter();
         for mail in &parcel.mail {
-            match self.take_old_mail(mail, dates.next()) {
+            match self.take_old_mail(mail) {
                 // Only its sender can make such a file whole.
                 Ok(()) | Err(Stop::Refused(Refusal::PartsMissing)) => saved += 1,
                 Err(Stop::Fault(fault)) => return Err(fault),
@@ -46,13 +45,15 @@ impl Desk<'_> {
     }
 
     /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
-    fn take_old_mail(
-        &mut self,
-        OldMail { mailbox, record: (number, tag), item, .. }: &OldMail,
-        saved_at: Option<WallTime>,
-    ) -> Result<(), Stop> {
-        if self.network.map.shard_of(mailbox) != self.shard || self.holds(mailbox, item.item_id())? {
+    fn take_old_mail(&mut self, mail: &OldMail) -> Result<(), Stop> {
+        let OldMail { mailbox, record: (number, tag), item, saved_at, lost_in, may_be_unsaved } = mail;
+        let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
+        let is_outlived =
+            self.custody().is_none_or(|it| it.epochs.has_outlived(*lost_in, *may_be_unsaved, expired));
+        if self.network.map.shard_of(mailbox) != self.shard || is_outlived {
             return Ok(());
+        } else if self.holds(mailbox, item.item_id())? {
+            return self.note_if_head_is_back(mail);
         }
         if *number > 0 && self.is_recovering(mailbox) {
             return Err(Refusal::Busy { retry_after_ms: 0 }.into());
@@ -69,7 +70,19 @@ impl Desk<'_> {
         };
         if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
-            self.append(mailbox, item, parts, saved_at)?;
+            self.append(mailbox, item, parts, Some(*saved_at))?;
+            self.note_if_head_is_back(mail)?;
+        }
+        Ok(())
+    }
+
+    fn note_if_head_is_back(&mut self, OldMail { mailbox, item, .. }: &OldMail) -> Result<(), Stop> {
+        let first = self.custody().and_then(|custody| custody.epochs.first_back());
+        if item.item_id().part.is_none()
+            && let Some(place) = self.find(mailbox, item.item_id())?
+            && first.is_none_or(|first| place.index < first)
+        {
+            self.note_back(place.index);
         }
         Ok(())
     }

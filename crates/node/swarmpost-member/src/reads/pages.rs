@@ -169,7 +169,11 @@ impl Pages {
             age_seconds: seconds(age),
             expires_in_seconds: seconds(life.saturating_sub(age)),
             saved_at: slots.iter().map(|(_, slot)| source.saved_at(slot)).collect(),
-            handed_over: slots.iter().filter(|(_, slot)| slot.tag.is_handed_over()).map(|it| it.0).collect(),
+            handed_over: slots
+                .iter()
+                .filter(|(_, slot)| source.is_handed_over(slot))
+                .map(|it| it.0)
+                .collect(),
         };
         if next >= cursor.number {
             self.fetch.cursor = page.cursor();

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
-use swarmpost_map::Roster;
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
@@ -25,7 +24,6 @@ const DATE_ERRORS: [Duration; 2] = [Duration::from_hours(14 * 24), Duration::fro
 pub struct Source<'a> {
     pub now: Now,
     pub time: ShardTime,
-    pub roster: &'a Roster,
     /// When the request came.
     pub asked_at: Moment,
     /// Whether the reader has waited as long as it should for a read index.
@@ -139,7 +137,15 @@ impl Source<'_> {
     pub fn saved_at(&self, slot: &Slot) -> WallTime {
         let age = self.age_and_life(slot).0.as_millis() as u64;
         let (latest, date) = (WallTime(self.now.wall.0.saturating_sub(age)), slot.tag.date());
-        if latest - date <= DATE_ERRORS[0] && date - latest <= DATE_ERRORS[1] { date } else { latest }
+        let is_near = latest - date <= DATE_ERRORS[0] && date - latest <= DATE_ERRORS[1];
+        if is_near || self.is_handed_over(slot) { date } else { latest }
+    }
+
+    /// Whether a head has come back from a member's old log. One in 64 of the tags that 0.5.0 drew has that mark by chance.
+    pub fn is_handed_over(&self, slot: &Slot) -> bool {
+        slot.tag.is_handed_over()
+            && slot.tag.credible_date(self.now.wall).is_some()
+            && self.ledger.custody().is_some_and(|custody| !custody.epochs.listed().is_empty())
     }
 
     pub fn known_slot(&self, lane: Lane, number: u64) -> Option<Slot> {
@@ -162,9 +168,10 @@ impl Source<'_> {
 
     /// The number of the oldest record whose posts the mailbox holds, or may yet be handed.
     pub fn oldest_record(&self) -> Result<u32, Failure> {
-        let loss = self.ledger.custody().and_then(|custody| custody.epochs.last_loss());
-        let since_loss = loss.map(|loss| self.roster.time().since(loss.began));
-        let awaited = oldest_awaited_record(self.ledger.held(self.mailbox), since_loss);
+        let (epochs, expired) = (self.ledger.custody().map(|it| &it.epochs), self.ledger.expired().main);
+        let is_open = epochs
+            .is_some_and(|all| all.last_loss().is_some_and(|it| !all.has_outlived(it.name, false, expired)));
+        let awaited = oldest_awaited_record(self.ledger.held(self.mailbox), is_open);
         let oldest = self.ledger.gone(self.mailbox, Lane::Main) + 1;
         if oldest > self.ledger.last(self.mailbox, Lane::Main) {
             return Ok(awaited);

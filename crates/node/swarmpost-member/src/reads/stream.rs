@@ -55,7 +55,6 @@ impl Stream {
         let mut source = Source {
             now: cx.now,
             time: shards.held[&shard].clock.read(cx.now),
-            roster: &cx.network.roster,
             asked_at: self.asked_at,
             overdue: self
                 .awaiting_freshness_since

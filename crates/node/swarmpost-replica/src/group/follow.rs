@@ -29,6 +29,9 @@ impl ShardCopy {
             }
             return;
         }
+        if self.disk.takes_appends() && !self.disk.is_refusing {
+            self.note_overwritten(node, &append);
+        }
         let Append { term, previous, commit, mut entries } = append;
         if self.disk.is_refusing {
             // It can still find where its log meets the leader's, and so learn that what it holds is committed.

@@ -465,6 +465,6 @@ fn folder(group: GroupId) -> String {
     format!("{FOLDER}/{}", group.0)
 }
 
-fn log_config(settings: &Settings) -> swarmpost_log::Config {
+pub fn log_config(settings: &Settings) -> swarmpost_log::Config {
     swarmpost_log::Config { segment_bytes: settings.segment_bytes }
 }

@@ -123,7 +123,9 @@ impl Replicas {
 /// Blocks.
 fn look_at(folder: &SetAside, id: GroupId) -> Option<Vec<Sealed>> {
     let mut logs = Vec::new();
-    for (_, name) in folder.unmarked().into_iter().filter(|(group, _)| *group == id) {
+    for (_, name) in
+        folder.unmarked().into_iter().filter(|(group, name)| *group == id && !SetAside::is_end(name))
+    {
         match folder.open(id, &name) {
             Ok(Some((log, history))) => {
                 let end = (log.term(log.last_index()).unwrap_or(0), log.last_index());

@@ -1,5 +1,5 @@
 //! The logs that a group cannot use, but that may hold the last copy of something. Only the operator deletes them, unless
-//! they were merely unchecked.
+//! they were merely unchecked, or are only ends.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -8,7 +8,8 @@ use swarmpost_base::ShardId;
 use swarmpost_disk::Disk;
 use swarmpost_log::Log;
 
-use super::lifecycle::{Found, look_in_folder};
+use super::lifecycle::{Found, log_config, look_in_folder};
+use crate::group::Overwritten;
 use crate::{GroupId, History, Settings};
 
 pub const SET_ASIDE: &str = "set-aside";
@@ -18,6 +19,8 @@ pub const MARK: &str = "handed-over";
 pub const PART_MARK: &str = "handed-over-in-part";
 /// Ends the name of a log that would have been deleted, but for a cold start that it missed.
 pub const UNCHECKED: &str = "-unchecked";
+/// Ends the name of one that is only the [overwritten](Overwritten) end of another.
+const END: &str = "-end";
 
 /// The set-aside folder. It may go to any thread.
 #[derive(Clone)]
@@ -70,7 +73,25 @@ impl SetAside {
         name.ends_with(UNCHECKED)
     }
 
-    /// Deletes such a log. Blocks.
+    /// Whether a log is only the end of another, which no snapshot describes and which may never have been committed.
+    pub fn is_end(name: &str) -> bool {
+        name.ends_with(END)
+    }
+
+    /// Writes such a log. Blocks.
+    pub(super) fn keep_end(&self, group: GroupId, end: Overwritten, salt: u32) -> swarmpost_log::Result<()> {
+        let _turn = self.opening.lock();
+        let folder = format!("{SET_ASIDE}/{}-{salt}{END}", group.0);
+        let config = log_config(&self.settings);
+        let mut log = Log::create(self.disk.clone(), &folder, config, salt, end.before, end.state.clone())?;
+        log.append(&end.entries, end.state)?;
+        while let Some(sync) = log.begin_sync() {
+            log.end_sync(sync())?;
+        }
+        Ok(())
+    }
+
+    /// Deletes a log of either kind. Blocks.
     pub fn delete(&self, name: &str) -> io::Result<()> {
         let _turn = self.opening.lock();
         let folder = format!("{SET_ASIDE}/{name}");

@@ -371,8 +371,7 @@ fn a_log_is_handed_over_again_after_a_second_loss_unless_its_mail_had_expired() 
 }
 
 #[test]
-#[should_panic(expected = "expired mail is back")]
-fn open_n3360_a_second_loss_revives_no_mail_that_the_leader_had_before_it_was_offered() {
+fn a_second_loss_revives_no_mail_that_the_leader_had_before_it_was_offered() {
     assert!(!is_handed_over_again(Some(seconds(1)), seconds(500)));
     assert!(!is_handed_over_again(Some(seconds(270)), seconds(230)), "expired mail is back");
 }
@@ -453,13 +452,11 @@ fn last_text_is_handed_over(is_declared: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "its last copy is overwritten")]
-fn open_n2920_after_a_restore_a_member_hands_over_mail_whose_commit_it_had_not_recorded() {
+fn after_a_restore_a_member_hands_over_mail_whose_commit_it_had_not_recorded() {
     assert!(last_text_is_handed_over(true), "its last copy is overwritten");
 }
 
 #[test]
-#[should_panic(expected = "its last copy is overwritten")]
-fn open_n2920_so_it_does_before_the_restore_is_declared() {
+fn a_member_hands_over_the_end_of_its_log_even_before_the_restore_is_declared() {
     assert!(last_text_is_handed_over(false), "its last copy is overwritten");
 }

@@ -28,7 +28,7 @@ pub fn pair_in(seed: u64, layout: Layout) -> (World, Worker, Worker) {
     (world, sender, reader)
 }
 
-fn shard_of(world: &World, address: Address) -> ShardId {
+pub fn shard_of(world: &World, address: Address) -> ShardId {
     world.network().map.shard_of(&address.mailbox())
 }
 
@@ -78,11 +78,11 @@ pub fn times_saved(world: &World, sender: Worker, id: MessageId) -> usize {
     outcomes(world, sender, id).iter().filter(|state| **state == State::Saved).count()
 }
 
-fn row_of(world: &World, sender: Worker, reader: Worker, id: MessageId) -> Row {
+pub fn row_of(world: &World, sender: Worker, reader: Worker, id: MessageId) -> Row {
     world.look(sender, |tx| tx.find(&world.address(reader).0, id, true)).unwrap()
 }
 
-fn line(world: &World, sender: Worker, row: Row) -> Line {
+pub fn line(world: &World, sender: Worker, row: Row) -> Line {
     world.look(sender, |tx| tx.line(tx.entry(row)?))
 }
 
@@ -419,7 +419,7 @@ fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
 }
 
 #[test]
-fn the_text_of_a_deleted_file_goes_again_alone_after_each_loss_and_is_seen_once() {
+fn no_text_goes_again_without_its_deleted_file_and_its_sender_is_told() {
     let (mut world, sender, reader) = pair(31, 5);
     // The judge of pages knows no item but a message's first.
     world.allow_groups();
@@ -437,7 +437,7 @@ fn the_text_of_a_deleted_file_goes_again_alone_after_each_loss_and_is_seen_once(
         finish(&mut world, sender);
     }
     world.sync(&[reader, early]);
-    for device in [reader, early] {
+    for (device, texts) in [(reader, &[][..]), (early, &texts)] {
         let history = world.look(device, |tx| tx.history(&world.address(sender).0, None, 9));
         let read =
             Vec::from_iter(history.iter().map(|entry| world.look(device, |tx| tx.content(entry.row)).text));
@@ -714,8 +714,7 @@ fn a_restore_revives_no_mail_that_had_expired_when_its_sender_last_wrote_to_that
 }
 
 #[test]
-#[should_panic(expected = "expired mail is back")]
-fn open_n2103_a_restore_revives_no_mail_that_had_expired() {
+fn a_restore_revives_no_mail_that_had_expired() {
     let (mut world, sender, reader) = pair_with_short_retention(34);
     let backup = world.backup_everything();
     let id = text(&mut world, sender, reader);

@@ -2,6 +2,7 @@
 
 mod all_clear;
 mod catch_up;
+mod dates;
 mod healing;
 mod liars;
 mod live;

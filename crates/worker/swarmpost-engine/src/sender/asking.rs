@@ -88,6 +88,9 @@ impl Sender {
         }
         let checked = if job.parts.is_none() { checked(tx, network, &mailbox)? } else { None };
         let mut extras = checked.map_or_else(Extras::default, requiring);
+        if parcels[0].is_again() {
+            extras.set(swarmpost_wire::custody::AGAIN, &());
+        }
         tx.outgoing().disguise(&parcels[0], &mut request, &mut extras)?;
         let ask = Ask {
             owner: Owner::Sender(id),

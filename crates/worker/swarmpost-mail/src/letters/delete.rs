@@ -135,9 +135,7 @@ impl Tx<'_> {
         self.changes.borrow_mut().deleted = true;
         self.forget_text_apart(row)?;
         self.drop_parts(row)?;
-        if entry.outgoing {
-            self.keep_urgency(&entry.conversation, &record)?;
-        } else {
+        if !entry.outgoing {
             self.deliver_text_alone(row)?;
         }
         Ok(self.db.messages().put(row, &Record { body, ..record })?)

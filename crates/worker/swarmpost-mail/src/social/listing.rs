@@ -346,7 +346,9 @@ impl Tx<'_> {
                     _ => LOST.to_owned(),
                 }),
                 State::Unknown => self.outgoing().last_refusal(entry.row)?.map(|it| it.to_string()),
-                State::Failed if entry.loss == Some(Loss::GivenUp) => Some(LOST_AND_DELETED.to_owned()),
+                State::Failed if entry.loss == Some(Loss::GivenUp) => {
+                    Some(if entry.file_deleted { LOST_AND_DELETED } else { LOST_OR_EXPIRED }.to_owned())
+                }
                 State::Failed if entry.loss == Some(Loss::NameMoved) => Some(NAME_MOVED.to_owned()),
                 State::Failed if entry.loss == Some(Loss::NameMovedSince) => {
                     Some(format!("{NAME_MOVED}. An earlier attempt may have been delivered"))
@@ -368,6 +370,7 @@ const AWAITS_LIST: &str = "it goes once this device has fetched the names that y
 const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";
+const LOST_OR_EXPIRED: &str = "the network lost it, unless it had expired by then";
 const LOST_AND_DELETED: &str = "the network lost it, and its file is no longer on this device";
 
 impl File {

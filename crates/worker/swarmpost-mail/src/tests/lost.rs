@@ -1,7 +1,7 @@
 //! The order in which lost mail goes again, and the posts that it holds.
 
 use swarmpost_group::{Charter, MembershipId};
-use swarmpost_map::{Epoch, EpochName, Epochs, Kept, LossKind, ServedTime};
+use swarmpost_map::{Date, Epoch, EpochName, Epochs, Kept, LossKind};
 use swarmpost_wire::custody::Stub;
 
 use super::urgent::long_text;
@@ -125,7 +125,8 @@ fn a_loss_that_the_shard_lists_does_not_explain_lost_mail_to_a_group_that_has_no
     let (device, map, mut epochs) =
         (Device::new(), TestNetwork::new(4, 1, 5, 1).network.map.clone(), Epochs::default());
     let (name, kept, loss) = (EpochName([1; 4]), Kept::new(1, None), Some(LossKind::Proven));
-    epochs.begin(Epoch { name, kept, began: ServedTime(1), loss }, std::time::Duration::from_hours(24));
+    epochs
+        .begin(Epoch { name, kept, began: Date(1), loss, start: None }, std::time::Duration::from_hours(24));
     let mut stub = Stub::default();
     stub.saved.epoch = EpochName([7; 4]);
     assert!(epochs.has_lost(stub.saved, &Default::default()) && !epochs.is_news_of_loss(stub.saved));
@@ -142,14 +143,15 @@ fn new_mail_is_not_taken_for_forgotten_by_disks_that_are_months_later_than_those
         let (mut map, mut epochs) =
             (swarmpost_map::Map::clone(&TestNetwork::new(4, 1, 5, 1).network.map), Epochs::default());
         for day in [1, 2, 200] {
-            let (name, began) = (EpochName([day; 4]), ServedTime(u32::from(day) * 86_400));
+            let (name, began) = (EpochName([day; 4]), Date(1_700_000_000 + u32::from(day) * 86_400));
+            let start = Some(swarmpost_map::Start { at: began, ..Default::default() });
             epochs.begin(
-                Epoch { name, kept: Kept::new(1, None), began, loss },
+                Epoch { name, kept: Kept::new(1, None), began, loss, start },
                 std::time::Duration::from_hours(24),
             );
         }
         map.set_epochs(map.shard_of(&mailbox), &epochs);
-        stub.saved.epoch = EpochName([7; 4]);
+        (stub.saved.epoch, stub.saved.time) = (EpochName([7; 4]), Date(1_700_000_000 + 200 * 86_400));
         let row = device.queue(Message::text("1"));
         device.send_all();
         device.with(|tx| {
@@ -157,6 +159,6 @@ fn new_mail_is_not_taken_for_forgotten_by_disks_that_are_months_later_than_those
             let head = Parcel { place: 1, row, item, tried: true, is_labelled: false, is_question: false };
             tx.custody(&map).keep(mailbox, mailbox, &head, stub)
         });
-        assert_eq!(device.heal(), Vec::from_iter(loss.map(|_| row)));
+        assert_eq!(device.heal(), [row]);
     }
 }

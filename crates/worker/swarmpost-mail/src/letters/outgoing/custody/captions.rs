@@ -1,12 +1,13 @@
-//! A lost message whose file has been deleted goes again as its text alone. It keeps its ID, so no reader sees it twice.
+//! Release 0.6.0 sent a lost message whose file had been deleted as its text alone, under the same ID.
+//!
+//! Nothing does so now. This reads what it has left in outboxes, in swarms and on readers' devices.
 
 use std::collections::BTreeMap;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
-use swarmpost_envelope::{Content, Message, Opened, Packed};
-use swarmpost_store::{Body, Listed, Loss, Record, Setting};
+use swarmpost_envelope::{Content, Message, Opened};
+use swarmpost_store::{Body, Loss, Record, Setting};
 
-use crate::letters::stored;
 use crate::letters::take::{Arrival, short_hash};
 use crate::{Result, Row, Tx};
 
@@ -17,36 +18,8 @@ const TEXTS_ALONE: Setting<BTreeMap<Row, DeletedFile>> = Setting::new("texts tha
 type DeletedFile = (Option<String>, u64, bool);
 
 impl Tx<'_> {
-    /// Makes such a message a plain text, for as long as it is in the outbox. Returns whether it was one.
-    pub(super) fn begin_text_alone(&self, message: &mut Listed) -> Result<bool> {
-        let Body::FileDeleted { label, text, file_name, bytes, packed } = message.record.body.clone() else {
-            return Ok(false);
-        };
-        if text.is_empty() {
-            return Ok(false);
-        }
-        let urgent = self.db.seen().contains(&urgency(&message.conversation, message.record.id))?;
-        // Its sender may have turned compression off.
-        let alone = Packed::with_compression(&Message { label, urgent, ..Message::text(text) }, false)?;
-        let item = self.item_of_text_alone(message.record.id);
-        let (content, parts) = alone.seal_parts(self.identity(), &message.conversation, item);
-        message.record.body = stored::body(content);
-        self.db.messages().put(message.row, &message.record)?;
-        self.add_parts(message.row, &parts)?;
-        self.db.seen().add(&mark(&message.conversation, message.record.id), None)?;
-        let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
-        all.insert(message.row, (file_name, bytes, packed));
-        self.set_setting(TEXTS_ALONE, &all).map(|()| true)
-    }
-
-    /// Keeps the urgency of a sent message whose file is being deleted, since its record will have no place for that.
-    pub(crate) fn keep_urgency(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
-        let (seen, name) = (self.db.seen(), urgency(conversation, record.id));
-        Ok(if record.is_urgent() { seen.add(&name, None) } else { seen.remove(&name) }?)
-    }
-
     /// The item of a message's text alone. Each of its sender's devices knows it, however that has packed the file.
-    pub(super) fn item_of_text_alone(&self, mut id: MessageId) -> MessageId {
+    fn item_of_text_alone(&self, mut id: MessageId) -> MessageId {
         let (said, end) = id.0.split_at_mut(MessageId::CONTENT_BYTES);
         let secret = self.identity().derive_secret("swarmpost 6 item of a text alone", said);
         end.copy_from_slice(&secret[..end.len()]);
@@ -105,7 +78,7 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// Undoes [`Tx::begin_text_alone`] for a message that has left the outbox, so that its sender is told of the file.
+    /// Puts back the record of such a message once it has left the outbox, so that its sender is told of the file.
     pub(crate) fn end_text_alone(&self, row: Row) -> Result<()> {
         let mut all = self.setting(TEXTS_ALONE)?.unwrap_or_default();
         let Some((file_name, bytes, packed)) = all.remove(&row) else { return Ok(()) };
@@ -117,10 +90,6 @@ impl Tx<'_> {
         }
         Ok(self.db.messages().lose(row, Loss::GivenUp)?)
     }
-}
-
-fn urgency(conversation: &PublicKey, id: MessageId) -> [u8; 16] {
-    short_hash(&conversation.0, &[&b"was urgent"[..], &id.0].concat())
 }
 
 fn arrival_alone(mailbox: &MailboxId, from: &PublicKey, id: MessageId) -> [u8; 16] {

@@ -6,14 +6,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rand::{SeedableRng, seq::SliceRandom};
 use swarmpost_base::{Extras, MailboxId, Random, ShardId, codec, limits::PART_BYTES_MAX};
-use swarmpost_map::{EpochName, Epochs};
+use swarmpost_map::{Date, Epoch, EpochName, Epochs};
 use swarmpost_store::Setting;
 use swarmpost_wire::custody::FILLER;
 use swarmpost_wire::mail::{ItemId, Op, Request};
 
-use super::requeue::{Repeats, dummy_at};
+use super::requeue::{Repeat, Repeats, dummy_at};
 use super::{Custody, Saved};
-use crate::{Outgoing, Parcel, Result};
+use crate::{Outgoing, Parcel, Result, Row};
 
 /// For each shard that has had a loss.
 const DECOYS: usize = 9;
@@ -52,15 +52,21 @@ impl Custody<'_> {
             // What the shard has kept is covered too, or a loss of only its last hour would stand out.
             for shard in decoys.chain([lost]) {
                 for (id, row, saved) in self.tx.db.stubs().in_shard::<Saved>(shard)? {
-                    if saved.stub.saved.time <= loss.began
-                        && epochs.was_waiting(saved.stub.saved, &loss, &lives)
-                    {
-                        repeats.insert(id.dummy_place(), (row, saved));
+                    if epochs.would_resend(self.rough_date(row, &saved, &loss)?, &loss, &lives) {
+                        repeats.insert(id.dummy_place(), Repeat { row, saved, is_in_doubt: false });
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// An earlier release's stub has no date. This device's clock is then good enough, since only a dummy depends on it.
+    fn rough_date(self, row: Option<Row>, saved: &Saved, loss: &Epoch) -> Result<Date> {
+        let time = saved.stub.saved.time;
+        let row = row.filter(|_| !time.is_known() && loss.began.is_known());
+        let record = row.map(|row| self.tx.intact(row)).transpose()?.flatten();
+        Ok(record.map_or(time, |record| Date::of(record.stored_at)))
     }
 
     pub(super) fn shards(self) -> impl Iterator<Item = ShardId> {

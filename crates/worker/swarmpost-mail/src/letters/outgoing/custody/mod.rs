@@ -10,25 +10,21 @@ mod decoys;
 mod lost_map;
 mod requeue;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extras, MailboxId, MessageId, ShardId};
-use swarmpost_map::{EpochName, Epochs, Map};
+use swarmpost_map::{EpochName, Epochs, Fate, Map};
 use swarmpost_store::{Setting, StubId};
 use swarmpost_wire::custody::{LOST, Stub, requiring};
 use swarmpost_wire::mail::{Item, ItemKind};
 
 pub(crate) use self::carried::{Checked, Kept};
-use self::requeue::Repeats;
+use self::requeue::{Repeat, Repeats};
 use crate::letters::stored;
-use crate::{Parcel, Result, Row, Tx};
+use crate::{Parcel, Result, Tx};
 
 /// The setting that holds the last epoch of the worker's own shard that put the map in doubt.
 const DOUBTED_FOR: Setting<EpochName> = Setting::new("map doubted for");
-/// A notice's stub is dropped once its shard has served this long without losing it. Nobody can delete a notice.
-const NOTICES_KEPT_FOR: Duration = Duration::from_hours(90 * 24);
 
 /// The sealed column of `stubs`.
 #[derive(Serialize, Deserialize)]
@@ -104,12 +100,6 @@ impl Custody<'_> {
     /// The same for an invitation, or any other notice.
     pub fn keep_notice(self, mailbox: MailboxId, head: &Item, stub: Stub) -> Result<()> {
         let (stubs, shard) = (self.tx.db.stubs(), self.map.shard_of(&mailbox));
-        while let Some(id) = stubs.first_notice(shard)?
-            && let Some(old) = stubs.get::<Saved>(id)?
-            && stub.saved.time.since(old.stub.saved.time) > NOTICES_KEPT_FOR
-        {
-            stubs.remove(id)?;
-        }
         stubs.put_notice(
             None,
             shard,
@@ -279,26 +269,19 @@ impl Custody<'_> {
         self.requeue(repeats)
     }
 
-    /// Whether a message is too young, by this device's clock, for its shard to have forgotten its epoch.
-    fn is_recent(self, row: Option<Row>) -> Result<bool> {
-        let record = row.map(|row| self.tx.intact(row)).transpose()?.flatten();
-        Ok(record.is_some_and(|record| self.tx.wall() - record.stored_at < Epochs::LISTED_FOR))
-    }
-
     /// Stores what is now `known` of a shard, and finds what it has lost. Returns whether the shard is unaware of that.
     fn check(self, shard: ShardId, mut known: Known, repeats: &mut Repeats) -> Result<bool> {
         let (stubs, mut is_news, mut lost) = (self.tx.db.stubs(), false, Vec::new());
         let lives = self.map.lives();
         for (id, row, saved) in stubs.in_shard::<Saved>(shard)? {
-            if known.epochs.has_lost(saved.stub.saved, &lives)
-                || known.epochs.may_have_another_clock(saved.stub.saved) && self.is_recent(row)?
-            {
+            let fate = known.epochs.fate(saved.stub.saved, &lives);
+            if fate != Fate::Kept {
                 if known.epochs.is_news_of_loss(saved.stub.saved) {
                     (known.proof, is_news) = (Some(saved.stub), true);
                 }
                 stubs.mark_lost(id)?;
                 lost.push(saved.stub);
-                repeats.insert(id.place(), (row, saved));
+                repeats.insert(id.place(), Repeat { row, saved, is_in_doubt: fate == Fate::InDoubt });
             }
         }
         stubs.put_shard(shard, &known)?;

@@ -9,8 +9,16 @@ use super::{Custody, Saved};
 use crate::letters::stored;
 use crate::{Error, Event, Parcel, Result, Row, State};
 
-/// By place in the outbox: a message's row, unless it is a notice, and its stub.
-pub(super) type Repeats = BTreeMap<i64, (Option<Row>, Saved)>;
+/// By place in the outbox.
+pub(super) type Repeats = BTreeMap<i64, Repeat>;
+
+pub(super) struct Repeat {
+    /// `None` for a notice.
+    pub row: Option<Row>,
+    pub saved: Saved,
+    /// Whether it may have expired before the loss. A message is then left to its sender. Nobody could be asked about a notice.
+    pub is_in_doubt: bool,
+}
 
 /// The stub that the dummy at a place in the outbox stands for, if it is a dummy's.
 pub(super) fn dummy_at(place: i64) -> Option<StubId> {
@@ -21,6 +29,11 @@ impl Parcel {
     /// Whether it only looks like mail that goes again. See [`crate::Outgoing::disguise`].
     pub fn is_dummy(&self) -> bool {
         dummy_at(self.place).is_some()
+    }
+
+    /// Whether it is lost mail, or a dummy.
+    pub fn is_again(&self) -> bool {
+        self.place < 0
     }
 
     /// Otherwise it is a dummy, or a notice that goes again.
@@ -35,33 +48,19 @@ impl Custody<'_> {
         if !repeats.is_empty() {
             tx.begin_allowance()?;
         }
-        for (place, (row, saved)) in repeats {
-            let mut message = match row.map(|row| tx.listed(row)).transpose() {
+        for (place, Repeat { row, saved, is_in_doubt }) in repeats {
+            let message = match row.map(|row| tx.listed(row)).transpose() {
                 Err(Error::Damaged(_) | Error::NoMessage) => continue,
                 message => message?,
-            };
-            let is_alone = match &mut message {
-                Some(message) if dummy_at(place).is_none() => tx.begin_text_alone(message)?,
-                _ => false,
             };
             let is_whole = message.as_ref().map_or(Ok(true), |it| tx.can_be_sent(it.row, &it.record))?;
             match &message {
                 Some(message) if dummy_at(place).is_none() => {
-                    self.requeue_message(place, message, is_whole)?
+                    let is_wanted = !is_in_doubt || tx.db.outbox().get(message.row)?.is_some();
+                    self.requeue_message(place, message, is_whole && is_wanted)?
                 }
                 _ if is_whole => self.queue_unlisted(place, saved)?,
-                Some(Listed { record: Record { body: Body::FileDeleted { text, .. }, .. }, .. })
-                    if !text.is_empty() =>
-                {
-                    // Its dummy stands for the text, which is all that would go again.
-                    let parts_bytes = if text.len() > saved.head_bytes { text.len() } else { 0 };
-                    self.queue_unlisted(place, Saved { parts_bytes, ..saved })?
-                }
                 _ => {}
-            }
-            // The swarm may still hold parts of the file, and a member may yet hand all of it over.
-            if let Some(message) = message.as_ref().filter(|_| is_alone) {
-                tx.take_item(message.row, &message.record, tx.item_of_text_alone(message.record.id))?;
             }
             // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
             if let Some((message, queued)) = message.zip(tx.db.outbox().at(place)?)
@@ -73,7 +72,7 @@ impl Custody<'_> {
         Ok(())
     }
 
-    fn requeue_message(self, place: i64, message: &Listed, is_whole: bool) -> Result<()> {
+    fn requeue_message(self, place: i64, message: &Listed, goes_again: bool) -> Result<()> {
         let (tx, &Listed { row, ref conversation, ref record, .. }) = (self.tx, message);
         let is_file = matches!(record.body, Body::Chat { file_name: Some(_), parts: Some(_), .. });
         if is_file && tx.db.outbox().get(row)?.is_some() {
@@ -83,7 +82,7 @@ impl Custody<'_> {
         // A repeat of a text moves up to its place among the lost ones.
         let was_urgent = tx.leave_outbox(row)?.is_some() && record.is_urgent();
         tx.db.deliveries().note_saved(row)?;
-        let state = if is_whole {
+        let state = if goes_again {
             tx.db.messages().set_phase(row, Phase::UnderWay)?;
             self.enter(place, row, conversation, record)?;
             if was_urgent {

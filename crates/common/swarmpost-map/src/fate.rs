@@ -1,0 +1,143 @@
+//! What has become of saved mail, going by where and when it was saved.
+//!
+//! Only a log index can call mail expired. A date can at most leave it to its sender, so no wrong clock loses it in silence.
+//! `journal/decisions/storage/one-date.md` has the other rules that were weighed.
+
+use std::time::Duration;
+
+use crate::epochs::{PUBLISHED_MAX, cut};
+use crate::{Date, Epoch, EpochName, Epochs, Expiry, Lives, LossKind, SavedAt};
+
+/// See [`Epochs::fate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// The shard has it, or had it until it expired.
+    Kept,
+    /// It was still waiting when the shard lost it, so it is to be stored again.
+    Lost,
+    /// The shard lost it, unless it had expired first. No node can say which.
+    InDoubt,
+}
+
+impl Epochs {
+    /// Whether the shard may have lost that mail before it expired.
+    pub fn has_lost(&self, saved: SavedAt, lives: &Lives) -> bool {
+        self.fate(saved, lives) != Fate::Kept
+    }
+
+    /// What has become of that mail.
+    pub fn fate(&self, saved: SavedAt, lives: &Lives) -> Fate {
+        let is_named = self.after(saved.epoch).is_some();
+        if !is_named && Some(saved.time) <= self.forgotten {
+            return Fate::Kept;
+        }
+        let Some(cut) = self.cut_of(saved) else { return if is_named { Fate::Kept } else { Fate::Lost } };
+        let may_be_of_older_disks =
+            !is_named && self.listed.iter().any(|it| it.loss == Some(LossKind::Restored));
+        let is_undated = !saved.time.is_known() && !cut.began.is_known();
+        if is_undated && !may_be_of_older_disks && !self.was_waiting(saved, cut, lives) {
+            return Fate::Kept;
+        }
+        match cut.start {
+            Some(start) if is_named && saved.index <= start.expired => Fate::Kept,
+            Some(start) if is_named && start.is_expiry_known => Fate::Lost,
+            Some(start) if saved.time.is_known() && start.at.since(saved.time) > start.life() => {
+                Fate::InDoubt
+            }
+            _ => Fate::Lost,
+        }
+    }
+
+    /// The first epoch to lack that mail.
+    pub fn cut_of(&self, saved: SavedAt) -> Option<&Epoch> {
+        if let Some(later) = self.after(saved.epoch) {
+            return cut(later, saved);
+        } else if !saved.time.is_known() {
+            return self.listed.first();
+        }
+        // Its whole epoch was given up. Or a long list has left that out, and the mail lasted until the next loss.
+        let mut later = self.listed.iter().filter(|epoch| epoch.date() >= saved.time);
+        let loss = later.clone().find(|epoch| epoch.loss.is_some() && self.listed.len() >= PUBLISHED_MAX);
+        loss.or(later.next()).or(self.listed.last())
+    }
+
+    /// The index through which the log of the last epoch had expired, if what was `heard` is of that log.
+    pub fn expired_by(&self, heard: Expiry) -> Option<u64> {
+        let later = self.after(heard.epoch).or((heard.through == 0).then_some(&[]))?;
+        Some(later.iter().map(|epoch| epoch.kept.index()).fold(heard.through, u64::min))
+    }
+
+    /// The index of the first lost mail that the last epoch has stored again.
+    pub fn first_back(&self) -> Option<u64> {
+        self.listed.last()?.start?.first_back
+    }
+
+    /// Notes that lost mail is back at `index`. Returns whether that is news.
+    pub fn note_back(&mut self, index: u64) -> bool {
+        let Some(Epoch { kept, start: Some(start), .. }) = self.listed.last_mut() else { return false };
+        let is_news = index > kept.index() && start.first_back.is_none_or(|first| index < first);
+        if is_news {
+            start.first_back = Some(index);
+        }
+        is_news
+    }
+
+    /// Whether mail that epoch `lost_in` lacked may have come back and expired since, in a log that has `expired` so far.
+    ///
+    /// The shard forgets an ID with its mail, so a hand-over would then revive it. `may_be_unnoted` is for mail that its
+    /// sender never knew to be saved, and so repeats as any other.
+    pub fn has_outlived(&self, lost_in: EpochName, may_be_unnoted: bool, expired: u64) -> bool {
+        let Some(place) = self.listed.iter().position(|epoch| epoch.name == lost_in) else { return true };
+        (place..self.listed.len()).any(|place| {
+            let epoch = &self.listed[place];
+            let first_back = match epoch.start {
+                Some(start) if !may_be_unnoted => start.first_back,
+                _ => Some(epoch.kept.index() + 1),
+            };
+            first_back.is_some_and(|index| has_expired(index, &self.listed[place + 1..], expired))
+        })
+    }
+
+    /// Whether lost mail has come back after a loss that is not yet [`Epochs::LISTED_FOR`] old.
+    pub fn is_healing(&self, now: Date) -> bool {
+        let Some(place) = self.listed.iter().rposition(|epoch| epoch.loss.is_some()) else { return false };
+        now.since(self.listed[place].date()) < Self::LISTED_FOR
+            && self.listed[place..].iter().any(|epoch| epoch.start.is_some_and(|it| it.first_back.is_some()))
+    }
+
+    /// Whether mail that another shard saved at `time` would go again, had it met this `loss`. It is a close guess.
+    pub fn would_resend(&self, time: Date, loss: &Epoch, lives: &Lives) -> bool {
+        match loss.start {
+            Some(start) if time.is_known() => {
+                // The roster's time stands while a shard is out, and so did the age of its mail.
+                let is_waiting = match start.is_expiry_known && loss.began.is_known() {
+                    true => loss.began.since(time).as_secs() <= start.retention_seconds.into(),
+                    false => start.at.since(time) <= start.life(),
+                };
+                time <= start.at && is_waiting
+            }
+            _ => {
+                !loss.began.is_known()
+                    && time <= loss.began
+                    && self.was_waiting(SavedAt { time, ..SavedAt::default() }, loss, lives)
+            }
+        }
+    }
+
+    /// How long ago `epoch` may have begun, for its lost mail to be unexpired yet.
+    pub(crate) fn life_in(&self, epoch: &Epoch) -> Duration {
+        epoch.start.map_or(Duration::from_secs(self.life_seconds.into()), |start| start.life())
+    }
+}
+
+/// Whether the entry at `index` expired before one of the `later` epochs cut it off, or by now.
+fn has_expired(index: u64, later: &[Epoch], expired: u64) -> bool {
+    for epoch in later {
+        if epoch.start.is_some_and(|start| index <= start.expired) {
+            return true;
+        } else if epoch.kept.index() < index {
+            return false;
+        }
+    }
+    index <= expired
+}
