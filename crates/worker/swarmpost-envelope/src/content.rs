@@ -54,7 +54,7 @@ impl Content {
     /// Whether it is `other`, whatever their labels, and however it was packed.
     pub fn is(&self, other: &Message) -> bool {
         let Self::Chat { message, manifest, .. } = self else { return false };
-        message.file_name == other.file_name
+        (&message.file_name, message.purpose()) == (&other.file_name, other.purpose())
             && match manifest {
                 None => (&message.text, &message.data) == (&other.text, &other.data),
                 Some(manifest) => {
@@ -70,14 +70,18 @@ impl Content {
 
     /// Whether it keeps to the limits.
     pub fn check(&self) -> Result<(), SealError> {
-        let bytes = match self {
+        let (bytes, room) = match self {
+            Self::Chat { message, manifest: Some(manifest), .. } if !message.kind.rules().is_shown => {
+                return Err(SealError::TooLarge { bytes: manifest.bytes as usize });
+            }
             Self::Chat { message, manifest, preview, .. } => {
                 message.check()?;
                 let packing = manifest.and_then(|manifest| manifest.packing).map_or(0, |_| PACKING_BYTES_MAX);
-                message.text.len() + message.data.len() + packing + preview.as_ref().map_or(0, Bytes::len)
+                let preview = preview.as_ref().map_or(0, Bytes::len);
+                (message.text.len() + message.data.len() + packing + preview, message.head_room())
             }
-            Self::Group(event) => event.len(),
+            Self::Group(event) => (event.len(), HEAD_CONTENT_BYTES_MAX),
         };
-        if bytes > HEAD_CONTENT_BYTES_MAX { Err(SealError::TooLarge { bytes }) } else { Ok(()) }
+        if bytes > room { Err(SealError::TooLarge { bytes }) } else { Ok(()) }
     }
 }

@@ -245,11 +245,11 @@ fn context(clear: &[u8], mailbox: &MailboxId, id: MessageId) -> Vec<u8> {
 
 /// A device that is signed out can still sign as `from`, so this covers all that it could otherwise change to its gain.
 fn endorsed(context: &[u8], from: &Address, content: &Content) -> Vec<u8> {
-    let words = match content {
-        Content::Chat { message, .. } => Some((&message.text, &message.file_name, message.urgent)),
-        Content::Group(_) => None,
-    };
-    codec::encode(&(context, from, content.digest(), words))
+    let message = if let Content::Chat { message, .. } = content { Some(message) } else { None };
+    let words = message.map(|message| (&message.text, &message.file_name, message.urgent));
+    let mut bytes = codec::encode(&(context, from, content.digest(), words));
+    message.and_then(Message::purpose).iter().for_each(|purpose| codec::encode_onto(purpose, &mut bytes));
+    bytes
 }
 
 fn group_nonce(id: MessageId) -> Nonce {

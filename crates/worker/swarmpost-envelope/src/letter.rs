@@ -8,14 +8,17 @@ use swarmpost_base::{
 };
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
-use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Postscript, Stamp, Timer};
+use crate::{
+    Address, Content, Kind, Manifest, Message, MessageRef, OpenError, Opened, Packing, Postscript, Stamp,
+    Timer,
+};
 
 /// How many variants [`Said`] has.
 const KINDS: u8 = 6;
 /// How many of them come before the compressed ones.
 const PLAIN_KINDS: u8 = 4;
 /// The kinds, dictionaries and codecs that this release knows. A head with a later one is kept for a release that does.
-pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8;
+pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8 + Kind::ALL.len() as u8;
 
 /// What starts every letter.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,8 @@ const MESSAGE: Extra<[u8; 16 - MessageId::CONTENT_BYTES]> = Extra::new(0);
 const ENDORSEMENTS: [Extra<Endorsement>; 2] = [Extra::new(1), Extra::new(3)];
 /// See [`Opened::timer`].
 const TIMER: Extra<Timer> = Extra::new(2);
+/// See [`Message::purpose`]. There is always room for it.
+const PURPOSE: Extra<(u8, Option<MessageRef>)> = Extra::new(4);
 
 type Endorsement = (PublicKey, Signature);
 
@@ -110,7 +115,7 @@ pub(crate) fn encode(
     });
     let (mut said, urgent) = match content.clone() {
         Content::Chat {
-            message: Message { label, text, file_name, data, urgent },
+            message: Message { label, text, file_name, data, urgent, .. },
             manifest,
             preview,
             compress,
@@ -131,6 +136,11 @@ pub(crate) fn encode(
     let mut extras = Extras::default();
     if let Some(id) = message {
         extras.set(MESSAGE, id.0.last_chunk().expect("an ID is longer than its end"));
+    }
+    if let Content::Chat { message, .. } = content
+        && let Some(purpose) = message.purpose()
+    {
+        extras.set(PURPOSE, &purpose);
     }
     let around = overhead + heading.len() + said.len();
     // The fullest text, beside a long label and a long file name, leaves no room for these.
@@ -180,6 +190,8 @@ pub(crate) fn decode(
     });
     if let Content::Chat { message, .. } = &mut content {
         message.urgent = flagged_kind & IS_URGENT != 0;
+        let (kind, about) = extras.get(PURPOSE).unwrap_or_default();
+        (message.kind, message.about) = (Kind::numbered(kind).ok_or(OpenError::Unsupported)?, about);
     }
     let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
     Ok((
@@ -195,7 +207,7 @@ pub(crate) fn decode_first_version(bytes: &[u8], key_epoch: u32) -> Result<(Open
     let content = match letter.kind {
         _ if letter.key_epoch != key_epoch => return Err(OpenError::Malformed),
         0 if parts.is_none() || data.is_empty() => Content::Chat {
-            message: Message { label, text, file_name, data, urgent: false },
+            message: Message { label, file_name, data, ..Message::text(text) },
             manifest: parts.map(|parts| parts.manifest(None)),
             preview: None,
             compress: false,

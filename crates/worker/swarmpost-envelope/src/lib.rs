@@ -11,6 +11,7 @@ mod group;
 mod head;
 mod identity;
 mod key_file;
+mod kind;
 mod letter;
 mod message;
 mod packed;
@@ -27,6 +28,7 @@ pub use head::{
 };
 pub use identity::{Identity, StoreKey};
 pub use key_file::KeyFileError;
+pub use kind::{Kind, MessageRef, Rules};
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};

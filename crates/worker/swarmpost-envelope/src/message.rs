@@ -7,10 +7,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
 use swarmpost_pack::PhotoError;
 
+use crate::{HEAD_CONTENT_BYTES_MAX, Kind, MessageRef};
+
 /// The longest label that travels with a message.
 pub const LABEL_BYTES_MAX: usize = 128;
 /// The longest file name.
 pub const FILE_NAME_BYTES_MAX: usize = 255;
+/// What [`Message::purpose`] takes of a head.
+const PURPOSE_BYTES_MAX: usize = 64;
 
 /// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +30,10 @@ pub struct Message {
     pub data: Bytes,
     /// Whether it leaves the outbox first, and stands out on arrival.
     pub urgent: bool,
+    /// What it is for.
+    pub kind: Kind,
+    /// Another letter of the same conversation, which may arrive before this one, after it, or never.
+    pub about: Option<MessageRef>,
 }
 
 impl Message {
@@ -67,11 +75,21 @@ impl Message {
         Self { label: (label.len() <= LABEL_BYTES_MAX).then(|| label.to_owned()), ..self }
     }
 
+    /// Its kind's number and what it is about, unless it is a plain message. Those were signed and hashed before there were kinds.
+    pub fn purpose(&self) -> Option<(u8, Option<MessageRef>)> {
+        (self.kind != Kind::Message || self.about.is_some()).then_some((self.kind as u8, self.about))
+    }
+
+    /// The most text and data that its head can hold.
+    pub(crate) fn head_room(&self) -> usize {
+        HEAD_CONTENT_BYTES_MAX - self.purpose().map_or(0, |_| PURPOSE_BYTES_MAX)
+    }
+
     /// Whether it is within the limits.
     pub fn check(&self) -> Result<(), SealError> {
         let bytes = self.text.len() + self.data.len();
         let longer = |text: &Option<String>, max| text.as_ref().is_some_and(|text| text.len() > max);
-        if bytes > MESSAGE_BYTES_MAX {
+        if bytes > MESSAGE_BYTES_MAX || !self.kind.rules().is_shown && bytes > self.head_room() {
             Err(SealError::TooLarge { bytes })
         } else if longer(&self.file_name, FILE_NAME_BYTES_MAX) || longer(&self.label, LABEL_BYTES_MAX) {
             Err(SealError::NameTooLong)
@@ -97,7 +115,7 @@ pub struct Stamp {
 /// Why a message cannot be sent.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum SealError {
-    /// Past [`MESSAGE_BYTES_MAX`].
+    /// Past [`MESSAGE_BYTES_MAX`]; or, for a kind that is not shown, past what one head holds.
     #[error("the message has {bytes} bytes, and the limit is {MESSAGE_BYTES_MAX} (25 MiB)")]
     TooLarge {
         /// Its text and data together.

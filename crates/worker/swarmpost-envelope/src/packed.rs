@@ -6,9 +6,7 @@ use swarmpost_base::{MessageId, PublicKey};
 use swarmpost_pack::{Codec, Sketched, with_sketch};
 
 use crate::content::PACKING_BYTES_MAX;
-use crate::{
-    Content, HEAD_CONTENT_BYTES_MAX, Identity, Manifest, Message, Packing, SealError, Sketch, sketch,
-};
+use crate::{Content, Identity, Manifest, Message, Packing, SealError, Sketch, sketch};
 
 /// A message that is ready to be queued. Making one can take seconds for a large picture, so do it outside any lock.
 ///
@@ -39,7 +37,7 @@ impl Packed {
     /// Without compression, a message's size says nothing of its words. See [`Packed::new`].
     pub fn with_compression(message: &Message, compress: bool) -> Result<Self, SealError> {
         message.check()?;
-        let has_parts = message.text.len() + message.data.len() > HEAD_CONTENT_BYTES_MAX;
+        let has_parts = message.text.len() + message.data.len() > message.head_room();
         let rest =
             has_parts.then(|| Rest::of(message, compress)).map(|rest| rest.sketched(message).unwrap_or(rest));
         Ok(Self { message: message.clone(), compress, rest })
@@ -113,7 +111,7 @@ impl Packing {
 
 impl Rest {
     fn of(message: &Message, compress: bool) -> Self {
-        let room = HEAD_CONTENT_BYTES_MAX - PACKING_BYTES_MAX;
+        let room = message.head_room() - PACKING_BYTES_MAX;
         let text_bytes = if message.text.len() > room { message.text.len() as u32 } else { 0 };
         // A text that fits the head comes first: among the parts it could be held back with the file.
         let left = if text_bytes > 0 { room } else { room - message.text.len() };
@@ -141,7 +139,7 @@ impl Rest {
         let preview = self.preview.as_deref()?;
         let Sketched { packed, place } = with_sketch(&message.data, &self.plaintext, sketch::start_bytes)?;
         let preview = [preview, &Sketch::trailer(&packed, place)].concat();
-        let fits = message.text.len() + PACKING_BYTES_MAX + preview.len() <= HEAD_CONTENT_BYTES_MAX;
+        let fits = message.text.len() + PACKING_BYTES_MAX + preview.len() <= message.head_room();
         (fits && swarmpost_pack::is_preview(&preview)).then(|| Self {
             digest: blake3::hash(&packed).into(),
             plaintext: packed.into(),

@@ -199,3 +199,20 @@ fn a_timer_travels_as_the_protocol_says() {
         assert_eq!(open(&keys, &head).unwrap().timer, Some(timer));
     }
 }
+
+#[test]
+fn the_fullest_head_keeps_its_kind_and_subject_and_one_byte_more_goes_in_parts() {
+    let about = Some(MessageRef { author: alice().address(), id: MessageId([9; 16]) });
+    for ((to, keys), extra) in [(bob(), 0), (group(1), 0), (bob(), 1)] {
+        let file =
+            Message::file("n".repeat(FILE_NAME_BYTES_MAX), vec![7; HEAD_CONTENT_BYTES_MAX - 64 + extra]);
+        let message = Message { about, ..file.with_label(&"l".repeat(LABEL_BYTES_MAX)) };
+        let mut items = items(&to, &message);
+        assert_eq!(items.len(), 1 + extra);
+        let content = open(&keys, &items.pop().unwrap()).unwrap().content;
+        let postscript = Postscript { record: u32::MAX, message: Some(ID), ..Postscript::default() };
+        items.push(seal_letter(&alice(), &to, postscript, ID, STAMP, &content).unwrap());
+        assert!(items[extra].body.len() <= HEAD_BYTES_MAX);
+        assert_eq!(read(&keys, &items), Ok(message));
+    }
+}

@@ -1,9 +1,11 @@
 //! Joins letters to what is built on them. A new feature adds itself to the list here.
 
 use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
 use swarmpost_store::Record;
 
 use crate::letters::hooks::Feature;
+use crate::letters::stored;
 use crate::letters::take::{Letter, Via};
 use crate::{Result, Row, Tx, features, social};
 
@@ -17,12 +19,16 @@ impl Tx<'_> {
 struct Trust;
 
 impl Feature for Trust {
-    fn taken(&self, tx: &Tx, row: Row, Letter { record, endorsers, .. }: &Letter, _: Via) -> Result<()> {
+    fn taken(&self, tx: &Tx, row: Row, Letter { record, .. }: &Letter, _: Via) -> Result<()> {
         if record.to.is_some() {
             return Ok(());
         }
-        endorsers.iter().try_for_each(|key| tx.staff().note_endorser(row, record, Some(*key)))?;
-        tx.staff().note_letter(record, endorsers.first().copied())
+        // A repair would forget what is kept under a row that is about to go.
+        let (author, row) = (Address(record.from), stored::rules(record).is_kept.then_some(row));
+        for key in &record.endorsers {
+            tx.staff().note_endorsed_letter(author, record.id, row, Some(*key))?;
+        }
+        tx.staff().note_letter(record, record.endorsers.first().copied())
     }
 }
 
@@ -31,7 +37,7 @@ struct RollCalls;
 impl Feature for RollCalls {
     /// Another store brings its calls by themselves, with their answers.
     fn taken(&self, tx: &Tx, _: Row, letter: &Letter, via: Via) -> Result<()> {
-        let Some(head) = via.head() else { return Ok(()) };
+        let Some(head) = via.head().filter(|_| stored::rules(&letter.record).is_shown) else { return Ok(()) };
         tx.safety_calls().note_post(&letter.conversation, &letter.record, Some(head.arrival.number))
     }
 

@@ -188,6 +188,7 @@ impl Tx<'_> {
     fn mend_message(&self, listed: Listed, salvage: &mut Salvage) -> Result<()> {
         let Listed { row, conversation, phase, new, record, .. } = listed;
         let (files, outgoing) = (self.db.files(), record.to.is_some());
+        self.relate(row, &conversation, &record)?;
         if !outgoing {
             self.remember(&conversation, &record, Some(row))?;
             // It was shown early, and the note that it waits for the cursor is lost.
@@ -195,7 +196,7 @@ impl Tx<'_> {
                 && !self.lacks_parts(row, &record)?
                 && !self.db.ahead().is_early(row)?
             {
-                self.db.messages().deliver(row)?;
+                self.complete(row, &record)?;
             }
         }
         if phase == Phase::Failed || !self.lacks_parts(row, &record)? {

@@ -8,7 +8,8 @@ use crate::{Result, Store, Tx};
 /// A store counts those that it has had, so a new one goes last.
 ///
 /// A repair can lose the count, so each must leave alone what is converted already, and any row may be missing.
-const UPGRADES: &[fn(&Tx) -> Result<()>] = &[|tx| tx.timers().keep_all_ends()];
+const UPGRADES: &[fn(&Tx) -> Result<()>] =
+    &[|tx| tx.timers().keep_all_ends(), |tx| tx.staff().adopt_endorsers()];
 
 const DONE: Setting<usize> = Setting::new("upgrades");
 

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use swarmpost_base::{PublicKey, WallTime};
 
 use crate::messages::IS_SHOWN;
+use crate::relations::HAS_LINE;
 use crate::{Result, Row, Transaction};
 
 /// What a millisecond adds to `display`.
@@ -95,9 +96,10 @@ impl Display<'_> {
             self.0.value("SELECT display FROM group_events WHERE place = ?", [place])?;
         let named = || was_after.map(|row| self.position_in(group, row)).transpose();
         let display = stored.map_or_else(named, |display| Ok(Some(display)))?;
-        let sql =
-            "SELECT row FROM messages WHERE conversation = ? AND display <= ? ORDER BY display DESC LIMIT 1";
-        Ok(self.0.column(sql, (group.0, display))?.pop())
+        let sql = format!(
+            "SELECT row FROM messages WHERE conversation = ? AND display <= ? AND {HAS_LINE} ORDER BY display DESC LIMIT 1"
+        );
+        Ok(self.0.column(&sql, (group.0, display))?.pop())
     }
 
     /// Notes that an outgoing message has been saved. Those that are saved less than `gap` apart make one run.
@@ -130,17 +132,20 @@ impl Display<'_> {
 
     /// Every conversation with a name, and the `unnamed` others whose last message is latest.
     pub fn conversations<T: DeserializeOwned>(&self, unnamed: u32) -> Result<Vec<(PublicKey, T)>> {
-        let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL
+        let sql = format!("SELECT key, sealed FROM conversations WHERE name NOT NULL
                    UNION ALL SELECT * FROM (
                        SELECT key, sealed FROM conversations WHERE name IS NULL
-                       ORDER BY (SELECT max(display) FROM messages WHERE conversation = key) DESC LIMIT ?
-                   )";
-        self.0.rows(sql, [unnamed], |found| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?)))
+                       ORDER BY (SELECT max(display) FROM messages WHERE conversation = key AND {HAS_LINE}) DESC LIMIT ?
+                   )");
+        self.0.rows(&sql, [unnamed], |found| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?)))
     }
 
     /// Where a conversation's last message stands, to be compared with another's.
     pub fn last(&self, conversation: &PublicKey) -> Result<Option<i64>> {
-        self.0.value("SELECT max(display) FROM messages WHERE conversation = ?", [conversation.0])
+        self.0.value(
+            &format!("SELECT max(display) FROM messages WHERE conversation = ? AND {HAS_LINE}"),
+            [conversation.0],
+        )
     }
 
     /// A row, and those of its conversation that are shown after it. In the worker's `own` a note is listed once.
@@ -152,7 +157,7 @@ impl Display<'_> {
         limit: u32,
     ) -> Result<Vec<Row>> {
         let sql = format!(
-            "SELECT row FROM messages WHERE {IS_SHOWN} AND conversation = ? AND (display, row) >= (?, ?)
+            "SELECT row FROM messages WHERE {IS_SHOWN} AND {HAS_LINE} AND conversation = ? AND (display, row) >= (?, ?)
              ORDER BY display, row LIMIT ?"
         );
         self.0.column(&sql, (own.0, conversation.0, self.position_in(conversation, from)?, from, limit))

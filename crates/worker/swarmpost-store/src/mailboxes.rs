@@ -108,6 +108,8 @@ pub struct Unopened {
     pub expires_at: WallTime,
     /// Its body.
     pub head: Bytes,
+    /// When its swarm saved it, if that said.
+    pub saved_at: Option<WallTime>,
 }
 
 /// See [`Transaction::mailboxes`].
@@ -183,16 +185,14 @@ impl Mailboxes<'_> {
 
     /// Keeps a head, once, unless `most` are kept already. Returns whether it is kept.
     pub fn keep(&self, kept: &Unopened, most: u32) -> Result<bool> {
-        let Unopened { mailbox, number, id, parts, expires_at, head } = kept;
+        let Unopened { mailbox, number, id, parts, expires_at, head, saved_at } = kept;
+        let times = (expires_at.0 as i64, saved_at.map(|at| at.0 as i64));
         let (mailbox, number) = (mailbox.as_bytes(), *number as i64);
         let again = "UPDATE unopened SET number = ? WHERE id = ? AND mailbox = ? AND head = ?";
         let insert =
-            "INSERT INTO unopened SELECT NULL, ?, ?, ?, ?, ?, ? WHERE (SELECT count(*) FROM unopened) < ?";
+            "INSERT INTO unopened SELECT NULL, ?, ?, ?, ?, ?, ?, ? WHERE (SELECT count(*) FROM unopened) < ?";
         Ok(self.0.execute(again, (number, id.0, mailbox, &head[..]))? > 0
-            || self
-                .0
-                .execute(insert, (mailbox, number, id.0, parts, expires_at.0 as i64, &head[..], most))?
-                > 0)
+            || self.0.execute(insert, (mailbox, number, id.0, parts, times.0, &head[..], times.1, most))? > 0)
     }
 
     /// How many heads are kept.
@@ -202,11 +202,20 @@ impl Mailboxes<'_> {
 
     /// Removes and returns the kept heads of a mailbox, in the order in which they came.
     pub fn take_kept(&self, name: &MailboxId) -> Result<Vec<Unopened>> {
-        let sql = "SELECT number, id, parts, expires_at, head FROM unopened WHERE mailbox = ? ORDER BY place";
+        let sql = "SELECT number, id, parts, expires_at, head, saved_at FROM unopened WHERE mailbox = ? ORDER BY place";
         let kept = self.0.rows(sql, [name.as_bytes()], |found| {
-            let (number, id, parts, expires_at, head) = <(i64, _, _, i64, Vec<u8>)>::try_from(found)?;
+            let (number, id, parts, expires_at, head, saved_at) =
+                <(i64, _, _, i64, Vec<u8>, Option<i64>)>::try_from(found)?;
             let (id, expires_at) = (MessageId(id), WallTime(expires_at as u64));
-            Ok(Unopened { mailbox: *name, number: number as u64, id, parts, expires_at, head: head.into() })
+            Ok(Unopened {
+                mailbox: *name,
+                number: number as u64,
+                id,
+                parts,
+                expires_at,
+                head: head.into(),
+                saved_at: saved_at.map(|at| WallTime(at as u64)),
+            })
         })?;
         self.0.run("DELETE FROM unopened WHERE mailbox = ?", [name.as_bytes()]).map(|()| kept)
     }

@@ -9,11 +9,23 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
 use crate::layout::{self, FAILS_CHECK};
+use crate::relations::HAS_LINE;
 use crate::{Error, Record, Result, Time, Transaction};
 
 /// The tables that say more about a message that is not in the outbox.
-pub(crate) const TABLES_BY_ROW: [&str; 10] =
-    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost", "deliveries"];
+pub(crate) const TABLES_BY_ROW: [&str; 11] = [
+    "seen",
+    "parts",
+    "scraps",
+    "downloads",
+    "budget",
+    "unechoed",
+    "noted",
+    "early",
+    "lost",
+    "deliveries",
+    "relations",
+];
 
 /// Leaves out the received half of a note to oneself, once it is read, unless its file must be asked for.
 /// `?1` is the worker's key, or NULL to leave out nothing.
@@ -136,6 +148,12 @@ impl Messages<'_> {
         self.0.column("SELECT row FROM messages WHERE conversation = ? ORDER BY row", [conversation.0])
     }
 
+    /// Those of them that are not hidden.
+    pub fn shown_rows_of(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
+        let sql = format!("SELECT row FROM messages WHERE conversation = ? AND {HAS_LINE} ORDER BY row");
+        self.0.column(&sql, [conversation.0])
+    }
+
     /// The last `limit` messages of a conversation that are shown before a row, latest first.
     /// Given the worker's `own` key, it lists a note to oneself once.
     pub fn before(
@@ -147,7 +165,7 @@ impl Messages<'_> {
     ) -> Result<Vec<Listed>> {
         let display = row.map_or(Ok(i64::MAX), |row| self.0.display().position_in(conversation, row))?;
         let filter = format!(
-            "{IS_SHOWN} AND conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?"
+            "{IS_SHOWN} AND {HAS_LINE} AND conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?"
         );
         self.list(&filter, (own.map(|own| own.0), conversation.0, display, row.unwrap_or(Row(0)), limit))
     }
@@ -406,7 +424,7 @@ impl Messages<'_> {
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
         self.0.stubs().forget(row)?;
-        ["noted", "lost", "deliveries", "messages"]
+        ["noted", "lost", "deliveries", "relations", "messages"]
             .iter()
             .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))
     }

@@ -281,6 +281,7 @@ impl Outbox<'_> {
     pub fn refused_by_conversation(&self, limit: u32) -> Result<Vec<(PublicKey, Row, u32)>> {
         let sql = format!(
             "SELECT conversation, min(row), count(*) FROM outbox WHERE +row > 0 AND {STAGE} = ?
+                 AND row NOT IN (SELECT row FROM relations WHERE is_hidden)
              GROUP BY conversation ORDER BY 2 LIMIT ?"
         );
         self.0.rows(&sql, (Stage::Refused as u8, limit), |found| {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 
-use crate::{Result, Transaction};
+use crate::{Purpose, Result, Transaction};
 
 /// How a file is to be prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +52,8 @@ pub struct Unqueued {
     pub problem: Option<Problem>,
 }
 
-/// A message as it was first listed, its whole text, and its file.
-pub type Original = (Unqueued, String, Bytes);
+/// A message as it was first listed, its whole text, its file, and what it is for.
+pub type Original = (Unqueued, String, Bytes, Purpose);
 
 /// See [`Transaction::packing`].
 pub struct Packing<'a>(&'a Transaction<'a>);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::codec::or_default;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
 /// The sealed column of `messages`, and of `outbox`.
@@ -26,8 +27,24 @@ pub struct Record {
     /// Present if this device wrote it.
     pub to: Option<To>,
     /// For received mail: when its swarm saved it, if that said.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "swarmpost_base::codec::or_default")]
+    #[serde(deserialize_with = "or_default")]
     pub saved_at: Option<WallTime>,
+    /// For received mail: the keys that vouch for it besides its author's, the latest first.
+    #[serde(deserialize_with = "or_default")]
+    pub endorsers: Vec<PublicKey>,
+    /// What it is for.
+    pub purpose: Purpose,
+}
+
+/// What a letter is for. Earlier releases wrote nothing here, which reads as a plain message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purpose {
+    /// The number of its kind.
+    #[serde(deserialize_with = "or_default")]
+    pub kind: u8,
+    /// The author and ID of the letter that it is about.
+    #[serde(deserialize_with = "or_default")]
+    pub about: Option<(PublicKey, MessageId)>,
 }
 
 impl Record {

@@ -230,6 +230,8 @@ impl Tx<'_> {
             written_at: WallTime(self.wall().0 / 1000 * 1000),
             stored_at: self.wall(),
             saved_at: None,
+            endorsers: Vec::new(),
+            purpose: stored::purpose(packed.message()),
             body: stored::body(content),
             to: Some(stored::to(to)),
         };

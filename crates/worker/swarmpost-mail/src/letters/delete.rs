@@ -33,11 +33,17 @@ impl Tx<'_> {
                     self.remember_deleted(row, &conversation, &record)?;
                 }
                 self.blank_ahead(&conversation, &record)?;
+                self.erase(row)?;
+                // A chain of hidden letters is not followed, since its length is its sender's to choose.
+                if stored::rules(&record).is_shown {
+                    self.delete_hidden_about(&conversation, &record)
+                } else {
+                    Ok(())
+                }
             }
-            Err(Error::Damaged(_) | Error::NoMessage) => {}
-            Err(error) => return Err(error),
+            Err(Error::Damaged(_) | Error::NoMessage) => self.erase(row),
+            Err(error) => Err(error),
         }
-        self.erase(row)
     }
 
     /// The one way in which a message leaves the store.
@@ -52,15 +58,15 @@ impl Tx<'_> {
         Ok(self.db.messages().remove(row)?)
     }
 
-    /// Every message of a conversation, in the order stored, without opening any.
+    /// Every message of a conversation that has a line there, in the order stored, without opening any.
     pub fn rows_of(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
-        Ok(self.db.messages().rows_of(conversation)?)
+        Ok(self.db.messages().shown_rows_of(conversation)?)
     }
 
     /// Removes every message of a conversation, unsent ones too, and returns how many. A contact, block or group stays.
     pub fn delete_conversation(&self, conversation: &PublicKey) -> Result<usize> {
         let rows = self.rows_of(conversation)?;
-        rows.iter().try_for_each(|row| self.delete(*row))?;
+        self.db.messages().rows_of(conversation)?.into_iter().try_for_each(|row| self.delete(row))?;
         self.forget_if_empty(conversation).map(|()| rows.len())
     }
 
@@ -71,11 +77,11 @@ impl Tx<'_> {
 
     /// Forgets a conversation that has no messages left, unless it has a name or a block.
     pub fn forget_if_empty(&self, conversation: &PublicKey) -> Result<()> {
-        if self.rows_of(conversation)?.is_empty() {
-            self.tell(|feature| feature.emptied(self, conversation))
-        } else {
-            Ok(())
+        let mut is_empty = self.rows_of(conversation)?.is_empty();
+        for hidden in if is_empty { self.db.messages().rows_of(conversation)? } else { Vec::new() } {
+            is_empty &= self.delete_unless_unsent(hidden)?;
         }
+        if is_empty { self.tell(|feature| feature.emptied(self, conversation)) } else { Ok(()) }
     }
 
     /// Removes a message's file, or gives up fetching it. Its text stays.

@@ -5,20 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, codec};
-use swarmpost_envelope::{Address, Destination};
+use swarmpost_envelope::Destination;
 use swarmpost_store::{Body, Listed, Phase, Queued, Record, Stage};
 
 use crate::letters::stored;
-use crate::{Error, Result, Row, State, Tx};
-
-/// Names a message in its conversation, on every device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MessageRef {
-    /// Who signed it.
-    pub author: Address,
-    /// Its ID, which no delivery changes.
-    pub id: MessageId,
-}
+use crate::{Error, MessageRef, Result, Row, State, Tx};
 
 /// One sending of a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

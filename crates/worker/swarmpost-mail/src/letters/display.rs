@@ -77,7 +77,7 @@ impl Tx<'_> {
     /// Stores a message of this device's, after all that its conversation has.
     pub(crate) fn add_now(&self, conversation: &PublicKey, record: &Record) -> Result<Row> {
         let (row, now) = (self.db.messages().next_row()?, self.db.display().now(self.wall())?);
-        Ok(self.db.messages().add(row, now, conversation, record).map(|()| row)?)
+        self.add_letter(row, now, conversation, record).map(|()| row)
     }
 
     /// Notes that one of them has been saved, and so may soon be answered.

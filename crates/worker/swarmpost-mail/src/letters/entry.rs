@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec, limits::MESSAGE_BYTES_MAX};
 use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
-use swarmpost_store::{Body, Listed, Loss, Phase, Stage};
+use swarmpost_store::{Body, Listed, Loss, Phase, Purpose, Stage};
 use swarmpost_wire::mail::Refusal;
 
 use crate::letters::stored;
@@ -230,7 +230,7 @@ impl Tx<'_> {
         let record = self.listed(row)?.record;
         let (manifest, is_whole) = (stored::manifest(&record), !self.lacks_parts(row, &record)?);
         let deleted = matches!(record.body, Body::FileDeleted { .. });
-        let mut head = head_of(record.body);
+        let mut head = head_of(record.body, record.purpose);
         head.file_name.take_if(|_| deleted);
         let Some(manifest) = manifest else { return Ok(StillPacked { head, parts: None }) };
         if !is_whole {
@@ -315,7 +315,7 @@ impl Tx<'_> {
         } else {
             (state, None)
         };
-        let message = head_of(record.body);
+        let message = head_of(record.body, record.purpose);
         Ok(Entry {
             row,
             conversation,
@@ -347,15 +347,14 @@ fn damaged(_: OpenError) -> Error {
     Error::Damaged("an attachment fails its check".into())
 }
 
-fn head_of(body: Body) -> Message {
+fn head_of(body: Body, purpose: Purpose) -> Message {
+    let blank = stored::blank(purpose);
     match body {
         Body::Chat { label, text, file_name, data, urgent, .. } => {
-            Message { label, text, file_name, data, urgent }
+            Message { label, text, file_name, data, urgent, ..blank }
         }
-        Body::Group(data) => Message { data, ..Message::default() },
-        Body::FileDeleted { label, text, file_name, .. } => {
-            Message { label, file_name, ..Message::text(text) }
-        }
+        Body::Group(data) => Message { data, ..blank },
+        Body::FileDeleted { label, text, file_name, .. } => Message { label, text, file_name, ..blank },
         Body::Sealed { .. } => Message::text(LOST_TEXT),
     }
 }

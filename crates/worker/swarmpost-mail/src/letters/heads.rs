@@ -41,7 +41,7 @@ impl Tx<'_> {
         }
         let head = Head { arrival, follows: Follows::of(&opened), digest, timer: opened.timer };
         let (letter, is_admitted) = self.admit(arrival, opened)?;
-        let Letter { conversation, record, .. } = &letter;
+        let Letter { conversation, record } = &letter;
         let mut place = None;
         if is_admitted {
             let row = self.row_for(arrival, record)?;
@@ -55,7 +55,9 @@ impl Tx<'_> {
             self.clear_note(Note::Uncounted(mailbox), id)?;
             return self.remember_passed(record);
         };
-        self.take(row, &letter, Via::Cursor(head))?;
+        if !self.take(row, &letter, Via::Cursor(head))? {
+            return Ok(());
+        }
         if overtaken {
             self.show_where_written(row, conversation, record)?;
         }
@@ -75,7 +77,10 @@ impl Tx<'_> {
         let (follows, digest) = (Follows::of(&opened), opened.content.digest());
         let head = Head { arrival, follows, digest, timer: opened.timer };
         let (letter, is_admitted) = self.admit(arrival, opened)?;
-        if !is_admitted || !self.is_unmet(&letter.conversation, &letter.record)? {
+        if !is_admitted
+            || !self.is_worth_keeping(&letter)?
+            || !self.is_unmet(&letter.conversation, &letter.record)?
+        {
             return Ok(());
         }
         self.take(row, &letter, Via::Ahead(head))?;
@@ -103,12 +108,13 @@ impl Tx<'_> {
             sequence: stamp.sequence,
             written_at: stamp.written_at,
             stored_at: self.wall(),
+            purpose: stored::purpose_of(&content),
             body: stored::body(content),
             to: None,
             saved_at: arrival.saved_at,
+            endorsers: endorser.into_iter().chain(former_endorser).collect(),
         };
-        let endorsers = endorser.into_iter().chain(former_endorser).collect();
-        let letter = Letter { conversation: conversation.unwrap_or(mailbox.0), record, endorsers };
+        let letter = Letter { conversation: conversation.unwrap_or(mailbox.0), record };
         Ok((letter, conversation.is_some()))
     }
 }

@@ -215,10 +215,12 @@ impl Incoming<'_> {
         for mut mailbox in mailboxes.all()? {
             let (keys, awaited) = (self.opening_keys(&mailbox.keys)?, self.awaited(&mailbox.name, None)?);
             let timing = Timing::of(tx, &Page::default(), Source::Live)?;
-            for Unopened { number, id, parts, expires_at, head, .. } in mailboxes.take_kept(&mailbox.name)? {
+            for Unopened { number, id, parts, expires_at, head, saved_at, .. } in
+                mailboxes.take_kept(&mailbox.name)?
+            {
                 let item = Item { id, kind: ItemKind::Head { parts }, body: head };
                 let arrival = self.arrival(&mailbox, &item, number, expires_at, &timing, &awaited)?;
-                self.take_item(&mut mailbox, &keys, &item, &arrival)?;
+                self.take_item(&mut mailbox, &keys, &item, &Arrival { saved_at, ..arrival })?;
             }
             if mailbox.left.is_some() {
                 mailbox.rewind();
@@ -310,6 +312,7 @@ impl Incoming<'_> {
                     parts,
                     expires_at,
                     head: item.body.clone(),
+                    saved_at: arrival.saved_at,
                 };
                 if !self.0.db.mailboxes().keep(&head, UNOPENED_HEADS_MAX)? {
                     let left = mailbox.left.get_or_insert(Left { first: number, last: number, count: 0 });

@@ -212,7 +212,8 @@ impl Tx<'_> {
     fn derived_id(&self, name: MessageId, packed: &Packed) -> MessageId {
         let (mut id, Message { file_name, text, data, .. }) = (name, packed.message());
         let [text, data] = [text.as_bytes(), data].map(|bytes| *blake3::hash(bytes).as_bytes());
-        let said = codec::encode(&(&id.0[..LABEL_END], file_name, text, data));
+        let mut said = codec::encode(&(&id.0[..LABEL_END], file_name, text, data));
+        packed.message().purpose().iter().for_each(|purpose| codec::encode_onto(purpose, &mut said));
         let secret = self.identity().derive_secret("swarmpost 4 id of content", &said);
         id.0[LABEL_END..CONTENT_END].copy_from_slice(&secret[LABEL_END..CONTENT_END]);
         let packing = codec::encode(&(said, packed.parts_digest()));

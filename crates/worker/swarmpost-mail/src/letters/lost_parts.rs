@@ -22,7 +22,8 @@ impl Tx<'_> {
         rows.extend(self.db.seen().row_of(&spelt_name(&arrival.mailbox, &opened.from.0, id))?);
         for row in rows {
             let Some(mut old) = self.intact(row)? else { continue };
-            let new = Record { id, body: body.clone(), from: opened.from.0, ..old.clone() };
+            let purpose = stored::purpose_of(&opened.content);
+            let new = Record { id, body: body.clone(), from: opened.from.0, purpose, ..old.clone() };
             let is_same = [label_name, printed_name]
                 .iter()
                 .any(|name| name(key, &old).is_some_and(|old| name(key, &new) == Some(old)));

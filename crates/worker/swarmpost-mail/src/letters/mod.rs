@@ -22,6 +22,7 @@ pub(crate) mod marks;
 pub(crate) mod notes;
 pub(crate) mod outgoing;
 pub(crate) mod packing;
+pub(crate) mod relations;
 pub(crate) mod repeats;
 pub(crate) mod search;
 pub(crate) mod sent;

@@ -4,6 +4,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Message, Packed};
 use swarmpost_store::{Preparation, Unqueued};
 
+use crate::letters::stored;
 use crate::{Error, Result, Tx};
 
 /// How much of a text the list holds.
@@ -65,15 +66,22 @@ impl Tx<'_> {
             tries: 0,
             problem: None,
         };
-        self.db.packing().add((listed, message.text.clone(), message.data.clone()))?;
+        let (text, data) = (message.text.clone(), message.data.clone());
+        self.db.packing().add((listed, text, data, stored::purpose(message)))?;
         // That empties the log, which must not hold its only copy.
         Ok(self.db.erase_after_commit()?)
     }
 
     /// The whole message, as it was written.
     pub fn unqueued_message(&self, id: u64) -> Result<Message> {
-        let (listed, text, data) = self.db.packing().original(id)?.ok_or(Error::NoMessage)?;
-        Ok(Message { text, data, file_name: listed.file_name, urgent: listed.urgent, ..Message::default() })
+        let (listed, text, data, purpose) = self.db.packing().original(id)?.ok_or(Error::NoMessage)?;
+        Ok(Message {
+            text,
+            data,
+            file_name: listed.file_name,
+            urgent: listed.urgent,
+            ..stored::blank(purpose)
+        })
     }
 
     /// Changes what the list says of one, if it is still there.

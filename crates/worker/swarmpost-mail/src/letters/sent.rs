@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Message, Packed};
-use swarmpost_store::{Body, Keys, Mailbox, Meaning, Phase, Record};
+use swarmpost_store::{Body, Keys, Mailbox, Meaning, Phase, Purpose, Record};
 
 use crate::letters::stored;
 use crate::letters::take::short_hash;
@@ -81,10 +81,11 @@ pub(crate) fn echoes_of(mailbox: &Mailbox) -> PublicKey {
 /// Whether `message` is what an ID stands for, whatever their labels, and however either is packed.
 pub(crate) fn says(meaning: &Meaning, message: &Message) -> bool {
     let Message { file_name, text, data, .. } = message;
+    let purpose = stored::purpose(message);
     let with_text = || blake3::Hasher::new().update(text.as_bytes()).update(data).finalize();
     meaning.content.is_some_and(|content| {
-        content == hash(file_name, text, 0, blake3::hash(data).into())
-            || content == hash(file_name, "", text.len() as u32, with_text().into())
+        content == hash(file_name, text, 0, blake3::hash(data).into(), purpose)
+            || content == hash(file_name, "", text.len() as u32, with_text().into(), purpose)
     })
 }
 
@@ -102,14 +103,26 @@ pub(crate) fn sketched_as_before(meaning: Option<&Meaning>, packed: Packed) -> P
 pub(crate) fn hash_of(record: &Record) -> Option<[u8; 16]> {
     let Body::Chat { file_name, text, data, .. } = &record.body else { return None };
     Some(match stored::manifest(record) {
-        Some(manifest) => hash(file_name, text, manifest.text_bytes, manifest.unpacked_digest()),
-        None => hash(file_name, text, 0, blake3::hash(data).into()),
+        Some(manifest) => {
+            hash(file_name, text, manifest.text_bytes, manifest.unpacked_digest(), record.purpose)
+        }
+        None => hash(file_name, text, 0, blake3::hash(data).into(), record.purpose),
     })
 }
 
 /// Of the text in a head, and of the rest, which starts with `text_bytes` more.
-fn hash(file_name: &Option<String>, text: &str, text_bytes: u32, rest: [u8; 32]) -> [u8; 16] {
-    short_hash(&rest, &codec::encode(&(file_name, text, text_bytes)))
+fn hash(
+    file_name: &Option<String>,
+    text: &str,
+    text_bytes: u32,
+    rest: [u8; 32],
+    purpose: Purpose,
+) -> [u8; 16] {
+    let mut said = codec::encode(&(file_name, text, text_bytes));
+    if purpose != Purpose::default() {
+        codec::encode_onto(&purpose, &mut said);
+    }
+    short_hash(&rest, &said)
 }
 
 /// The key to the parts follows from their digest, so that is not kept.

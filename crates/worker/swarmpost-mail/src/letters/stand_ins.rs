@@ -128,7 +128,7 @@ impl Tx<'_> {
         if self.stand_in(&record.mailbox, record.id)? == Some(row) {
             messages.set_phase(row, Phase::Done)?;
             self.await_end_of(record.mailbox)?;
-        } else if messages.deliver(row)? && !is_new {
+        } else if self.complete(row, &record)? && !is_new {
             messages.mark_shown(row)?;
         }
         Ok(())
@@ -158,12 +158,16 @@ impl Tx<'_> {
                 continue;
             }
             // A file that was deleted on another device may still come, after a loss.
-            if let Some(content) = stored::content(&record) {
+            if matches!(record.body, Body::Chat { .. }) {
                 self.remember(&self.listed(row)?.conversation, &record, Some(row))?;
                 self.clear_note(Note::StandIn(*mailbox), id)?;
+            }
+            messages.set_phase(row, Phase::UnderWay)?;
+            if self.complete(row, &record)?
+                && let Some(content) = stored::content(&record)
+            {
                 self.emit(Event::Delivered { row, mailbox: *mailbox, id, digest: content.digest() });
             }
-            messages.set_phase(row, Phase::UnderWay).and_then(|()| messages.deliver(row))?;
             if !self.has_note(Note::Unprinted(*mailbox), id)? {
                 messages.mark_shown(row)?;
             }

@@ -1,16 +1,17 @@
 //! Between the envelope's types and the store's. Either can change without the other.
 
 use swarmpost_envelope::{
-    Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Packing, Sketch, Stamp,
+    Address, Content, Destination, GroupKeys, Kind, MailboxKeys, Manifest, Message, Packing, Rules, Sketch,
+    Stamp,
 };
-use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
+use swarmpost_store::{Body, Keys, Parts, Purpose, Record, SharedKeys, To};
 
 use crate::MessageRef;
 
 pub(crate) fn body(content: Content) -> Body {
     match content {
         Content::Chat {
-            message: Message { label, text, file_name, data, urgent },
+            message: Message { label, text, file_name, data, urgent, .. },
             manifest,
             preview,
             compress,
@@ -32,7 +33,7 @@ pub(crate) fn body(content: Content) -> Body {
 pub(crate) fn content(record: &Record) -> Option<Content> {
     match record.body.clone() {
         Body::Chat { label, text, file_name, data, preview, compress, urgent, .. } => Some(Content::Chat {
-            message: Message { label, text, file_name, data, urgent },
+            message: Message { label, text, file_name, data, urgent, ..blank(record.purpose) },
             manifest: manifest(record),
             preview,
             compress,
@@ -44,6 +45,24 @@ pub(crate) fn content(record: &Record) -> Option<Content> {
 
 pub(crate) fn reference(record: &Record) -> MessageRef {
     MessageRef { author: Address(record.from), id: record.id }
+}
+
+pub(crate) fn purpose(message: &Message) -> Purpose {
+    Purpose { kind: message.kind as u8, about: message.about.map(|about| (about.author.0, about.id)) }
+}
+
+pub(crate) fn purpose_of(content: &Content) -> Purpose {
+    if let Content::Chat { message, .. } = content { purpose(message) } else { Purpose::default() }
+}
+
+/// A message that has only its kind, and what it is about.
+pub(crate) fn blank(Purpose { kind, about }: Purpose) -> Message {
+    let about = about.map(|(author, id)| MessageRef { author: Address(author), id });
+    Message { kind: Kind::numbered(kind).unwrap_or_default(), about, ..Message::default() }
+}
+
+pub(crate) fn rules(record: &Record) -> Rules {
+    blank(record.purpose).kind.rules()
 }
 
 pub(crate) fn manifest(record: &Record) -> Option<Manifest> {

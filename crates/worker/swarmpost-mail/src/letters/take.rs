@@ -10,12 +10,10 @@ use crate::letters::notes::Note;
 use crate::letters::stored;
 use crate::{Error, Event, Result, Row, Tx};
 
-/// A letter on its way in.
+/// A letter on its way in. Its record has its kind, what it is about, and the evidence of who wrote it.
 pub(crate) struct Letter {
     pub conversation: PublicKey,
     pub record: Record,
-    /// The keys that have signed it besides its author's, the latest first.
-    pub endorsers: Vec<PublicKey>,
 }
 
 /// The way by which a letter has come.
@@ -83,16 +81,16 @@ pub(crate) struct Elsewhere {
 }
 
 impl Tx<'_> {
-    /// Stores a letter that its conversation has not had, in a free `row`, and tells the features.
-    pub(crate) fn take(&self, row: Row, letter: &Letter, via: Via) -> Result<()> {
-        let Letter { conversation, record, .. } = letter;
+    /// Stores a letter that its conversation has not had, in a free `row`, and tells the features. Returns whether it stays.
+    pub(crate) fn take(&self, row: Row, letter: &Letter, via: Via) -> Result<bool> {
+        let Letter { conversation, record } = letter;
         let time = match via {
             Via::Cursor(head) | Via::Ahead(head) => {
                 self.time_for(head.arrival, row, conversation, head.follows.time)?
             }
             Via::OtherStore(was) => self.db.display().now(self.wall())? - (self.wall() - was.stands_at),
         };
-        self.db.messages().add(row, time, conversation, record)?;
+        self.add_letter(row, time, conversation, record)?;
         match via {
             Via::Cursor(head) => self.place_head(row, letter, head, time, false)?,
             Via::Ahead(head) => self.place_head(row, letter, head, time, true)?,
@@ -104,15 +102,16 @@ impl Tx<'_> {
         }
         self.tell(|feature| feature.taken(self, row, letter, via))?;
         match via {
-            Via::Ahead(head) => Ok(self.db.ahead().mark_early(row, &record.mailbox, &head.digest)?),
-            _ if record.to.is_some() || stored::parts(record) > 0 => Ok(()),
-            Via::Cursor(head) => self.deliver(row, record, head.digest),
-            Via::OtherStore(was) => self.deliver_carried(row, was.is_new),
+            Via::Ahead(head) => self.db.ahead().mark_early(row, &record.mailbox, &head.digest)?,
+            _ if record.to.is_some() || stored::parts(record) > 0 => {}
+            Via::Cursor(head) => self.deliver(row, record, head.digest)?,
+            Via::OtherStore(was) => self.deliver_carried(row, was.is_new)?,
         }
+        if self.is_worth_keeping(letter)? { Ok(true) } else { self.delete(row).map(|()| false) }
     }
 
     fn place_head(&self, row: Row, letter: &Letter, head: Head, time: Time, is_early: bool) -> Result<()> {
-        let (Letter { conversation, record, .. }, arrival) = (letter, head.arrival);
+        let (Letter { conversation, record }, arrival) = (letter, head.arrival);
         if arrival.mailbox != self.identity().mailbox() {
             self.db.display().sort_events(conversation, head.follows.record, row, time)?;
         }
@@ -121,7 +120,7 @@ impl Tx<'_> {
         }
         self.remember(conversation, record, Some(row))?;
         let has_parts = stored::parts(record) > 0;
-        if (is_early || has_parts) && stored::head_shows_it(record) {
+        if (is_early || has_parts) && stored::rules(record).is_shown && stored::head_shows_it(record) {
             self.emit(Event::Shown { row, mailbox: record.mailbox, id: record.id });
         }
         if has_parts {
@@ -131,12 +130,7 @@ impl Tx<'_> {
         Ok(())
     }
 
-    fn place_sent(
-        &self,
-        row: Row,
-        Letter { conversation, record, .. }: &Letter,
-        was: Elsewhere,
-    ) -> Result<()> {
+    fn place_sent(&self, row: Row, Letter { conversation, record }: &Letter, was: Elsewhere) -> Result<()> {
         // Its own device may have sent it since, or been told not to. So it goes again only if the worker asks.
         self.db.messages().set_phase(row, if was.is_done { Phase::Done } else { Phase::Abandoned })?;
         if matches!(record.body, Body::Chat { label: Some(_), .. })
@@ -149,7 +143,7 @@ impl Tx<'_> {
     }
 
     fn place_received(&self, row: Row, letter: &Letter, was: Elsewhere) -> Result<()> {
-        let (Letter { conversation, record, .. }, messages) = (letter, self.db.messages());
+        let (Letter { conversation, record }, messages) = (letter, self.db.messages());
         if was.is_stand_in {
             self.add_stand_in(row, record, was.is_new)?;
         } else {
@@ -164,15 +158,11 @@ impl Tx<'_> {
         Ok(())
     }
 
-    fn is_read_already(
-        &self,
-        row: Row,
-        Letter { conversation, record, .. }: &Letter,
-        via: Via,
-    ) -> Result<bool> {
+    fn is_read_already(&self, row: Row, Letter { conversation, record }: &Letter, via: Via) -> Result<bool> {
         let me = self.identity().address().0;
         Ok(match via {
             _ if record.to.is_some() => false,
+            _ if !stored::rules(record).is_shown => true,
             _ if self.has_note(Note::ReadElsewhere(*conversation), record.id)? => true,
             Via::OtherStore(was) => !was.is_unread,
             _ if record.mailbox.0 == me => self.other_half(row)?.is_some(),
@@ -188,13 +178,22 @@ impl Tx<'_> {
             self.tell(|feature| feature.whole(self, row))?;
         }
         if !self.db.ahead().is_early(row)? {
-            if self.db.messages().deliver(row)? {
+            if self.complete(row, record)? {
                 self.emit(Event::Delivered { row, mailbox, id, digest });
             }
         } else if !stored::head_shows_it(record) {
             self.emit(Event::Shown { row, mailbox, id });
         }
         Ok(())
+    }
+
+    /// Makes a received letter done. Returns whether programs are now to be handed it.
+    pub(crate) fn complete(&self, row: Row, record: &Record) -> Result<bool> {
+        let messages = self.db.messages();
+        Ok(match stored::rules(record).notifies {
+            true => messages.deliver(row)?,
+            false => messages.set_phase(row, Phase::Done).map(|()| false)?,
+        })
     }
 
     /// Runs what a message calls for. If that fails for any reason but the store itself, it is undone and the page

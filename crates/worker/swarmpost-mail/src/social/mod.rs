@@ -102,7 +102,6 @@ pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()>
     if tx.about(conversation)?.is_some_and(|about| about.name.is_none() && !about.blocked) {
         tx.db.conversations().remove(conversation)?;
         tx.timers().forget_conversation(conversation)?;
-        tx.staff().forget_endorsers(conversation)?;
     }
     Ok(())
 }

@@ -29,6 +29,7 @@ impl Story {
     fn new() -> Self {
         let laptop = Device::new();
         let long = data_encoding::BASE64.encode(&swarmpost_base::testing::noise(1, 15_000));
+        let about = |number| Some(MessageRef { author: peer().address(), id: MessageId([number; 16]) });
         let letters = [
             (Message::text("read"), None),
             (photo(), None),
@@ -37,6 +38,10 @@ impl Story {
             (Message::text("timed"), Some(MINUTE)),
             (Message { text: "timed, and its file deleted".into(), ..photo() }, Some(MINUTE)),
             (Message::text("timed and unread"), Some(MINUTE)),
+            (Message { about: about(1), ..Message::text("a reply") }, None),
+            (Message { kind: Kind::Receipt, about: about(1), ..Message::default() }, None),
+            (Message { kind: Kind::Timer, ..Message::default() }, Some(MINUTE)),
+            (Message::text("last"), None),
         ];
         let (to, mut heads, mut parts) =
             (Destination::Person(laptop.store.identity().address()), vec![], vec![]);
@@ -92,7 +97,19 @@ fn conversation(device: &Device, seconds: u64) -> Vec<impl PartialEq + std::fmt:
         let (id, unread) = (entry.id.0[0], entry.unread);
         let (line, whole) = device.with(|tx| Ok((tx.line(entry.clone())?, tx.content(entry.row)?)));
         let file = (id != 6).then(|| blake3::hash(&whole.data));
-        (id, blake3::hash(line.text.as_bytes()), file, unread, line.urgent, line.disappears_after, line.doubt)
+        let about_it = device.with(|tx| tx.letters_about(entry.row));
+        let about_it = Vec::from_iter(about_it.iter().map(|it| (it.id.0[0], it.message.kind)));
+        assert_eq!(about_it.len(), if id == 1 { 2 } else { 0 });
+        (
+            id,
+            about_it,
+            blake3::hash(line.text.as_bytes()),
+            file,
+            unread,
+            line.urgent,
+            line.disappears_after,
+            line.doubt,
+        )
     };
     device.thread().into_iter().map(seen).collect()
 }
@@ -117,7 +134,7 @@ fn orders() -> Vec<Vec<Way>> {
 fn every_order_of_the_four_ways_gives_the_same_conversation() {
     let (story, reference) = (Story::new(), Story::new().laptop);
     let expected = [50, 61].map(|seconds| (seconds, conversation(&reference, seconds)));
-    assert_eq!([expected[0].1.len(), expected[1].1.len()], [7, 5]);
+    assert_eq!([expected[0].1.len(), expected[1].1.len()], [9, 7]);
     assert_eq!(orders().len(), 46);
     let mut wrong = Vec::new();
     for (order, is_in_use) in orders().iter().flat_map(|order| [(order, false), (order, true)]) {
@@ -134,7 +151,7 @@ fn every_order_of_the_four_ways_gives_the_same_conversation() {
             Vec::from_iter(phone.with(|tx| tx.delivered_after(0, 99)).iter().map(|it| it.id.0[0]));
         handed.sort_unstable();
         let missing = phone.with(|tx| tx.missing_from(&peer().address()));
-        if handed != [1, 2, 3, 4, 5, 6, 7] || missing > 0 {
+        if handed != [1, 2, 3, 4, 5, 6, 7, 8, 11] || missing > 0 {
             wrong.push(format!(
                 "{order:?}, {is_in_use}: programs got {handed:?}, and {missing} count as missing"
             ));

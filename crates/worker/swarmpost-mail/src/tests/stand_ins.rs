@@ -35,7 +35,7 @@ fn after_it_came_early(message: &Message) -> (Device, Item) {
 }
 
 impl Device {
-    fn take_backup_of(&self, other: &Self) {
+    pub(super) fn take_backup_of(&self, other: &Self) {
         let file = other.with(backup_of);
         self.with(|tx| take_backup(tx, &file));
     }

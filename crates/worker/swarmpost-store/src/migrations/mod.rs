@@ -4,6 +4,7 @@
 //! `old_NAME`. What the step's `convert` does not drop is then copied, column by column.
 
 mod steps;
+mod to_10;
 mod to_3;
 mod to_4;
 mod to_5;

@@ -2,7 +2,7 @@
 //!
 //! A store counts the steps that it has taken, so a new step goes last, and one that is here keeps its tables.
 
-use super::to_7;
+use super::{to_7, to_10};
 use crate::{Result, Transaction};
 
 /// In the order in which they are taken.
@@ -21,6 +21,7 @@ pub(crate) const STEPS: &[Step] = &[
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
     // And version 10.
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
+    to_10::letters::STEP,
 ];
 
 /// That of a store which has taken so many steps.

@@ -175,7 +175,20 @@ impl From<OldRecord> for Record {
             OldKeys::Person(_) => To::Person,
             OldKeys::Group(epoch, read, write) => To::Holders(SharedKeys { epoch, read, write }),
         });
-        Self { mailbox, id, from, device, sequence, written_at, stored_at, body, to, saved_at: None }
+        Self {
+            mailbox,
+            id,
+            from,
+            device,
+            sequence,
+            written_at,
+            stored_at,
+            body,
+            to,
+            saved_at: None,
+            endorsers: Vec::new(),
+            purpose: Default::default(),
+        }
     }
 }
 
@@ -190,6 +203,8 @@ impl From<OldHead> for Record {
             written_at: WallTime(0),
             stored_at: WallTime(0),
             saved_at: None,
+            endorsers: Vec::new(),
+            purpose: Default::default(),
             body: Body::Sealed { parts, head: Some(body) },
             to: Some(To::Person),
         }

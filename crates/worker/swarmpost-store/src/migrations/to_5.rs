@@ -44,6 +44,8 @@ mod tests {
             written_at: WallTime(6),
             stored_at: WallTime(6),
             saved_at: None,
+            endorsers: Vec::new(),
+            purpose: Default::default(),
             body: Body::Group("event".into()),
             to: Some(To::Person),
         };

@@ -14,10 +14,11 @@ use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_envelope::{Account, Address, DeviceKeys};
 use swarmpost_group::account::Fact;
 use swarmpost_map::Invite;
-use swarmpost_store::{Body, Phase};
+use swarmpost_store::{Body, Phase, Record};
 
 use super::change::{self, Change, Changes};
 use super::{DeviceError, Devices};
+use crate::letters::stored;
 use crate::{Error, Result, Row};
 
 /// How much of the file a step of reading is to be given, unless less is left.
@@ -46,6 +47,16 @@ pub struct Tally {
     pub files: u64,
     /// Messages that a backup lacks, since they are damaged on its device.
     pub damaged: u64,
+}
+
+impl Tally {
+    /// A hidden letter is no message to a person.
+    pub(super) fn count(&mut self, record: &Record, is_unsent: bool) {
+        if stored::rules(record).is_shown {
+            self.messages += 1;
+            self.unsent += u64::from(is_unsent);
+        }
+    }
 }
 
 /// How far the writing of a backup has come.
@@ -295,19 +306,22 @@ impl Devices<'_> {
         let listed = self.0.listed(row)?;
         let is_unsent = listed.record.to.is_some() && !self.is_saved(row, listed.phase)?;
         let is_withdrawn = is_unsent && listed.phase == Phase::Cancelled;
-        if is_withdrawn || !matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. }) {
+        if is_withdrawn
+            || !stored::rules(&listed.record).is_copied
+            || !matches!(listed.record.body, Body::Chat { .. } | Body::FileDeleted { .. })
+        {
             return Ok(());
         }
         let is_ahead = self.0.db.ahead().is_early(row)?
             || self.0.stand_in(&listed.record.mailbox, listed.record.id)? == Some(row);
         let kind = if is_ahead { Change::Ahead } else { Change::Message };
         let (conversation, id) = (listed.conversation, listed.record.id);
+        let record = listed.record.clone();
         tally.files += u64::from(self.carry(listed, kind, true, changes)?);
         if let Some(stub) = unless_damaged(self.0.stub_of(row))? {
             changes.push(&Change::Stub(conversation, id, stub));
         }
-        tally.messages += 1;
-        tally.unsent += u64::from(is_unsent);
+        tally.count(&record, is_unsent);
         Ok(())
     }
 

@@ -100,6 +100,7 @@ pub(super) struct Carried {
     /// Whether no program has been handed it.
     pub is_new: bool,
     pub timer: Option<Countdown>,
+    /// Earlier releases' records lack their endorsers, and this is the one that is known.
     pub endorser: Option<PublicKey>,
     /// It is last, since its encoding may grow.
     pub record: Record,

@@ -71,7 +71,8 @@ enum Owed {
 impl Devices<'_> {
     /// Hears that a message has been saved. Other devices find posts, and notes to oneself, in their mailboxes.
     pub(crate) fn note_saved(self, row: Row) -> Result<()> {
-        let is_owed = self.has_peers()? && self.0.intact(row)?.is_some_and(|it| self.is_direct(&it));
+        let is_owed = self.has_peers()?
+            && self.0.intact(row)?.is_some_and(|it| self.is_direct(&it) && stored::rules(&it).is_copied);
         self.owe(is_owed.then_some(Owed::Sent(row)))
     }
 
@@ -388,11 +389,13 @@ impl Devices<'_> {
         Ok(rows.into_iter().filter_map(move |row| self.sound(row).transpose()))
     }
 
-    /// A damaged message must not stop the engine. Nor must a text that fits no batch, and has lost its parts with its file.
+    /// A letter that is to be copied. A damaged one must not stop the engine. Nor must a text that fits no batch, and has lost its parts with its file.
     fn sound(self, row: Row) -> Result<Option<Listed>> {
         match self.0.listed(row) {
             Err(Error::Damaged(_) | Error::NoMessage) => Ok(None),
-            listed => Ok(Some(listed?).filter(|it| codec::encoded_len(&it.record) <= LONG_TEXT_BYTES_MAX)),
+            listed => Ok(Some(listed?).filter(|it| {
+                stored::rules(&it.record).is_copied && codec::encoded_len(&it.record) <= LONG_TEXT_BYTES_MAX
+            })),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::letters::stored::{self, reference};
 use crate::letters::take::{Elsewhere, Letter, Via};
 use crate::people::contacts::{About, Group};
 use crate::social::Membership;
-use crate::{Result, Row, State};
+use crate::{Kind, Result, Row, State};
 
 /// The first and last of the rows that are left for the history that linking brings. What of it the mailboxes no longer
 /// hold is older than all that they do, and comes later.
@@ -76,7 +76,7 @@ impl Devices<'_> {
             is_unread: unread,
             is_new,
             timer: tx.timers().countdown(row, record.id)?.map(countdown),
-            endorser: if is_sent { None } else { tx.staff().endorser_to_carry(record)? },
+            endorser: if is_sent { None } else { tx.staff().endorser_of(record)? },
             record: listed.record,
         })));
         long_text.into_iter().for_each(|text| to.push(&Change::LongText(conversation, of, text)));
@@ -131,7 +131,8 @@ impl Devices<'_> {
             Body::FileDeleted { bytes, .. } => u32::try_from(*bytes).is_ok(),
             Body::Group(_) | Body::Sealed { .. } => false,
         };
-        if !is_sound || is_sent && !is_own {
+        let is_copied = Kind::numbered(record.purpose.kind).is_some_and(|kind| kind.rules().is_copied);
+        if !is_sound || !is_copied || is_sent && !is_own {
             return Ok(());
         }
         if !is_sent && stands != Stands::AheadOfBacklog && stored::parts(record) == 0 {
@@ -164,8 +165,7 @@ impl Devices<'_> {
         let is_recent =
             is_sent && stands == Stands::InHistory && tx.setting(HISTORY_HAS_CAUGHT_UP)?.is_some();
         self.add(&carried, if is_recent { Stands::Next } else { stands })?;
-        tally.messages += 1;
-        tally.unsent += u64::from(!carried.is_done);
+        tally.count(record, !carried.is_done);
         Ok(())
     }
 
@@ -194,12 +194,9 @@ impl Devices<'_> {
         });
         let is_stand_in = stands == Stands::AheadOfBacklog;
         let was = Elsewhere { stands_at, is_done, is_unread, is_new, is_stand_in, countdown };
-        let letter = Letter {
-            conversation,
-            record: carried.record.clone(),
-            endorsers: Vec::from_iter(carried.endorser),
-        };
-        tx.take(row, &letter, Via::OtherStore(was)).map(|()| row)
+        let mut record = carried.record.clone();
+        record.endorsers.extend(carried.endorser.filter(|key| !record.endorsers.contains(key)));
+        tx.take(row, &Letter { conversation, record }, Via::OtherStore(was)).map(|_| row)
     }
 
     /// The messages that came without their files, will not get them from their mailboxes, and are not yet in the feed.

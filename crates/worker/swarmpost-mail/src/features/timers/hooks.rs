@@ -11,10 +11,10 @@ pub(crate) struct Hooks;
 
 impl Feature for Hooks {
     fn taken(&self, tx: &Tx, row: Row, letter: &Letter, via: Via) -> Result<()> {
-        let Letter { conversation, record, endorsers } = letter;
+        let Letter { conversation, record } = letter;
         match via {
             Via::Cursor(head) | Via::Ahead(head) => {
-                let (found, endorser) = ((record, head.arrival.number), endorsers.first().copied());
+                let (found, endorser) = ((record, head.arrival.number), record.endorsers.first().copied());
                 tx.timers().note_received(row, conversation, found, head.timer, endorser)
             }
             Via::OtherStore(was) => {

@@ -101,7 +101,7 @@ impl Tx<'_> {
         let wanted = due.iter().map(|it| cost(it.row)).sum::<Result<u64>>()?;
         let (room, mut taken) = (if due.len() > 1 { self.proven_free_bytes(wanted) } else { wanted }, 0);
         for timed @ Timed { row, id, ends_at, .. } in due {
-            if self.db.messages().id(row)? != Some(id) {
+            if self.db.messages().id(row)? != Some(id) || timers.goes_with_another(row)? {
                 timers.forget(row)?;
             } else if let Some(until) = ends_at.map(|at| at + WORD_WAIT).filter(|until| *until > self.wall())
                 && timers.awaits_word_of_setter(&timed)?
@@ -392,6 +392,18 @@ impl Timers<'_> {
             Some(_) if self.0.entry(row)?.text_bytes > 0 => Ok(self.0.db.messages().mark_one_unread(row)?),
             Some(_) => self.start_if_read(row),
         }
+    }
+
+    /// A hidden letter is read as it arrives, and must not vanish before the message that it is about has been read.
+    fn goes_with_another(self, row: Row) -> Result<bool> {
+        let tx = self.0;
+        if !tx.is_hidden(row)? {
+            return Ok(false);
+        }
+        let Some((conversation, record)) = tx.db.messages().conversation(row)?.zip(tx.intact(row)?) else {
+            return Ok(false);
+        };
+        Ok(tx.subject_of_hidden(&conversation, &record)?.is_some())
     }
 
     fn put(self, conversation: &PublicKey, timer: Timer) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Whether a letter bears its sender's name. That depends on when its swarm saved it, and never on when it was fetched.
+//! When people were revoked or signed devices out, by their locks. [`super::trust`] judges their letters by these dates.
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
@@ -8,9 +8,9 @@ use swarmpost_wire::dates::{Dates, Offered};
 use swarmpost_wire::lock::{Lock, Rank, Ruling};
 
 use super::Staff;
+use crate::Result;
 use crate::letters::take::short_hash;
 use crate::table::{Kind, Table};
-use crate::{Result, Row};
 
 const DATES: Table<Dated> = Table::new(Kind::Dates);
 /// Those who have written to this device, and whose locks have yet to show what the book says of them.
@@ -20,10 +20,7 @@ const AWAITED: Table<(Address, u8)> = Table::new(Kind::AwaitedDate);
 /// After so many, the lock is read only whenever the book is.
 const VAIN_LOOKS_MAX: u8 = 12;
 /// Within each sender: their letters under a key that is not known, each with whether their lock has been asked for since.
-const NEW_KEYS: Table<(MessageId, bool)> = Table::new(Kind::NewKeys);
-/// The latest keys that have endorsed a sender's messages, newest first. A message itself keeps only a hash.
-const ENDORSERS: Table<Vec<PublicKey>> = Table::new(Kind::Endorsers);
-const ENDORSERS_MAX: usize = 16;
+pub(super) const NEW_KEYS: Table<(MessageId, bool)> = Table::new(Kind::NewKeys);
 
 /// A lock's dates, and how far it had come.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,108 +36,7 @@ impl Dated {
     }
 }
 
-/// Why a message does not bear its sender's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Doubt {
-    /// It was saved after the organisation had revoked that address.
-    Revoked,
-    /// It was saved after its sender had signed devices out, and from one of those. It may have been written before.
-    SignedOut,
-    /// One of those has befallen its sender, and this device is still asking whether the message was saved before.
-    Unchecked,
-}
-
 impl Staff<'_> {
-    /// Notes which key has endorsed a message, for when its sender is heard to have moved.
-    pub(crate) fn note_endorser(self, row: Row, record: &Record, endorser: Option<PublicKey>) -> Result<()> {
-        if let Some(key) = endorser {
-            let mut keys = ENDORSERS.get(self.0, &record.from.0)?.unwrap_or_default();
-            if !keys.contains(&key) {
-                keys.insert(0, key);
-                keys.truncate(ENDORSERS_MAX);
-                ENDORSERS.put(self.0, &record.from.0, &keys)?;
-            }
-        }
-        self.note_endorsed_letter(Address(record.from), record.id, Some(row), endorser)
-    }
-
-    /// That key for another device, even if its sender has yet to be heard to have moved.
-    pub(crate) fn endorser_to_carry(self, record: &Record) -> Result<Option<PublicKey>> {
-        if let Some(key) = self.endorser_of(record)? {
-            return Ok(Some(key));
-        }
-        for key in ENDORSERS.get(self.0, &record.from.0)?.unwrap_or_default() {
-            if self.0.db.seen().contains(&endorsement(&Address(record.from), record.id, &key))? {
-                return Ok(Some(key));
-            }
-        }
-        Ok(None)
-    }
-
-    pub(crate) fn forget_endorsers(self, sender: &PublicKey) -> Result<()> {
-        ENDORSERS.remove(self.0, &sender.0)
-    }
-
-    pub(crate) fn note_endorsed_letter(
-        self,
-        from: Address,
-        id: MessageId,
-        row: Option<Row>,
-        endorser: Option<PublicKey>,
-    ) -> Result<()> {
-        let name = endorser.map(|key| endorsement(&from, id, &key));
-        Ok(name.map_or(Ok(()), |name| self.0.db.seen().add(&name, row))?)
-    }
-
-    /// That key, if its sender is known to have moved to it.
-    pub(crate) fn endorser_of(self, record: &Record) -> Result<Option<PublicKey>> {
-        self.endorser_of_letter(Address(record.from), record.id)
-    }
-
-    pub(crate) fn endorser_of_letter(self, from: Address, id: MessageId) -> Result<Option<PublicKey>> {
-        for key in self.0.locks().moves(&from)?.keys().rev() {
-            if self.0.db.seen().contains(&endorsement(&from, id, &key))? {
-                return Ok(Some(key));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Whether a notice is not from a device that was signed out. While its sender's lock is being read, none is known to be.
-    pub(crate) fn is_endorsed(self, from: &Address, endorser: Option<PublicKey>) -> Result<bool> {
-        if *from != self.0.identity().address() && self.0.locks().is_open(from)? {
-            return Ok(false);
-        }
-        let latest = self.0.locks().moves(from)?.latest();
-        Ok(latest.is_none_or(|(_, key)| endorser == Some(key)))
-    }
-
-    /// Why a message that was `saved` then should not bear its sender's name.
-    pub(crate) fn doubt(self, from: &Address, id: MessageId, saved: WallTime) -> Result<Option<Doubt>> {
-        let has_word_of = |key| Ok(self.0.db.seen().contains(&endorsement(from, id, &key))?);
-        Ok(match self.doubt_by_known_dates(from, saved, has_word_of)? {
-            Some(_) if self.is_being_dated(from)? => Some(Doubt::Unchecked),
-            Some(Doubt::SignedOut)
-                if NEW_KEYS.within(self.0, from.as_bytes()).get(self.0, &id.0)?.is_some() =>
-            {
-                Some(Doubt::Unchecked)
-            }
-            doubt => doubt,
-        })
-    }
-
-    /// Whether a notice that was `saved` then is from a device that had been signed out.
-    pub(crate) fn was_signed_out(
-        self,
-        from: &Address,
-        endorser: Option<PublicKey>,
-        saved: WallTime,
-    ) -> Result<bool> {
-        let keys = self.0.locks().moves(from)?.endorsers(&self.dated(from)?.dates, saved);
-        Ok(!keys.is_empty() && endorser.is_none_or(|key| !keys.contains(&key)))
-    }
-
     /// By their lock. After a reinstatement it holds until a sign-out that came between has been dated.
     pub(crate) fn revoked_since(self, person: &Address) -> Result<Option<WallTime>> {
         let Some(since) = self.dated(person)?.dates.revoked else { return Ok(None) };
@@ -154,31 +50,6 @@ impl Staff<'_> {
         Ok(self.dated(person)?.is_revoked()
             && self.person_at(person)?.is_none()
             && (self.0.summary()?.last_sync.is_none() || self.is_book_coming()?))
-    }
-
-    fn doubt_by_known_dates(
-        self,
-        from: &Address,
-        saved: WallTime,
-        has_word_of: impl Fn(PublicKey) -> Result<bool>,
-    ) -> Result<Option<Doubt>> {
-        let dates = self.dated(from)?.dates;
-        if self.has_revoked(from)? && dates.revoked.is_none_or(|since| since <= saved) {
-            return Ok(Some(Doubt::Revoked));
-        }
-        let mut doubt = None;
-        for key in self.0.locks().moves(from)?.endorsers(&dates, saved) {
-            if has_word_of(key)? {
-                return Ok(None);
-            }
-            doubt = Some(Doubt::SignedOut);
-        }
-        Ok(doubt)
-    }
-
-    pub(crate) fn doubts(self, record: &Record) -> Result<bool> {
-        let saved = record.saved_at.unwrap_or(record.stored_at);
-        Ok(self.doubt(&Address(record.from), record.id, saved)?.is_some())
     }
 
     /// Hears of a new message. Its sender's lock is fetched if its name depends on that.
@@ -310,9 +181,4 @@ impl Staff<'_> {
 /// What `seen` knows a sender by before the cursor has passed any of their mail.
 fn writer(from: &Address) -> [u8; 16] {
     short_hash(from.as_bytes(), b"has written")
-}
-
-/// What `seen` knows an endorsement by.
-fn endorsement(from: &Address, id: MessageId, endorser: &PublicKey) -> [u8; 16] {
-    short_hash(&endorser.0, &[&from.as_bytes()[..], &id.0].concat())
 }

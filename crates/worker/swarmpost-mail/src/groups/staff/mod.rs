@@ -12,6 +12,7 @@ mod orders;
 mod registrar;
 mod strays;
 mod teams;
+mod trust;
 mod unmet;
 
 use std::collections::BTreeSet;
@@ -25,12 +26,12 @@ use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Organisation};
 
 pub(crate) use doubts::Dated;
-pub use doubts::Doubt;
 pub use enrolment::{Enrolment, Rebuff};
 pub use error::StaffError;
 pub use import::{Difference, DifferenceKind, Import};
 pub use names::{Colleague, ColleagueState};
 pub use registrar::Invitation;
+pub use trust::Doubt;
 
 use crate::social::{TaskName, Urgency};
 use crate::table::{Kind, Table};

@@ -65,7 +65,7 @@ impl Tx<'_> {
                 let Some(listed) = self.db.messages().get(row)? else { continue };
                 let text = self.folded_text(&listed)?;
                 bytes += OPENING_BYTES + text.len();
-                if words.iter().all(|word| text.contains(word.as_str())) && !self.is_hidden(&listed)? {
+                if words.iter().all(|word| text.contains(word.as_str())) && !self.is_left_out(&listed)? {
                     let (line, conversation) =
                         (self.line(self.entry(row)?)?, HEXLOWER.encode(&listed.conversation.0));
                     found.hits.push(Hit { excerpt: excerpt(&line.text, &words), conversation, line });
@@ -118,8 +118,9 @@ impl Tx<'_> {
     }
 
     /// A note to oneself is found by its sent half.
-    fn is_hidden(&self, Listed { row, record, .. }: &Listed) -> Result<bool> {
-        Ok(record.to.is_none() && (self.is_blocked(&record.from)? || self.other_half(*row)?.is_some()))
+    fn is_left_out(&self, Listed { row, record, .. }: &Listed) -> Result<bool> {
+        Ok(self.is_hidden(*row)?
+            || record.to.is_none() && (self.is_blocked(&record.from)? || self.other_half(*row)?.is_some()))
     }
 }
 

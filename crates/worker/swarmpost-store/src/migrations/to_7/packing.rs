@@ -62,6 +62,9 @@ mod tests {
         let tx = database.read().unwrap();
         tx.check_integrity().unwrap();
         assert_eq!(tx.packing().list().unwrap(), [listed]);
-        assert_eq!(tx.packing().original(12).unwrap(), Some(original));
+        assert_eq!(
+            tx.packing().original(12).unwrap(),
+            Some((original.0, original.1, original.2, Default::default()))
+        );
     }
 }

@@ -116,6 +116,8 @@ impl Custody<'_> {
             written_at: tx.wall(),
             stored_at: tx.wall(),
             saved_at: None,
+            endorsers: Vec::new(),
+            purpose: Default::default(),
             body: Body::Sealed { parts: saved.parts_bytes.div_ceil(PART_BYTES_MAX) as u16, head },
             to: None,
         };
