@@ -340,8 +340,7 @@ fn open_n1835_deleted_mail_stays_in_no_store_that_a_repair_has_set_aside() {
 }
 
 #[test]
-#[should_panic(expected = "N1835")]
-fn open_n1835_a_backups_older_mail_takes_earlier_rows_on_a_device_in_use() {
+fn a_search_finds_a_backups_older_mail_after_the_newer_on_a_device_in_use() {
     let world = World::running();
     let ([laptop, bob], new, backup) = (pair(&world), world.newcomer("new"), world.path("mail.backup"));
     laptop.ok(&["drop"]);
@@ -351,7 +350,12 @@ fn open_n1835_a_backups_older_mail_takes_earlier_rows_on_a_device_in_use() {
     new.ok(&["sync"]);
     new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"]));
     assert_eq!(history(&new, "Bob"), ["one", "two", "three"]);
-    assert!(new.json(&["history", "Bob"]).iter().map(|line| line["row"].as_i64()).is_sorted(), "N1835");
+    let first = new.json(&["search", "e", "--limit", "1"]).remove(0);
+    let rest = new.json(&["search", "e", "--before", &first["row"].to_string()]);
+    assert_eq!(
+        Vec::from_iter([first].iter().chain(&rest).map(|line| line["text"].clone())),
+        ["three", "one"]
+    );
 }
 
 #[test]

@@ -125,10 +125,29 @@ impl Transaction<'_> {
 }
 
 impl SearchIndex<'_> {
-    /// The segment of the last message before a row.
-    pub fn segment_before(&self, row: Row) -> Result<Option<Segment>> {
-        let sql = "SELECT row FROM messages WHERE row < ? ORDER BY row DESC LIMIT 1";
-        Ok(self.0.column(sql, [row])?.pop().map(Segment::of))
+    /// Gives `visit` the rows that are shown before one, latest first, until it says to stop. Returns whether it did.
+    ///
+    /// A row that is not in use stands just after the last one before it that is.
+    pub fn walk_back<E: From<Error>>(
+        &self,
+        before: Option<Row>,
+        mut visit: impl FnMut(Row) -> Result<bool, E>,
+    ) -> Result<bool, E> {
+        let sql = "SELECT display + (row != ?1) FROM messages WHERE row <= ?1 ORDER BY row DESC LIMIT 1";
+        let display = before.map_or(Ok(vec![i64::MAX]), |row| self.0.column(sql, [row]))?.pop();
+        let mut place = (display.unwrap_or(i64::MIN), before.unwrap_or(Row(0)));
+        let sql = "SELECT display, row FROM messages INDEXED BY messages_by_display
+                   WHERE (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT 1024";
+        loop {
+            let places: Vec<(i64, Row)> = self.0.rows(sql, place, |found| Ok(found.try_into()?))?;
+            let Some(last) = places.last() else { return Ok(false) };
+            place = *last;
+            for (_, row) in places {
+                if !visit(row)? {
+                    return Ok(true);
+                }
+            }
+        }
     }
 
     /// The rows that may have all of `grams`, in order. `None` if the segment's index is missing or damaged.

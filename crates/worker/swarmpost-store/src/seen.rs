@@ -63,8 +63,7 @@ impl Seen<'_> {
         sequence: u32,
     ) -> Result<Option<u32>> {
         let (source, device) = self.source(sender, mailbox, device);
-        let sql = "SELECT highest FROM sequences WHERE outgoing = 0 AND sender = ? AND mailbox = x'' AND device = ?";
-        let highest = self.0.column(sql, (source, device))?.pop();
+        let highest = self.highest_of((source, device))?;
         if highest.is_none() {
             self.0.run("INSERT OR IGNORE INTO senders VALUES (blind(?))", [sender.0])?;
         }
@@ -74,6 +73,21 @@ impl Seen<'_> {
             (source, device, sequence),
         )?;
         Ok(highest)
+    }
+
+    /// The highest that has been noted.
+    pub fn highest_sequence(
+        &self,
+        sender: &PublicKey,
+        mailbox: &MailboxId,
+        device: u32,
+    ) -> Result<Option<u32>> {
+        self.highest_of(self.source(sender, mailbox, device))
+    }
+
+    fn highest_of(&self, source: (Blinded, u32)) -> Result<Option<u32>> {
+        let sql = "SELECT highest FROM sequences WHERE outgoing = 0 AND sender = ? AND mailbox = x'' AND device = ?";
+        Ok(self.0.column(sql, source)?.pop())
     }
 
     /// Whether any has been noted from this sender.

@@ -34,10 +34,7 @@ impl Tx<'_> {
             _ => {}
         }
         if !is_new {
-            // Where a sender's count has yet to begin, what was deleted before a backup would count as missing.
-            let counts = self.clear_note(Note::Uncounted(mailbox), id)?
-                && self.db.seen().has_sender(&opened.from.0)?;
-            return if counts { self.count_passed(arrival, &opened) } else { Ok(()) };
+            return self.count_repeat(arrival, id, &opened);
         }
         let head = Head { arrival, follows: Follows::of(&opened), digest, timer: opened.timer };
         let (letter, is_admitted) = self.admit(arrival, opened)?;

@@ -1,8 +1,10 @@
 //! Each device numbers its letters to a mailbox, so that a reader notices a gap.
 
+use swarmpost_base::MessageId;
 use swarmpost_envelope::{Address, Opened};
 use swarmpost_store::Record;
 
+use crate::letters::notes::Note;
 use crate::letters::take::Arrival;
 use crate::{Event, Result, Tx};
 
@@ -19,6 +21,16 @@ impl Tx<'_> {
             self.db.seen().add_sequence(&opened.from.0, &arrival.mailbox, stamp.device, sequence)?;
         }
         if arrival.awaited.is_crowded { self.meet_ahead(arrival) } else { Ok(()) }
+    }
+
+    /// Counts a head that is not new, if it is known only from another store: as a letter, or as one that was deleted there.
+    pub(crate) fn count_repeat(&self, arrival: &Arrival, id: MessageId, opened: &Opened) -> Result<()> {
+        let (seen, from, stamp) = (self.db.seen(), &opened.from.0, opened.stamp);
+        // Where a sender's count has yet to begin, what was deleted before a backup would count as missing.
+        let is_carried = self.clear_note(Note::Uncounted(arrival.mailbox), id)? && seen.has_sender(from)?;
+        let highest = seen.highest_sequence(from, &arrival.mailbox, stamp.device)?;
+        let is_next = highest.is_some_and(|highest| u64::from(highest) < stamp.sequence);
+        if is_carried || is_next { self.count_passed(arrival, opened) } else { Ok(()) }
     }
 
     /// Returns whether a later message from the same device has come first.

@@ -110,3 +110,15 @@ fn received_mail_is_found_by_a_files_name_unless_its_sender_is_blocked() {
         assert_eq!(rows(&device, "JPG"), wanted);
     }
 }
+
+#[test]
+fn a_backups_older_mail_is_found_after_the_newer_mail_that_a_device_had_before_it() {
+    let [old, new] = [(); 2].map(|()| Device::new());
+    old.receive(0, &old.letter(1, &Message::text("day 1")));
+    new.wall.set(WallTime(60_000));
+    new.queue(Message::text("day 2"));
+    new.take_backup_of(&old);
+    let first = new.with(|tx| tx.search("day", None, 1));
+    let second = new.with(|tx| tx.search("day", first.next, 1));
+    assert_eq!([first, second].map(|found| found.hits[0].line.text.clone()), ["day 2", "day 1"]);
+}

@@ -4,6 +4,8 @@
 mod excerpt;
 mod folding;
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_store::{Body, Grams, Listed, Phase, Segment};
@@ -15,6 +17,8 @@ use crate::{Error, Result, Row, Tx};
 const WORDS_BYTES_MAX: usize = 1000;
 /// One step reads about this much, so that mail keeps moving during a long search.
 const STEP_BYTES: usize = 6 << 20;
+/// Nor does it leave many more segments than this to be indexed.
+const STEP_SEGMENTS: usize = 16;
 /// What opening a message counts for, besides its text.
 const OPENING_BYTES: usize = 256;
 /// About what a segment's index takes in the store and its log.
@@ -37,7 +41,7 @@ pub struct Hit {
 /// One step of a search.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hits {
-    /// The last to be stored comes first.
+    /// The latest in the order of display comes first.
     pub hits: Vec<Hit>,
     /// The row before which nothing has been searched yet, unless the search is over.
     pub next: Option<Row>,
@@ -53,16 +57,28 @@ impl Tx<'_> {
         let words = parse(words)?;
         let (index, grams) = (self.db.search_index(), Grams::of(&words));
         let growing = Segment::of(self.db.messages().next_row()?);
-        let (mut found, mut before, mut bytes) = (Hits::default(), before.unwrap_or(Row(i64::MAX)), 0);
-        while let Some(segment) = index.segment_before(before)? {
-            let candidates = index.candidates(segment, &grams)?;
-            let wants_index = candidates.is_none() && segment < growing;
-            let rows = candidates.unwrap_or_else(|| segment.rows().map(Row).collect());
-            for row in rows.into_iter().rev().filter(|row| *row < before) {
-                if found.hits.len() >= limit as usize || bytes >= STEP_BYTES {
-                    return Ok(Hits { next: Some(Row(row.0 + 1)), ..found });
+        let (mut found, mut candidates, mut bytes) = (Hits::default(), BTreeMap::new(), 0);
+        let (mut last, mut unread) = (before, None);
+        let is_cut = index.walk_back(before, |row| {
+            let segment = Segment::of(row);
+            if found.hits.len() >= limit as usize
+                || bytes >= STEP_BYTES
+                || found.unindexed.len() > STEP_SEGMENTS
+            {
+                unread = Some(segment);
+                return Ok(false);
+            }
+            last = Some(row);
+            let rows = match candidates.entry(segment) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    let rows = index.candidates(segment, &grams)?;
+                    found.unindexed.extend((rows.is_none() && segment < growing).then_some(segment));
+                    new.insert(rows)
                 }
-                let Some(listed) = self.db.messages().get(row)? else { continue };
+            };
+            if rows.as_ref().is_none_or(|rows| rows.binary_search(&row).is_ok()) {
+                let listed = self.listed(row)?;
                 let text = self.folded_text(&listed)?;
                 bytes += OPENING_BYTES + text.len();
                 if words.iter().all(|word| text.contains(word.as_str())) && !self.is_left_out(&listed)? {
@@ -71,10 +87,11 @@ impl Tx<'_> {
                     found.hits.push(Hit { excerpt: excerpt(&line.text, &words), conversation, line });
                 }
             }
-            found.unindexed.extend(wants_index.then_some(segment));
-            before = Row(segment.rows().start);
-        }
-        Ok(found)
+            Ok::<_, Error>(true)
+        })?;
+        // A search that ends after a few of a segment's messages is quicker than indexing them all.
+        found.unindexed.retain(|segment| Some(*segment) != unread);
+        Ok(Hits { next: is_cut.then(|| last.unwrap_or(Row(i64::MAX))), ..found })
     }
 
     /// Spares later searches from reading these segments, until one of their messages changes.

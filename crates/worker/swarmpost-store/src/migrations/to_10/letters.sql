@@ -8,6 +8,9 @@ CREATE TABLE relations (
 );
 CREATE INDEX relations_by_subject ON relations (about) WHERE about NOT NULL;
 
+-- For searches, which go through every conversation at once.
+CREATE INDEX messages_by_display ON messages (display);
+
 DROP TABLE unopened;
 -- Heads that this release could not open, as they came.
 CREATE TABLE unopened (
