@@ -14,4 +14,4 @@ until the spare has been read, if the list is gone. At first that held even with
 **Tried first.** Copying the names to the spare. The script passed, but the extra writes made a race likely: when two devices write their names for a renamed group, the group that had the name may end as `team-3`.
 `names::a_name_that_the_worker_took_from_a_group_…` then failed at 28 of 30 shifts of its seeds, against 6 of 30 before, so that was undone. In the failure that was traced, the name was refused, and led to no other group.
 
-**Test.** `losses::groups_names_are_refused_until_joined_on_a_device_that_finds_only_the_spare_list` in the simulator's tests of groups; without the fix both names lead to a group. On real processes: `groups/spare_list_swaps_names`.
+**Test.** `losses::groups_names_are_refused_until_joined_on_a_device_that_finds_only_the_spare_list` in the simulator's tests of groups; without the fix both names lead to a group. On real processes: `groups/second_restore_swaps_names`.

@@ -12,4 +12,4 @@ and the answer came just after one of the guard's.
 **Fix.** The ping takes the place of the worker's pulse. It goes every 23.75 s, so that its acknowledgment takes the place of the guard's sixth. An hour now costs 39 kB.
 Measuring less often would have brought the delay back, and was not done.
 
-**Tests.** `reaching::stalls::an_idle_follower_spends_under_40_kb_…` in the simulator, and `regressions/links/long_round_trip_costs_when_idle`.
+**Tests.** `reaching::stalls::an_idle_follower_spends_under_40_kb_…` in the simulator, which counts 45 kB without the fix. It [replaces a script](../decisions/testing/fewer-slow-scripts.md) that had five bytes to spare.

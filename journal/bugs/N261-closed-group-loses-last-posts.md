@@ -9,5 +9,5 @@ the mailbox. The posts in between were never fetched.
 
 **Fix.** A group is read out only when the cursor has reached the post at which the swarm says that the closing record came into force.
 
-**Test.** `standing::an_end_page_from_before_a_close_does_not_end_the_reading` in the simulator's tests of groups, seen to fail without the fix. On
-real processes: `device/closed_group_loses_last_posts`.
+**Test.** `standing::an_end_page_from_before_a_close_does_not_end_the_reading` in the simulator's tests of groups, seen to fail without the fix.
+It [replaces a script](../decisions/testing/fewer-slow-scripts.md) of 400 s.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** The directory's time loses that much, which adds to [N2704](N2704-served-time-lags.md).
 
-**Test.** `known/stuttering_swarms_loss_is_never_resent`.
+**Test.** `many_losses::mail_that_waits_in_a_swarm_which_keeps_freezing_…` in the simulator, which fails without the fix. It [replaces a script](../decisions/testing/fewer-slow-scripts.md).

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Tests.** `flush_tries_a_refused_invitation_again`, and `regressions/library/flush_skips_refused_invitation`.
+**Tests.** `flush_tries_a_refused_invitation_again`, and `requests::a_flush_tries_…` in the simulator's tests of groups.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A call may wait for two rounds, and does not cut short the back-off of the one under way.
 
-**Tests.** `a_fetch_ends_however_often_others_are_begun`, and `regressions/library/fetch_starved_by_later_fetches`.
+**Tests.** `a_fetch_ends_however_often_others_are_begun`, and `requests::a_fetch_ends_though_…` in the simulator's tests of groups.

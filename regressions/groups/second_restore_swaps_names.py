@@ -1,4 +1,4 @@
-"""A name leads to the same group on the second device that is restored after one swarm's loss, or is refused.
+"""A name leads to the same group on each of two devices that are restored after one swarm's loss, or is refused.
 
 Promises: W24, W26. Control: no swarm is lost.
 """
@@ -39,7 +39,6 @@ if not CONTROL:
 
 def leaks(who: tuple[Worker, Worker, str]) -> bool:
     worker, other, own = who
-    worker.restored()("sync", "--timeout", 10)
     device = worker.restored()
     device("contact", "add", "Jonas", other.address).must()
     device("sync", "--timeout", 10)
@@ -50,5 +49,5 @@ def leaks(who: tuple[Worker, Worker, str]) -> bool:
     return is_saved and "not for Jonas" in other.fetch()
 
 
-count = sum(each(leaks, people))
-verdict(not count, f"on {count} of 40 restored devices, a post to the worker's own `team` went to Jonas's group")
+first, second = (sum(each(leaks, people)) for _ in range(2))
+verdict(not first + second, f"{first} first and {second} second devices of 40 posted to Jonas's group as `team`")

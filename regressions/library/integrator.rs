@@ -135,25 +135,6 @@ async fn act(client: &Client, heard: &Heard, words: &[&str]) -> Answer {
         ["fetch", seconds] => timed(seconds, client.fetch()).await?,
         ["sync", seconds] => timed(seconds, client.sync()).await?,
         ["connected", seconds] => timed(seconds, async { client.connected().await.map(drop) }).await?,
-        // Another task of the program calls that on a clone, at an interval, and gives each call ten seconds.
-        ["meanwhile", call @ ("fetch" | "flush" | "sync"), gap_ms, times] => {
-            let (client, call, gap, times) =
-                (client.clone(), call.to_owned(), gap_ms.parse()?, times.parse::<u32>()?);
-            tokio::spawn(async move {
-                for _ in 0..times {
-                    let (client, call) = (client.clone(), call.clone());
-                    tokio::spawn(tokio::time::timeout(Duration::from_secs(10), async move {
-                        match &*call {
-                            "fetch" => client.fetch().await,
-                            "flush" => client.flush().await,
-                            _ => client.sync().await,
-                        }
-                    }));
-                    tokio::time::sleep(Duration::from_millis(gap)).await;
-                }
-            });
-            "ok".into()
-        }
         ["wait", row, seconds] => {
             format!(
                 "{:?}",

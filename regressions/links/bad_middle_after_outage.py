@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from link_tools import Follower, load, network
-from local_network import CONTROL, Worker, each, need, verdict
+from local_network import CONTROL, Worker, each, verdict
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "operator"))
 import firewall  # noqa: E402
@@ -40,7 +40,7 @@ for number, outage in enumerate([0, 40, 42]):
     each(lambda member: member.start(), members)
     back = time.monotonic()
     time.sleep(float(os.environ.get("SETTLE", 2)))
-    need(any(alice("sync", "--timeout", 10).code == 0 for _ in range(4)), "the texts were not saved")
+    alice("sync", "--timeout", 40).must()
     saved = time.monotonic()
     for follower in followers:
         follower.wait([text], saved + 40 - time.monotonic())

@@ -6,7 +6,7 @@ import signal
 import time
 
 from link_tools import Follower, groups, load, network, proxy
-from local_network import CONTROL, Worker, each, need, verdict
+from local_network import CONTROL, Worker, each, verdict
 
 draw = random.Random(int(os.environ.get("SEED", 3)))
 kinds = network()
@@ -28,7 +28,7 @@ while time.monotonic() < end:
     text = f"text {number}"
     for to, what in [(reader.address, text) for reader in readers] + [(names[-1], "post " + text)]:
         alice("send", to, what, "--timeout", 0).must()
-    need(any(alice("sync", "--timeout", 10).code == 0 for _ in range(2)), "the texts were not saved")
+    alice("sync", "--timeout", 10).must()
     saved, due = time.monotonic(), [(follower, text) for follower in followers] + [(followers[0], "post " + text)]
     for follower, what in due:
         follower.wait([what], saved + 25 - time.monotonic())

@@ -1,4 +1,4 @@
-//! Workers that run the real client engine, and the checks on what they report.
+//! Workers that run the real core and its engine, and the checks on what they report.
 
 mod resuming;
 mod spending;
@@ -9,7 +9,8 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, MessageId, Moment, Now, Random, WallTime, limits::PART_BYTES_MAX};
 use swarmpost_client::engine::{Engine, Input, Output};
-use swarmpost_client::{Address, Draft, Event, Identity, Message, PageSeen, Receive, State, Store};
+use swarmpost_client::{Address, Draft, Error, Event, Identity, Message, PageSeen, Receive, State, Store};
+use swarmpost_core::{Call, Core, Request, decode, encode};
 use swarmpost_map::Pass;
 use swarmpost_wire::link::LinkId;
 
@@ -25,7 +26,7 @@ pub struct Worker(pub(crate) usize);
 
 pub(crate) struct Device {
     /// Absent only in the middle of a crash.
-    engine: Option<Engine>,
+    core: Option<Core>,
     online: bool,
     receive: Receive,
     next_step: Option<Duration>,
@@ -76,7 +77,7 @@ impl World {
         let invite = self.network.invite(self.pass());
         let store = Store::in_memory(identity, &invite, &mut self.random).expect("a store in memory opens");
         self.devices.push(Device {
-            engine: None,
+            core: None,
             online: true,
             receive: Receive::Push,
             next_step: None,
@@ -101,19 +102,26 @@ impl World {
 
     /// The worker's engine, to look at.
     pub fn engine(&self, worker: Worker) -> &Engine {
-        self.devices[worker.0].engine.as_ref().expect("a crash ends with a new engine")
+        &self.devices[worker.0].core.as_ref().expect("a crash ends with a new core").engine
     }
 
     /// Lends the worker's engine, with its clocks, and then lets it act. No time passes.
     pub fn with_engine<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Engine, Now) -> T) -> T {
         self.devices[worker.0].spending.forgive();
-        self.lend_engine(worker, act)
+        self.lend_core(worker, |core, now| act(&mut core.engine, now))
     }
 
-    fn lend_engine<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Engine, Now) -> T) -> T {
+    /// Makes a request of the worker's core, encoded as those of the command line and the page are. No time passes.
+    pub fn request<R: Request>(&mut self, worker: Worker, request: R) -> Result<R::Answer, Error> {
+        let call = Call { name: R::NAME.into(), with: encode(&request)?, key: None };
+        self.devices[worker.0].spending.forgive();
+        decode(&self.lend_core(worker, |core, now| core.call(now, true, call))?)
+    }
+
+    fn lend_core<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Core, Now) -> T) -> T {
         let now = self.device_now(worker);
         self.schedule_worker(worker, STEP_DELAY);
-        act(self.devices[worker.0].engine.as_mut().expect("a crash ends with a new engine"), now)
+        act(self.devices[worker.0].core.as_mut().expect("a crash ends with a new core"), now)
     }
 
     /// Where the worker's mail goes.
@@ -158,7 +166,8 @@ impl World {
     pub fn set_online(&mut self, worker: Worker, online: bool) {
         self.note(format_args!("{worker:?} online: {online}"));
         self.devices[worker.0].online = online;
-        self.with_engine(worker, |engine, now| engine.set_online(now.moment, online));
+        self.devices[worker.0].spending.forgive();
+        self.lend_core(worker, |core, now| core.set_online(now.moment, online));
     }
 
     /// Chooses when the worker fetches.
@@ -186,7 +195,7 @@ impl World {
     pub fn crash_worker(&mut self, worker: Worker) {
         self.note(format_args!("crash {worker:?}"));
         let device = &mut self.devices[worker.0];
-        let store = device.engine.take().expect("a crash ends with a new engine").into_store();
+        let store = device.core.take().expect("a crash ends with a new core").engine.into_store();
         device.crashes += 1;
         std::mem::take(&mut device.links).into_values().flatten().for_each(|link| self.silence_link(link));
         self.restart_radio(worker);
@@ -231,7 +240,7 @@ impl World {
             return backlog.push((link, input, witness));
         }
         let span = tracing::info_span!("at", s = self.elapsed.as_secs_f64(), ?worker);
-        span.in_scope(|| self.lend_engine(worker, |engine, now| engine.handle(now.moment, link, input)));
+        span.in_scope(|| self.lend_core(worker, |core, now| core.engine.handle(now.moment, link, input)));
         // At once, so that what the engine reports can be put down to this reply.
         if witness.is_some() {
             self.step_worker(worker, witness);
@@ -261,7 +270,8 @@ impl World {
     fn start_engine(&mut self, worker: Worker, store: Store) {
         let engine = Engine::new(store, Random::from_rng(&mut self.random)).expect("its own store loads");
         let device = &mut self.devices[worker.0];
-        device.engine = Some(engine);
+        // A core draws only its name, which must differ from that of the one before it.
+        device.core = Some(Core::new(engine, &mut Random::seed_from_u64(device.crashes)));
         let (online, receive) = (device.online, device.receive);
         self.set_receive(worker, receive);
         self.set_online(worker, online);
@@ -275,7 +285,7 @@ impl World {
         let (mut outputs, statuses) = (Vec::new(), self.link_statuses(worker));
         let now = self.device_now(worker);
         let device = &mut self.devices[worker.0];
-        let Some(engine) = &mut device.engine else { return };
+        let Some(Core { engine, .. }) = &mut device.core else { return };
         statuses.into_iter().for_each(|(link, status)| engine.handle(now.moment, link, status));
         let wake = engine.flush(now, &mut outputs);
         let held = std::mem::take(&mut device.held);
@@ -296,6 +306,7 @@ impl World {
                 continue;
             };
             tracing::debug!(?event);
+            self.devices[worker.0].core.iter_mut().for_each(|core| core.hear(&event));
             let earlier = match &event {
                 // One that was kept ahead is passed on the word of the page before it.
                 Event::Page(page) => witness_of((page.mailbox, page.cursor))

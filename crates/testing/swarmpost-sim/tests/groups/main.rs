@@ -8,6 +8,7 @@ mod members;
 mod mirrors;
 mod names;
 mod owed;
+mod requests;
 mod standing;
 mod trust;
 mod undeclared;

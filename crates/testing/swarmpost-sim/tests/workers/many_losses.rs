@@ -4,7 +4,7 @@
 
 use rand::RngExt;
 use swarmpost_facts::Setting;
-use swarmpost_map::Policy;
+use swarmpost_map::{NodeRole, Policy};
 use swarmpost_wire::mail::{ItemId, Op, Reply, Request};
 
 use super::healing::{burn, finish, pair_in, reboot, restore, times_saved};
@@ -43,6 +43,29 @@ fn random_runs_of_losses_bring_back_what_was_waiting_and_nothing_else() {
         let (world, sender, reader) = pair_in(1000 + seed, Layout { policy, ..Layout::default() });
         Story { world, sender, reader, mail: Vec::new(), told: vec![format!("seed {seed}")] }.run();
     }
+}
+
+/// A member counts at most a second of each freeze, so the mail outlives two retentions by the clock on the wall.
+#[test]
+fn mail_that_waits_in_a_swarm_which_keeps_freezing_goes_again_when_that_swarm_burns() {
+    let policy = Policy { retention: 100 * SECOND, ..Policy::default() };
+    let (mut world, sender, reader) = pair_in(1100, Layout { policy, ..Layout::default() });
+    let (id, members) = (text(&mut world, sender, reader), world.nodes(NodeRole::Storage));
+    finish(&mut world, sender);
+    for _ in 0..50 {
+        for (is_paused, millis) in [(true, 4000), (false, 400)] {
+            members.iter().for_each(|&member| world.set_paused(member, is_paused));
+            world.run(Duration::from_millis(millis));
+        }
+    }
+    let witness = world.restore_from_phrase(reader);
+    finish(&mut world, witness);
+    assert_eq!(delivered(&world, witness), [id]);
+
+    burn(&mut world, reader);
+    world.sync(&[sender]);
+    world.sync(&[reader]);
+    assert_eq!(delivered(&world, reader), [id]);
 }
 
 impl Drop for Story {
