@@ -102,6 +102,11 @@ pub enum Command {
         /// Its number, from `outbox`
         row: i64,
     },
+    /// Send a message again that the network may have lost
+    Resend {
+        /// Its number, from `sync` or `history`
+        row: i64,
+    },
     /// Write a message's file to a folder, fetching it first if it is still in the swarm
     Save(files::Save),
     /// Fetch photos and files only on request
@@ -205,6 +210,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::RollCall(command) => safety_calls::run(session, command).await,
         Command::Outbox => send::outbox(session),
         Command::Cancel { row } => send::cancel(session, Row(row)),
+        Command::Resend { row } => send::resend(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,
         Command::TcpOnly { mode } => link::tcp_only(session, mode == Switch::On),
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),

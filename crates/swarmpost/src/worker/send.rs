@@ -422,6 +422,13 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
     owed.iter().try_for_each(|one| session.output.result("owed", one, owed::describe(one)))
 }
 
+pub fn resend(session: &Session, row: Row) -> anyhow::Result<()> {
+    let client = session.offline()?;
+    client.call(ask::Resend { row })?;
+    let line = client.call(ask::GetLine { row })?;
+    session.output.result("message", &line, format!("#{row} is queued again; `sync` sends it"))
+}
+
 pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {
     let client = session.offline()?;
     let (tried, line) = (client.call(ask::Cancel { row })?, client.call(ask::GetLine { row })?);

@@ -187,7 +187,8 @@ fn reader(topic: Topic) -> String {
 
 /// To follow a message, or a count of them, of which `row` is one.
 pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
-    let loss = client.call(ask::GetEntry { row }).ok().and_then(|entry| entry.loss);
+    let entry = client.call(ask::GetEntry { row }).ok();
+    let (loss, is_whole) = entry.map_or((None, false), |entry| (entry.loss, !entry.file_deleted));
     Ok(match client.call(ask::IsIdTaken { row })? {
         true => {
             format!("not sent; another of your devices has sent a different message under the ID of #{row}")
@@ -195,6 +196,11 @@ pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
         false if matches!(loss, Some(Loss::NameMoved | Loss::NameMovedSince)) => {
             let reason = client.call(ask::GetLine { row })?.reason.unwrap_or_default();
             format!("not sent; #{row} was addressed by a name, and {reason}")
+        }
+        false if loss == Some(Loss::GivenUp) && is_whole => {
+            format!(
+                "lost by the network, or expired before that; `swarmpost resend {row}` sends #{row} again, and `history` marks any others"
+            )
         }
         false if loss == Some(Loss::GivenUp) => {
             format!("lost by the network and not sent again; the file of #{row} is no longer on this device")

@@ -16,7 +16,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         match line.doubt {
             Some(Doubt::Revoked) => heading += &format!("  (revoked; this address was that of {name})"),
             Some(Doubt::SignedOut) => heading += &format!("  (from a device that {name} has signed out)"),
-            Some(Doubt::Unchecked) => heading += &format!("  (not yet known to be from {name})"),
+            Some(Doubt::Unchecked) => heading += &format!("  (not known to be from {name})"),
             None => {}
         }
         heading += if line.request { "  (request)" } else { "" };

@@ -32,7 +32,7 @@ export function drawMessage(entry, where) {
   const doubts = {
     revoked: `This address is revoked. It was that of ${owner}.`,
     signed_out: `From a device that ${owner} has signed out.`,
-    unchecked: `Checking whether this is from ${owner}…`,
+    unchecked: `Not known to be from ${owner}.`,
   };
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
@@ -67,6 +67,9 @@ export function drawMessage(entry, where) {
       time(written_at),
       !!entry.disappears_after && ` · Disappears after ${period(entry.disappears_after)}`,
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
+      resend === "failed" &&
+        file?.state !== "deleted" &&
+        make("button", { onclick: attempt(() => call("Resend", { row })) }, "Send again"),
       unsent
         ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, "Cancel")
         : make("button", { className: "quiet delete", tabIndex: -1, onclick: remove }, "Delete"),

@@ -287,16 +287,22 @@ fn lost_mail_that_is_handed_over_after_a_revocation_keeps_its_name() {
 }
 
 #[test]
-#[should_panic(expected = "K51")]
-fn open_k51_lost_mail_that_is_stored_again_after_a_revocation_keeps_its_name() {
+fn lost_mail_that_is_stored_again_after_a_revocation_is_not_called_a_thiefs_and_gets_no_name() {
     let (mut org, [amina, zoe]) = Org::of(39, 2);
     let [from, to] = [amina, zoe].map(|worker| org.world.address(worker));
     org.write(amina, to.0, "before");
     org.order(|tx| tx.revoke_staff("0"));
+    // A letter tells its time to the second.
+    org.world.run(Duration::from_secs(2));
+    org.write(amina, to.0, "after");
     org.world.burn_swarm(org.world.network().map.shard_of(&to.mailbox()));
     org.world.run(Duration::from_secs(30));
     [amina, amina, zoe].into_iter().for_each(|worker| org.try_sync(worker));
-    assert_eq!(org.line(zoe, from.0, "before").unwrap().doubt, None, "K51");
+    let lines = ["before", "after"].map(|text| org.line(zoe, from.0, text).unwrap());
+    assert_eq!(
+        lines.map(|it| (it.doubt, it.from_name)),
+        [(Some(Doubt::Unchecked), None), (Some(Doubt::Revoked), None)]
+    );
 }
 
 #[test]

@@ -159,10 +159,11 @@ fn mail_that_expired_while_the_directory_was_down_stays_gone_though_its_swarm_bu
     assert!(is_called_lost(&world, sender, reader, ids[0]));
 
     let row = row_of(&world, sender, reader, ids[0]);
-    world.command(sender, |tx| tx.resend(row)).unwrap();
+    world.command(sender, |tx| tx.resend_lost(row).and_then(|()| tx.resend_lost(row))).unwrap();
     finish(&mut world, sender);
     assert_eq!(waiting(&mut world, reader), ids.into());
     assert!(!is_called_lost(&world, sender, reader, ids[0]));
+    assert!(world.command(sender, |tx| tx.resend_lost(row)).is_err());
 }
 
 #[test]

@@ -398,6 +398,36 @@ fn posts_are_healed_for_a_newcomer_and_shown_once_to_their_author() {
 }
 
 #[test]
+fn a_saved_post_arrives_though_its_swarm_burns_and_every_device_is_restored_from_a_backup() {
+    use swarmpost_client::social::testing::{backup_of, take_backup};
+
+    for syncs_first in [false, true] {
+        let (mut world, admin, member) = pair(73, 5);
+        world.allow_groups();
+        let (founder, person) = (world.address(admin), world.address(member));
+        world.command(member, |tx| tx.add_contact("founder", &founder)).unwrap();
+        let group = world.command(admin, |tx| tx.create_group("team")).unwrap();
+        world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+        [admin, member].into_iter().for_each(|worker| finish(&mut world, worker));
+        world.command(admin, |tx| tx.post(&group, Message::text("saved"), None)).unwrap();
+        finish(&mut world, admin);
+        burn(&mut world, member);
+        let [admin, member] = [admin, member].map(|old| {
+            let (backup, new) = (world.look(old, backup_of), world.restore_from_phrase(old));
+            syncs_first.then(|| finish(&mut world, new));
+            world.command(new, |tx| take_backup(tx, &backup)).unwrap();
+            new
+        });
+        world.sync(&[admin]);
+        world.command(admin, |tx| tx.vouch_for_group(&group)).unwrap();
+        world.sync(&[admin]);
+        world.sync(&[member]);
+        let history = world.look(member, |tx| tx.history(&group, None, 9));
+        assert_eq!(Vec::from_iter(history.into_iter().map(|entry| entry.message.text)), ["saved"]);
+    }
+}
+
+#[test]
 fn a_deleted_message_is_not_sent_again_and_a_deleted_file_is_reported() {
     let (mut world, sender, reader) = pair(8, 5);
     let ids = [

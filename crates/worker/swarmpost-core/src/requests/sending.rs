@@ -134,6 +134,11 @@ commands!(
         tx.withdraw(row)
     }
 
+    /// Sends a message again that the network may have lost, and that did not go again by itself.
+    fn Resend(tx: &Tx, row: Row) -> Result<()> {
+        tx.resend_lost(row)
+    }
+
     /// Makes a message unknown whose attempt has gone unanswered for too long.
     fn Doubt(tx: &Tx, row: Row) -> Result<()> {
         tx.outgoing().doubt(row)

@@ -10,6 +10,7 @@ mod merging;
 mod parting;
 mod phase;
 mod released;
+mod reserve;
 mod vouch;
 mod wary;
 

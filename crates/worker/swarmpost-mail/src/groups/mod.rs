@@ -3,6 +3,7 @@
 //! `docs/protocol/groups.md` explains the protocol, and `swarmpost-group` holds its rules.
 
 mod authors;
+mod backed_up;
 mod claims;
 mod commands;
 mod copies;

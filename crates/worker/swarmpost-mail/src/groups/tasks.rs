@@ -411,6 +411,7 @@ impl Groups<'_> {
             self.get(key)?.and_then(|kept| kept.tracker.view).is_some_and(|view| !view.is_admin);
         let was_admin = self.administers(key)?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        self.review_backed_up_record(key)?;
         if self.administers(key)?
             && (!was_admin || in_force != Some(known.id) && self.depends_on_book(key)?)
         {

@@ -142,6 +142,12 @@ pub enum InputError {
     /// It is too late to cancel the message, or it is somebody else's.
     #[error("#{0} is not in the outbox")]
     NotInOutbox(Row),
+    /// The message has not been called lost.
+    #[error("#{0} is not a message that the network has lost")]
+    NotLost(Row),
+    /// It has, but only a part of it is left.
+    #[error("#{0} cannot go again, since its file is no longer on this device; use `send`")]
+    LostAndDeleted(Row),
     /// The recipient would keep the first and never see this one.
     #[error("that ID was used for a different message, #{0}; choose another")]
     IdReused(Row),

@@ -301,9 +301,7 @@ impl Tx<'_> {
         }
         let sending_again =
             entry.resend.is_some() && self.db.outbox().get(entry.row)?.is_some_and(|it| it.place < 0);
-        let saved_at = entry.saved_at.unwrap_or(entry.stored_at);
-        let doubt =
-            if entry.outgoing { None } else { self.staff().doubt(&entry.from, entry.id, saved_at)? };
+        let doubt = if entry.outgoing { None } else { self.doubt_to_show(&entry)? };
         let former = self.staff().former_name(&entry.from)?;
         // What a colleague wrote before they were revoked is no stranger's.
         let request = request && !(about.group.is_none() && former.is_some() && doubt.is_none());

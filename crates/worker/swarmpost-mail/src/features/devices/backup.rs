@@ -285,6 +285,9 @@ impl Devices<'_> {
         let mut facts = Vec::from_iter(tx.groups().all_facts()?.facts().rev().cloned());
         facts.retain(|fact| !matches!(fact, Fact::Presence(_) | Fact::Device(_)));
         facts.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Facts(some.into())));
+        for (key, held) in unless_damaged(tx.groups().records_to_back_up().map(Some))?.unwrap_or_default() {
+            changes.push(&Change::GroupRecord(key, held.into()));
+        }
         let mut people = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
         // With no book yet, this device knows of revocations only from the backup that it came from.
         people.extend(tx.staff().revoked()?.into_iter().chain(tx.safety_calls().people()?));

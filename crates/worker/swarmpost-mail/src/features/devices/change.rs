@@ -59,6 +59,8 @@ pub(super) enum Change {
     Custody(Checked),
     /// It follows a sent message, so that this can go again if it is lost.
     Stub(PublicKey, MessageId, Kept),
+    /// A group's record, in case its swarm has lost it.
+    GroupRecord(PublicKey, Box<swarmpost_wire::held::Held>),
 }
 
 impl Change {
@@ -173,6 +175,7 @@ impl Devices<'_> {
             Change::Stub(conversation, id, kept) => {
                 tx.find(&conversation, id, true)?.map_or(Ok(()), |row| tx.take_stub(row, kept))
             }
+            Change::GroupRecord(key, held) => tx.groups().take_backed_up_record(&key, &held),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),
