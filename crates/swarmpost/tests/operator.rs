@@ -191,7 +191,7 @@ fn is_let_in(invite: &str) -> bool {
         let _link = Dialer::default().dial(
             LinkId(0),
             relays[0].contact,
-            Hello { pass, duty: Duty::Read, map_version: Some(0) },
+            Hello { pass, duty: Duty::Read, map_version: Some(0), is_returning: false },
             sender,
         );
         loop {

@@ -6,6 +6,7 @@
 mod caps;
 mod crawl;
 mod dialer;
+mod door;
 mod gauge;
 mod guard_tls;
 mod hopping;
@@ -24,6 +25,7 @@ mod ways;
 mod web_tls;
 
 pub use dialer::{Dialer, GuardLink, LinkStatus};
+pub use door::{Door, Turn};
 pub use guard_tls::GuardTls;
 pub use proxy::ProxySetting;
 pub use quinn;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_map::Contact;
 use swarmpost_streams::{Command, GuardEvent, Session};
-use swarmpost_wire::link::{Hello, LinkId, Obstacle, Target};
+use swarmpost_wire::link::{Hello, LinkId, Notice, Obstacle, Target};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -20,7 +20,7 @@ use crate::meter::{Meter, Readings};
 use crate::race::{Outcome, race};
 use crate::transport::{Strain, Wire};
 use crate::udp_record::UdpRecord;
-use crate::ways::{Connected, Dial, obstacle};
+use crate::ways::{Connected, Dial, Reached, obstacle};
 
 /// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
 const CHANCE: Duration = Duration::from_millis(500);
@@ -30,6 +30,8 @@ const VERY_LONG_TRIP: Duration = Duration::from_millis(2500);
 const PROBES_BEFORE_KNOCK: u32 = 2;
 /// If the handshake was slow only for a lost packet, the rest of its repeat has come by then.
 const SETTLING: Duration = Duration::from_millis(600);
+/// One before the line and one after it, and one more if the guard has restarted meanwhile.
+const HANDSHAKES_MAX: u32 = 3;
 
 type Errand<T> = Option<Pin<Box<dyn Future<Output = T> + Send>>>;
 
@@ -54,7 +56,7 @@ impl Running {
         };
         let was_capped = lock(&meter.device).caps.udp_bytes(Instant::now()).is_some();
         let leaving = lock(&udp).leaving.subscribe();
-        let obstacle = match Box::pin(self.dial.clone().run(target)).await {
+        let obstacle = match Box::pin(self.connect(target, hello.is_returning, &mut trial)).await {
             Ok(Connected { wire, key, by_quic, is_all_clear }) => {
                 let is_tcp = by_quic.is_none();
                 if is_stranger {
@@ -80,6 +82,28 @@ impl Running {
             Err(obstacle) => obstacle,
         };
         self.events.send((self.id, GuardEvent::Closed(obstacle))).await.ok();
+    }
+
+    /// Dials, and waits in line for as long as the guard says.
+    async fn connect(
+        &mut self,
+        mut target: Target,
+        is_returning: bool,
+        trial: &mut Trial,
+    ) -> Result<Connected, Obstacle> {
+        for _ in 0..HANDSHAKES_MAX {
+            let mut waiting = match self.dial.clone().run(target).await? {
+                Reached::Link(connected) => return Ok(connected),
+                Reached::Line(waiting) => waiting,
+            };
+            // The wait says nothing against QUIC.
+            trial.since = None;
+            waiting.until_called(is_returning, self.id, &self.events).await?;
+            self.events.send((self.id, GuardEvent::Notice(Notice::TURN))).await.ok();
+            (target, self.dial.called, trial.since) =
+                (waiting.guard.into(), Some(waiting.name), Some(Instant::now()));
+        }
+        Err(Obstacle::HungUp)
     }
 
     async fn carry(

@@ -22,7 +22,7 @@ const CHUNK_BYTES: usize = 7;
 
 /// What a worker hears of `bytes`, after it has sent `onion` on its first stream.
 pub async fn read_as_worker(onion: Onion, bytes: &[u8]) -> Vec<GuardEvent> {
-    let hello = Hello { pass: Pass([0; 16]), duty: Duty::Read, map_version: None };
+    let hello = Hello { pass: Pass([0; 16]), duty: Duty::Read, map_version: None, is_returning: false };
     let (mut session, mut news) = (Session::new(wire(bytes, End::Worker), hello, Bytes::new()), Vec::new());
     session.obey(Command::Open(StreamId(0), onion));
     while let Ok(happened) = session.wire.next_events().await

@@ -18,6 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::client::TlsStream;
 
+use crate::door::waiting::{Crowded, Waiting};
+use crate::door::words::{Caller, Name};
 use crate::hopping::Hopping;
 use crate::meter::{Meter, Metered};
 use crate::tls::{self, Purpose};
@@ -51,6 +53,13 @@ pub struct Connected {
     pub is_all_clear: bool,
 }
 
+/// How far a dial has come.
+pub enum Reached {
+    Link(Connected),
+    /// The guard is crowded.
+    Line(Waiting),
+}
+
 enum Way {
     Quic(Contact),
     Tcp(Contact),
@@ -70,14 +79,18 @@ pub struct Dial {
     pub meter: Arc<Meter>,
     pub duty: Duty,
     pub twice: bool,
+    /// The name under which a guard has called this dial.
+    pub called: Option<Name>,
     pub random: Arc<Mutex<Random>>,
     pub udp: Arc<Mutex<UdpRecord>>,
 }
 
 impl Dial {
-    pub async fn run(self, target: Target) -> Result<Connected, Obstacle> {
+    pub async fn run(self, target: Target) -> Result<Reached, Obstacle> {
         let is_udp_heard = lock(&self.meter.device).udp_heard_at.is_some_and(|at| at.elapsed() < SILENCE_MAX);
-        let tcp = lock(&self.udp).next_tcp(is_udp_heard);
+        // A guard that has called by UDP would put TCP at the end of its line.
+        let has_call = self.called.is_some() && !lock(&self.udp).is_tcp_only;
+        let tcp = if has_call { Tcp::Last } else { lock(&self.udp).next_tcp(is_udp_heard) };
         let mut ways = ways(target, tcp).into_iter().peekable();
         let (mut running, mut obstacle) = (JoinSet::new(), None);
         let (began, mut started) = (Instant::now(), Instant::now());
@@ -128,9 +141,9 @@ impl Dial {
             }
             tokio::select! {
                 Some(Ok(outcome)) = running.join_next() => match outcome {
-                    Ok(connected) => {
+                    Ok(reached) => {
                         lock(&self.udp).has_host_answered = false;
-                        return Ok(connected);
+                        return Ok(reached);
                     }
                     Err(other) => obstacle = obstacle.max(Some(other)),
                 },
@@ -144,19 +157,34 @@ impl Dial {
         Self { meter: Arc::new(Meter::new(self.meter.device.clone())), ..self.clone() }
     }
 
-    async fn connect(self, way: Way, terms: Terms) -> Result<Connected, Obstacle> {
+    async fn connect(self, way: Way, terms: Terms) -> Result<Reached, Obstacle> {
         match way {
             Way::Quic(guard) => {
                 let socket = Hopping::new(self.sockets.clone(), guard.address, self.meter.clone());
                 let socket: Arc<dyn AsyncUdpSocket> = Arc::new(socket.map_err(|_| Obstacle::NoRoute)?);
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
-                let random = lock(&self.random).fork();
-                let (wire, rates, is_all_clear) =
-                    quic::connect(socket, guard, self.duty, self.twice, &self.meter.device, random)
-                        .await
-                        .map_err(obstacle)?;
+                let (random, began) = (lock(&self.random).fork(), Instant::now());
+                let name = self.called.unwrap_or_else(rand::random);
+                let caller =
+                    (self.duty == Duty::Read).then_some(Caller { name, is_called: self.called.is_some() });
+                let device = &self.meter.device;
+                let handshake =
+                    quic::connect(socket.clone(), guard, self.duty, caller, self.twice, device, random);
+                let (wire, rates, is_all_clear) = match handshake.await.map_err(std::io::Error::downcast) {
+                    Ok(done) => done,
+                    Err(Ok(Crowded(cookie))) => {
+                        return Ok(Reached::Line(Waiting {
+                            socket,
+                            guard,
+                            name,
+                            cookie,
+                            rtt: began.elapsed(),
+                        }));
+                    }
+                    Err(Err(error)) => return Err(obstacle(error)),
+                };
                 lock(&self.meter.device).note_handshake(rates, wire.mux.rtt());
-                Ok(Connected { wire, key: guard.key, by_quic: Some(guard), is_all_clear })
+                Ok(Reached::Link(Connected { wire, key: guard.key, by_quic: Some(guard), is_all_clear }))
             }
             Way::Tcp(guard) => {
                 self.chain(Some(guard.key), terms, move |sockets| sockets.connect(guard.address)).await
@@ -170,7 +198,7 @@ impl Dial {
         key: Option<PublicKey>,
         Terms { yields, mut has_given_up }: Terms,
         connect: impl Fn(&dyn Sockets) -> Connecting + Send + 'static,
-    ) -> Result<Connected, Obstacle> {
+    ) -> Result<Reached, Obstacle> {
         let (dialled_at, dial, is_proxied) = (Instant::now(), self.clone(), self.sockets.uses_proxy());
         let mut connecting = connect(&*self.sockets);
         if !is_proxied {
@@ -211,12 +239,8 @@ impl Dial {
         };
         let chain =
             Chain::at_worker(Box::new(stream), rtt, Spares::new(token, duty, device, Box::new(redial)));
-        Ok(Connected {
-            wire: Wire::new(TcpMux::new(chain, End::Worker, rtt)),
-            key,
-            by_quic: None,
-            is_all_clear,
-        })
+        let wire = Wire::new(TcpMux::new(chain, End::Worker, rtt));
+        Ok(Reached::Link(Connected { wire, key, by_quic: None, is_all_clear }))
     }
 
     /// Makes TLS's handshake.

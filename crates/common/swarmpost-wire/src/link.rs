@@ -31,6 +31,13 @@ pub fn pulse_missed_after(rtt: Duration) -> Duration {
     PULSE_GAP + Duration::from_millis(80) + rtt / 4
 }
 
+/// How long a worker in line, who has been told of this wait, keeps quiet. A long wait is broken up, since a NAT may
+/// forget the worker, and the guard may die.
+pub fn next_word_after(wait_ms: u32) -> Duration {
+    let wait = Duration::from_millis(wait_ms.into());
+    (wait / 2).clamp(PULSE_GAP, 3 * PULSE_GAP).min(wait.max(PULSE_GAP / 4))
+}
+
 /// The link that a request takes. Whatever can cause a push goes by a send link, with the probes that belong to it.
 pub fn duty_of(op: &Op) -> Duty {
     match op {
@@ -146,6 +153,8 @@ pub struct Hello {
     pub duty: Duty,
     /// The version of the worker's map, or 0 if it has none. `None` if its other link brings the map.
     pub map_version: Option<u64>,
+    /// Whether the worker has just lost a read link that worked. It has had its turn, and goes to the front of a line.
+    pub is_returning: bool,
 }
 
 /// A link's first frame.
@@ -158,7 +167,7 @@ pub struct Greeting {
     inverted_pass: [u8; 16],
     duty: Duty,
     map_version: Option<u64>,
-    /// With [`Self::HAS_LEVEL`] set.
+    /// With [`Self::HAS_LEVEL`] set, and perhaps [`Self::IS_RETURNING`].
     start_bytes: u32,
     level: u8,
     start_hash: [u8; 15],
@@ -166,15 +175,16 @@ pub struct Greeting {
 
 impl Greeting {
     const HAS_LEVEL: u32 = 1 << 28;
+    const IS_RETURNING: u32 = 1 << 29;
 
     /// Says `hello`, and asks only for the rest of the update that begins with `map_start`.
     pub fn new(hello: Hello, map_start: &[u8]) -> Self {
-        let (Hello { pass, duty, map_version }, start) = (hello, MapStart::of(map_start));
+        let (Hello { pass, duty, map_version, is_returning }, start) = (hello, MapStart::of(map_start));
         Self {
             inverted_pass: pass.0.map(|byte| !byte),
             duty,
             map_version,
-            start_bytes: start.bytes | Self::HAS_LEVEL,
+            start_bytes: start.bytes | Self::HAS_LEVEL | if is_returning { Self::IS_RETURNING } else { 0 },
             level: LEVEL,
             start_hash: start.hash,
         }
@@ -188,8 +198,9 @@ impl Greeting {
             return Err(Notice::OtherLevel(LEVEL));
         }
         let pass = Pass(it.inverted_pass.map(|byte| !byte));
-        let start = MapStart { bytes: it.start_bytes & !Self::HAS_LEVEL, hash: it.start_hash };
-        Ok((Hello { pass, duty: it.duty, map_version: it.map_version }, start))
+        let start = MapStart { bytes: it.start_bytes % Self::HAS_LEVEL, hash: it.start_hash };
+        let is_returning = it.start_bytes & Self::IS_RETURNING != 0;
+        Ok((Hello { pass, duty: it.duty, map_version: it.map_version, is_returning }, start))
     }
 }
 
@@ -258,9 +269,18 @@ pub enum Notice {
     /// Whether most of the guard's middles reach a quorum of every swarm, so that a send needs no probe. A new link is told
     /// before its [`Notice::Welcome`], unless that has never been so.
     AllClear(bool),
+    /// The read guard is crowded, and the worker waits in line. The next word comes [in good time](next_word_after).
+    /// A dial over QUIC hears this before it is up.
+    InLine {
+        /// About how long.
+        wait_ms: u32,
+    },
 }
 
 impl Notice {
+    /// The wait in line is over.
+    pub const TURN: Self = Self::InLine { wait_ms: 0 };
+
     /// If `encoded` is the start of a notice with an update: whether that is only its rest, and its bytes so far.
     pub fn map_so_far(encoded: &[u8]) -> Option<(bool, &[u8])> {
         const MAP_VARIANT: u32 = 1;
@@ -429,7 +449,8 @@ pub enum Breakage {
 mod tests {
     use super::*;
 
-    const HELLO: Hello = Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(3) };
+    const HELLO: Hello =
+        Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(3), is_returning: true };
     /// A hello and the start of an update, as 0.6.0 writes and reads them.
     type WithoutLevel = ([u8; 16], Duty, Option<u64>, u32, [u8; 16]);
 

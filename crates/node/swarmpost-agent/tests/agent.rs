@@ -199,7 +199,8 @@ fn a_loss_is_accepted_only_for_a_copy_that_is_stranded_when_the_order_arrives() 
 #[test]
 fn a_relay_sends_workers_away_until_the_network_is_founded() {
     let mut rig = Rig::enrolled(RELAY);
-    let hello = Hello { pass: rig.test.invite.pass, duty: Duty::Read, map_version: Some(0) };
+    let hello =
+        Hello { pass: rig.test.invite.pass, duty: Duty::Read, map_version: Some(0), is_returning: false };
     let actions = rig.step(Some(Event::Link(LinkId(1), LinkEvent::Opened(hello))));
     assert!(matches!(
         actions[..],

@@ -50,9 +50,9 @@ async fn admit(links: WorkerLinks, mut lane: Lane, lobby: Lobby) {
         if links.is_relay_behind() {
             tokio::time::timeout(BEHIND_PAUSE, lane.serve_links()).await.ok();
         }
-        let Some((from, handshake)) = lane.accept(&|| lobby.is_crowded()).await else { return };
+        let Some((from, has_had_turn, handshake)) = lane.accept(&|| lobby.is_crowded()).await else { return };
         let links = links.clone();
-        lobby.enter(async move { links.greet(from, handshake.await?, None).await });
+        lobby.enter(async move { links.greet(from, handshake.await?, has_had_turn, None).await });
         tokio::task::yield_now().await;
     }
 }

@@ -7,6 +7,7 @@
 //! log line carries one. quinn's own tracing does, so a node's log must admit only this project's targets.
 
 mod call;
+mod held;
 mod lag;
 mod lanes;
 mod level;

@@ -91,6 +91,7 @@ impl Door {
             if first == [rtc::FIRST_BYTE] {
                 swarmpost_link::tune_for_bad_links(&stream)?;
                 let from = stream.peer_addr()?;
+                workers.wait_for_handshake().await;
                 return workers.greet_tcp(from.ip(), RtcStream::new(stream, from, settings.clone())).await;
             }
         }
@@ -105,6 +106,9 @@ impl Door {
             })
             .ok_or_else(|| violation("this node offers no such protocol"))?;
         let workers = self.services.workers.as_ref().filter(|_| *purpose == Purpose::Worker);
+        if let Some(workers) = workers {
+            workers.wait_for_handshake().await;
+        }
         let stream = start.into_stream(workers.map_or(config.clone(), |it| it.tls().config())).await?;
         let (Tcp { stream: socket, .. }, session) = stream.get_ref();
         match (purpose, &self.services) {

@@ -12,12 +12,13 @@ use std::time::Duration;
 use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
-use swarmpost_link::GuardTls;
 use swarmpost_link::frame::Deframer;
 use swarmpost_link::transport::{
     CONTROL_STREAM, Chains, Class, End, MuxEvent, Wire,
     quic::{Arrears, Port},
 };
+use swarmpost_link::{Door, GuardTls};
+use swarmpost_map::Duty;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{
     Down, Greeting, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX,
@@ -25,6 +26,7 @@ use swarmpost_wire::link::{
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::held::{self, Held};
 use crate::lag::{self, Lag};
 use crate::stalls::Stalls;
 use crate::udp::{self, GuardSocket};
@@ -70,6 +72,7 @@ pub struct WorkerLinks {
     /// That of the thread on which this copy's links run.
     lag: Arc<Lag>,
     arrears: Arrears,
+    door: Door,
 }
 
 #[derive(Default)]
@@ -129,6 +132,7 @@ impl WorkerLinks {
             stalls: Arc::new(Stalls::watch()),
             lag: Arc::default(),
             arrears: port.arrears(),
+            door: port.door(),
         };
         tokio::spawn(pass_on(queued, node_events, port.arrears()));
         tokio::spawn(links.clone().serve_quic(port));
@@ -143,6 +147,18 @@ impl WorkerLinks {
     /// The settings of workers' handshakes.
     pub fn tls(&self) -> &GuardTls {
         &self.tls
+    }
+
+    /// Where new links wait at a crowded read guard.
+    pub fn door(&self) -> &Door {
+        &self.door
+    }
+
+    /// Returns once a connection by TCP may have its handshake.
+    pub async fn wait_for_handshake(&self) {
+        if let Some(turn) = self.door.turn_for_handshake() {
+            turn.await;
+        }
     }
 
     /// Acts on a link, if it is still open.
@@ -189,7 +205,7 @@ impl WorkerLinks {
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
         match self.chains.receive(stream, &self.tcp_handles).await? {
-            Some(wire) => self.greet(from, wire, Some(&self.tcp_handles)).await,
+            Some(wire) => self.greet(from, wire, false, Some(&self.tcp_handles)).await,
             None => Ok(()),
         }
     }
@@ -198,6 +214,7 @@ impl WorkerLinks {
         &self,
         from: IpAddr,
         mut wire: Wire,
+        has_had_turn: bool,
         handles: Option<&Arc<Semaphore>>,
     ) -> io::Result<()> {
         let stalls = self.stalls.count();
@@ -224,7 +241,10 @@ impl WorkerLinks {
             table.links.insert(id, sender);
             id
         };
-        let session = Session::new(wire, Partial::new(id, self.partials.clone()), handle);
+        let mut session = Session::new(wire, Partial::new(id, self.partials.clone()), handle);
+        if hello.0.duty == Duty::Read && !has_had_turn {
+            session.held = self.door.turn_for_onions(hello.0.is_returning).map(Held::new);
+        }
         tokio::spawn(self.clone().serve(id, session, actions, hello, early, stalls));
         Ok(())
     }
@@ -279,6 +299,10 @@ impl WorkerLinks {
                     }
                     Some(LinkAction::Close) | None => break true,
                 },
+                notice = next_notice(&mut session.held) => {
+                    session.tell_of_line(&notice, &mut news);
+                    Vec::new()
+                }
                 happened = session.wire.next_events() => match happened {
                     Ok(happened) => happened,
                     Err(_) => break false,
@@ -294,6 +318,12 @@ impl WorkerLinks {
         }
         lock(&self.table).links.remove(&id);
     }
+}
+
+/// Waits for ever if the link is not in line.
+async fn next_notice(held: &mut Option<Held>) -> Notice {
+    let Some(held) = held else { return std::future::pending().await };
+    held.next_notice().await
 }
 
 /// One device can have any number of IPv6 addresses, in a block of up to a /48.
@@ -425,6 +455,7 @@ struct Session {
     wire: Wire,
     streams: HashMap<u64, Stream>,
     partial: Partial,
+    held: Option<Held>,
     _handle: Option<OwnedSemaphorePermit>,
 }
 
@@ -441,7 +472,7 @@ enum Stream {
 
 impl Session {
     fn new(wire: Wire, partial: Partial, handle: Option<OwnedSemaphorePermit>) -> Self {
-        Self { wire, streams: HashMap::new(), partial, _handle: handle }
+        Self { wire, streams: HashMap::new(), partial, held: None, _handle: handle }
     }
 
     fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
@@ -463,7 +494,7 @@ impl Session {
                 match whole {
                     Some(onion) => {
                         *stream = Stream::Answering { class: onion.priority.into(), twice: onion.twice };
-                        news.push(LinkEvent::Onion(StreamId(id), onion));
+                        self.take(StreamId(id), onion, news)?;
                     }
                     None => self.partial.add(deframer.held_bytes())?,
                 }
@@ -475,7 +506,7 @@ impl Session {
                 self.wire.outbox.forget(id);
                 match self.streams.remove(&id) {
                     Some(Stream::Arriving(deframer)) => self.partial.remove(deframer.held_bytes()),
-                    Some(_) => news.push(LinkEvent::Cancelled(StreamId(id))),
+                    Some(_) => self.cancel(StreamId(id), news),
                     None => {}
                 }
             }
@@ -486,6 +517,38 @@ impl Session {
             MuxEvent::Data(..) | MuxEvent::End(_) | MuxEvent::Delivered(_) => {}
         }
         Ok(())
+    }
+
+    fn take(&mut self, stream: StreamId, onion: Onion, news: &mut Vec<LinkEvent>) -> io::Result<()> {
+        let Some(held) = &mut self.held else {
+            news.push(LinkEvent::Onion(stream, onion));
+            return Ok(());
+        };
+        self.partial.add(held::bytes(&onion))?;
+        held.onions.push((stream, onion));
+        let receipt = held.receipt();
+        self.send_down(stream.0, &receipt);
+        Ok(())
+    }
+
+    fn cancel(&mut self, stream: StreamId, news: &mut Vec<LinkEvent>) {
+        let Some(held) = &mut self.held else { return news.push(LinkEvent::Cancelled(stream)) };
+        for (_, onion) in held.onions.extract_if(.., |(other, _)| *other == stream) {
+            self.partial.remove(held::bytes(&onion));
+        }
+    }
+
+    /// At the link's turn its onions go on to the relay. Until then their receipts are renewed.
+    fn tell_of_line(&mut self, notice: &Notice, news: &mut Vec<LinkEvent>) {
+        self.wire.outbox.push(CONTROL_STREAM, Class::Notice, notice, 0);
+        let Some(held) = self.held.take() else { return };
+        if *notice == Notice::TURN {
+            self.partial.remove(held.onions.iter().map(|(_, onion)| held::bytes(onion)).sum());
+            news.extend(held.onions.into_iter().map(|(stream, onion)| LinkEvent::Onion(stream, onion)));
+        } else {
+            held.onions.iter().for_each(|(stream, _)| self.send_down(stream.0, &held.receipt()));
+            self.held = Some(held);
+        }
     }
 
     fn send_down(&mut self, id: u64, down: &Down) {

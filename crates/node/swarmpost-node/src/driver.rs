@@ -213,6 +213,7 @@ impl Driver {
             }
             Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
             Action::AllClear(is_given) => self.workers.as_ref()?.tls().set_all_clear(is_given),
+            Action::KeepLine => self.workers.as_ref()?.door().keep_line(),
             Action::Answer(call, answer) => self.calls.answer(call, answer),
             Action::Job(id, job) => {
                 let done = self.urgent_sender.clone();
@@ -235,6 +236,7 @@ impl Driver {
     fn report(&self, service: &dyn Service) -> RoleReport {
         let now = self.clock.now();
         let mut report = service.report(now);
+        let line = self.workers.as_ref().and_then(|workers| workers.door().line());
         let own = [
             ("uptime_seconds", Some((now.moment - self.started).as_secs())),
             ("wall_clock_seconds", Some(now.wall.0 / 1000)),
@@ -243,6 +245,8 @@ impl Driver {
             ("peer_connections", Some(self.peers.connected())),
             ("peer_sent_bytes_total", Some(self.peers.sent_bytes())),
             ("worker_connections", self.workers.as_ref().map(WorkerLinks::connected)),
+            ("guard_workers_in_line", line.map(|(waiting, _)| waiting)),
+            ("guard_turns_per_second", line.map(|(_, rate)| rate)),
             ("log_lines_dropped_total", Some(log_queue::dropped_lines())),
             ("data_free_bytes", self.data.free_bytes().ok()),
         ];

@@ -56,6 +56,7 @@ pub struct Relay {
     middles_heard: Vec<NodeId>,
     watches: Watches,
     all_clear: AllClear,
+    keeps_line: bool,
     exit_by: Option<Moment>,
 }
 
@@ -79,6 +80,7 @@ impl Relay {
             middles_heard: Vec::new(),
             watches: Watches::default(),
             all_clear: AllClear::default(),
+            keeps_line: false,
             exit_by: None,
         }
     }
@@ -222,6 +224,10 @@ impl Role for Relay {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         self.links.started_at.get_or_insert(cx.now.moment);
+        if !self.keeps_line && cx.network.roster.duty(cx.me) == Some(Duty::Read) {
+            self.keeps_line = true;
+            cx.out.push(Action::KeepLine);
+        }
         // A middle that has promised word of a swarm's return must not die unnoticed.
         let is_trusted = |node| !self.watches.is_empty() && self.middles_heard.binary_search(&node).is_ok();
         for node in

@@ -98,7 +98,7 @@ impl Link {
 impl Links {
     /// Returns the link that was closed to make room, if one was.
     pub fn open(&mut self, cx: &mut Context<'_>, link: LinkId, hello: Hello) -> Option<LinkId> {
-        let Hello { pass, duty, map_version } = hello;
+        let Hello { pass, duty, map_version, .. } = hello;
         let my_duty = cx.network.roster.duty(cx.me).filter(|&duty| duty != Duty::Middle);
         let is_invited = cx.network.accepts(&pass);
         if !is_invited && !cx.network.accepts_for_relay(&pass, cx.me) {
@@ -149,7 +149,7 @@ impl Links {
         }
     }
 
-    fn admit(&mut self, cx: &mut Context<'_>, id: LinkId, Hello { pass, duty, map_version }: Hello) {
+    fn admit(&mut self, cx: &mut Context<'_>, id: LinkId, Hello { pass, duty, map_version, .. }: Hello) {
         let old_version = map_version.filter(|version| (1..cx.network.map.version).contains(version));
         let is_held =
             old_version.is_some_and(|from| self.update_from(cx, from).len() > PROMPT_UPDATE_BYTES_MAX);

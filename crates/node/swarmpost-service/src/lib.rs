@@ -90,6 +90,8 @@ pub enum Action {
     Link(LinkId, LinkAction),
     /// Sets whether handshakes with workers give the all-clear. At first they do not.
     AllClear(bool),
+    /// Has new links wait in line from now on, whenever this read guard is crowded.
+    KeepLine,
     /// Runs blocking disk work off the node's thread. Jobs may run in parallel and end in any order.
     Job(JobId, Job),
     /// Makes a one-off request of a directory node.

@@ -126,7 +126,7 @@ struct Prober {
 impl Prober {
     fn dial(&self, guard: &Relay) -> (GuardLink, mpsc::Receiver<(LinkId, GuardEvent)>) {
         let (sender, events) = mpsc::channel(16);
-        let hello = Hello { pass: self.pass, duty: guard.duty, map_version: None };
+        let hello = Hello { pass: self.pass, duty: guard.duty, map_version: None, is_returning: false };
         (Dialer::default().dial(LinkId(0), guard.contact, hello, sender), events)
     }
 

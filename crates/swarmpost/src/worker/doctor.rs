@@ -112,7 +112,14 @@ fn clock(client: &Handle) -> anyhow::Result<Finding> {
 }
 
 async fn link(client: &Handle, patience: Patience) -> Finding {
-    match timeout(patience.timeout, client.connected()).await {
+    let connected = timeout(patience.timeout, client.connected()).await;
+    if let (Err(_), Ok(Some(seconds))) = (&connected, client.call(ask::GetWaitInLine {})) {
+        return Finding::Problem(format!(
+            "a guard answers, and you are {}",
+            super::in_line::describe(seconds)
+        ));
+    }
+    match connected {
         Err(_) => Finding::Problem(match client.obstacle().unwrap_or(Obstacle::Silence) {
             obstacle @ (Obstacle::Silence | Obstacle::HungUp) => {
                 format!("{obstacle}; check the connection, or ask for a newer invite")

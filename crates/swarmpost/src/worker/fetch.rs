@@ -143,7 +143,9 @@ fn warn_of_lost_groups(client: &Handle, output: Output) -> Result<(), Error> {
 
 async fn keep_warning(client: &Handle, output: Output, warnings: &mut Warnings) -> Result<(), Error> {
     let (mut changes, mut told) = (client.changes(), Vec::new());
+    let mut in_line = super::in_line::InLine::default();
     loop {
+        in_line.tell(client, output)?;
         warnings.tell_so_far(client)?;
         told = needs::tell(client, output, |need| need.roll_call.is_some() && !told.contains(need))?;
         tokio::time::timeout(WARNING_GAP_MAX, changes.changed()).await.ok();

@@ -11,6 +11,7 @@ use swarmpost_client::{Dropped, Handle, Receive, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
+use super::in_line::{self, InLine};
 use super::warnings::{Warnings, why_failed};
 use super::{owed, session::Session, words::count};
 use crate::{exit::Exit, output::Output};
@@ -28,6 +29,8 @@ pub struct Patience {
     /// Give up after this long without progress: seconds, or a time such as 5m
     #[arg(long, default_value = "30s", value_parser = parse_wait, value_name = "TIME")]
     pub timeout: Duration,
+    #[arg(from_global)]
+    json: bool,
 }
 
 pub fn parse_wait(text: &str) -> Result<Duration, String> {
@@ -101,6 +104,7 @@ impl Patience {
     /// Moves the bar, and ends only with an error.
     async fn watch<T>(self, client: &Handle, bar: &ProgressBar) -> anyhow::Result<T> {
         let (mut last, mut moved_at, mut upload_steps) = (None, Instant::now(), 0);
+        let mut in_line = InLine::default();
         while moved_at.elapsed() < self.timeout {
             let progress = client.call(ask::GetStatus {})?.progress;
             let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
@@ -114,19 +118,25 @@ impl Patience {
             }
             bar.inc(last.map_or(0, |(before, _): (u64, _)| before.saturating_sub(left)));
             bar.set_length(bar.position().saturating_add(left).max(1));
-            bar.set_message(if client.link().is_some() {
-                describe(&progress)
-            } else {
-                "connecting".to_owned()
+            let wait = client.call(ask::GetWaitInLine {})?;
+            bar.set_message(match wait {
+                Some(seconds) => in_line::describe(seconds),
+                None if client.link().is_some() => describe(&progress),
+                None => "connecting".to_owned(),
             });
+            if bar.is_hidden() {
+                in_line.tell(client, Output::new(self.json))?;
+            }
             last = Some((left, marks));
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let who = if client.link().is_some() { "the swarm" } else { "the relays" };
         let wait = swarmpost_base::durations::format(self.timeout);
-        let why = client.obstacle().map_or(", and `swarmpost doctor` may say why".into(), |obstacle| {
-            format!(". The cause: {obstacle}")
-        });
+        let why = match (client.call(ask::GetWaitInLine {})?, client.obstacle()) {
+            (Some(seconds), _) => format!(". You were {}", in_line::describe(seconds)),
+            (None, Some(obstacle)) => format!(". The cause: {obstacle}"),
+            (None, None) => ", and `swarmpost doctor` may say why".into(),
+        };
         let owed = client.call(ask::ListOwed { group: None })?.into_iter().find(|owed| !owed.held);
         let left = owed.map(|owed| format!(". Not reached: {}", owed::describe(&owed))).unwrap_or_default();
         Err(Exit::Unreachable.because(format!("no answer from {who} for {wait}; nothing is lost{why}{left}")))

@@ -9,6 +9,7 @@ mod doctor;
 mod fetch;
 mod files;
 mod groups;
+mod in_line;
 mod invites;
 mod link;
 mod linking;

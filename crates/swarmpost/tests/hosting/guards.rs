@@ -43,8 +43,15 @@ impl Rig {
     }
 
     fn dial_with(&self, node: NodeId, pass: Pass) -> Link {
-        let ((sender, events), hello) =
-            (mpsc::channel(1), Hello { pass, duty: Duty::Read, map_version: Some(self.network.map.version) });
+        let ((sender, events), hello) = (
+            mpsc::channel(1),
+            Hello {
+                pass,
+                duty: Duty::Read,
+                map_version: Some(self.network.map.version),
+                is_returning: false,
+            },
+        );
         Link {
             link: Dialer::default().dial(LinkId(0), self.contact(node), hello, sender),
             events,

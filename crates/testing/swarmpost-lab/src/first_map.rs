@@ -21,7 +21,7 @@ pub async fn first_map(invite: &Invite) -> Result<WorkerMap> {
         let _link = Dialer::default().dial(
             LinkId(0),
             relay,
-            Hello { pass: invite.pass, duty: Duty::Read, map_version: Some(0) },
+            Hello { pass: invite.pass, duty: Duty::Read, map_version: Some(0), is_returning: false },
             events,
         );
         while let Ok(Some((_, event))) = timeout(RELAY_TIMEOUT, heard.recv()).await {

@@ -78,6 +78,7 @@ pub(crate) struct Process {
     network_version: u64,
     pub paused: bool,
     pub gives_all_clear: bool,
+    pub keeps_line: bool,
     /// Whether it is started again as soon as it has stopped.
     pub restarts: bool,
     pub jobs: BTreeMap<JobId, Job>,
@@ -223,6 +224,7 @@ impl World {
                     network_version: 0,
                     paused: false,
                     gives_all_clear: false,
+                    keeps_line: false,
                     restarts: false,
                     jobs: BTreeMap::new(),
                     peers: None,
@@ -404,6 +406,7 @@ impl World {
             Action::Peers(peers) => self.set_peers(id, peers),
             Action::Link(link, action) => self.guard_acts(id, link, action, witness),
             Action::AllClear(is_given) => self.set_all_clear(id, is_given),
+            Action::KeepLine => self.keep_line(id),
             Action::Job(job, work) => {
                 self.process(id).map(|process| process.jobs.insert(job, work));
                 self.schedule_job(id, job);

@@ -55,7 +55,11 @@ impl World {
                 swarmpost_onion::seal_with(&request, extras, owner, &[path], false, &mut self.random);
             let (onion, reader) = sealed.expect("the request fits in an onion");
             let pass = self.pass();
-            let link = self.open_link(Owner::Probe(exchange), guard, Hello { pass, duty, map_version: None });
+            let link = self.open_link(
+                Owner::Probe(exchange),
+                guard,
+                Hello { pass, duty, map_version: None, is_returning: false },
+            );
             self.send_up(link, LinkEvent::Onion(StreamId(0), onion));
             (link, reader)
         });

@@ -30,6 +30,7 @@ use crate::{Worker, World};
 const FIRST_LINK: u64 = 1 << 40;
 const EVENTS_MAX: usize = 32;
 const TCP_LINKS_MAX: usize = 1024;
+const CROWD_LAG: Duration = Duration::from_secs(1);
 
 /// What a worker has put on its link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -324,6 +325,33 @@ impl World {
         port.into_iter().for_each(|port| port.links.tls().set_all_clear(is_given));
     }
 
+    pub(crate) fn keep_line(&mut self, guard: NodeId) {
+        self.process(guard).into_iter().for_each(|process| process.keeps_line = true);
+        if self.airwaves.is_some() {
+            self.follow_guards();
+            let airwaves = self.airwaves();
+            let _in_runtime = airwaves.runtime.enter();
+            airwaves.guards[&guard].links.door().keep_line();
+        }
+    }
+
+    /// Puts so many workers in a read guard's line, for those with a profile to meet. The guard lags badly until all
+    /// have had their turn, and so lets in only a few each second.
+    pub fn crowd(&mut self, guard: NodeId, workers: usize) {
+        self.follow_guards();
+        let airwaves = self.airwaves();
+        let (door, _in_runtime) = (airwaves.guards[&guard].links.door().clone(), airwaves.runtime.enter());
+        let turns = Vec::from_iter((0..workers).filter_map(|_| door.turn_for_onions(false)));
+        tokio::spawn(async move {
+            for mut turn in turns {
+                door.note_lag(CROWD_LAG);
+                while tokio::time::timeout(CROWD_LAG / 20, &mut turn).await.is_err() {
+                    door.note_lag(CROWD_LAG);
+                }
+            }
+        });
+    }
+
     /// Gives each relay's process a port, which stops when the process does.
     fn follow_guards(&mut self) {
         for place in 0..self.nodes.len() {
@@ -348,6 +376,7 @@ impl World {
         let (random, node) = (Random::from_rng(&mut self.random), self.node(id));
         let (key, address, starts) = (node.key.clone(), node.card.contact.address, node.starts);
         let is_all_clear = self.gives_all_clear(id);
+        let keeps_line = self.node(id).process.as_ref().is_some_and(|process| process.keeps_line);
         let airwaves = self.airwaves();
         let (host, _in_runtime) = (airwaves.network.host(), airwaves.runtime.enter());
         host.set_power(power);
@@ -356,12 +385,18 @@ impl World {
         let events = airwaves.channel(move |event| News::Guard(id, starts, event));
         let links = WorkerLinks::on_port(port, TCP_LINKS_MAX, events);
         links.tls().set_all_clear(is_all_clear);
+        if keeps_line {
+            links.door().keep_line();
+        }
         let greeter = links.clone();
         tokio::spawn(async move {
             while let Some(stream) = connections.recv().await {
                 let (handshake, links) =
                     (TlsAcceptor::from(greeter.tls().config()).accept(stream), greeter.clone());
-                tokio::spawn(async move { links.greet_tcp(address.ip(), handshake.await?).await });
+                tokio::spawn(async move {
+                    links.wait_for_handshake().await;
+                    links.greet_tcp(address.ip(), handshake.await?).await
+                });
             }
         });
         if let Some(old) = airwaves.guards.insert(id, Guard { starts, host, links, workers: BTreeMap::new() })

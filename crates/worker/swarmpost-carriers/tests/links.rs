@@ -26,7 +26,7 @@ fn dial(links: &mut Links, now: Moment, seed: u8) {
     let output = Output::Dial {
         link: LinkId(now.0),
         target: Target::Relay { key, addresses: vec![([192, 0, 2, 1], 443).into()] },
-        hello: Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: None },
+        hello: Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: None, is_returning: false },
         twice: false,
         tcp: false,
         map_start: Default::default(),

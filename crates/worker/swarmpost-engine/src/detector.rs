@@ -308,6 +308,11 @@ impl Inquiry {
         }
     }
 
+    /// A relay's own process has answered a dial, so the worker is not cut off.
+    pub(crate) fn note_word(&mut self) {
+        self.unanswered_since = None;
+    }
+
     fn has_udp_answer(&self) -> bool {
         self.answers.keys().any(|(Witness::Link { tcp, .. } | Witness::Relay { tcp, .. })| !tcp)
     }

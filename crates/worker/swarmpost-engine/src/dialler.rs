@@ -145,6 +145,21 @@ impl Dialler {
         self.dials.extract_if(.., |link| link.id == id).next()
     }
 
+    /// A guard has told a dial of its wait in line, or called it. One place is enough, so only the best is kept.
+    pub(crate) fn note_line(&mut self, cx: &mut Context, id: LinkId, wait_ms: u32) {
+        let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == id) else { return };
+        dial.note_line(cx.now, wait_ms, cx.memory.rtt);
+        if wait_ms == 0 {
+            // Its handshake begins only now.
+            (dial.dialled_at, dial.is_called) = (cx.now, true);
+        }
+        self.unfinished_dials = 0;
+        let turn_at = |dial: &Link| Some(dial.place_in_line(cx.now)?.turn_at);
+        let best = self.dials.iter().filter_map(turn_at).min();
+        let others = Vec::from_iter(self.dials.extract_if(.., |dial| turn_at(dial) > best));
+        others.into_iter().for_each(|dial| cx.close(dial));
+    }
+
     /// A handshake has finished. It is in vain until a member answers.
     pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
         self.unfinished_dials = 0;
@@ -164,7 +179,8 @@ impl Dialler {
             Some(at) => at.max(dial.dialled_at) + timing::handshake(rtt) + rtt,
             None => Moment::default(),
         };
-        self.dials.iter().map(until).max().unwrap_or_default()
+        let in_line = self.dials.iter().filter_map(|dial| Some(dial.in_line?.until));
+        self.dials.iter().map(until).chain(in_line).max().unwrap_or_default()
     }
 
     /// Whether a dial is being answered, or only waits for its turn, so that more knocks would tell nothing.

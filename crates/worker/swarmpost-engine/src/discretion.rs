@@ -47,6 +47,11 @@ impl Discretion {
         self.is_read_near = is_near;
     }
 
+    /// A crowded guard has kept the worker's first reads until now.
+    pub(crate) fn note_held_reads_leave(&mut self, now: Moment, random: &mut Random) {
+        self.held_until = now + random.random_range(DELAY);
+    }
+
     /// The next read is one that a person's waking or command causes, as it does their sends. A routine poll is no
     /// likelier to come with a send than at any other time, so it holds nothing up.
     pub(crate) fn expect_read(&mut self) {

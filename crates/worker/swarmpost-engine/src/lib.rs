@@ -415,6 +415,11 @@ impl Engine {
         self.work.network.obstacle()
     }
 
+    /// About how long is left, while this worker waits in a crowded read guard's line. Sends do not wait there.
+    pub fn wait_in_line(&self, now: Moment) -> Option<Duration> {
+        self.work.network.wait_in_line(now)
+    }
+
     /// This worker's guards for reads and then for sends, each with the last one to have worked first.
     pub fn guards(&self) -> &[NodeId] {
         self.work.network.guards()

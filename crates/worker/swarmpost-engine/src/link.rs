@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::link::{LinkId, Rates, TCP_BATCH_BYTES, pulse_missed_after};
+use swarmpost_wire::link::{LinkId, Rates, TCP_BATCH_BYTES, next_word_after, pulse_missed_after};
 
 use crate::budget::DIAL_BYTES;
 use crate::context::RelayKey;
@@ -53,6 +53,15 @@ pub(crate) enum Trouble {
     Useless,
 }
 
+/// What a crowded guard has last said of a wait.
+#[derive(Clone, Copy)]
+pub(crate) struct InLine {
+    /// When the turn may come.
+    pub turn_at: Moment,
+    /// When the guard's next word is late.
+    pub until: Moment,
+}
+
 pub(crate) struct Link {
     pub id: LinkId,
     pub key: RelayKey,
@@ -64,6 +73,10 @@ pub(crate) struct Link {
     /// Whether the relay itself has said anything, and not only its transport.
     pub spoke: bool,
     pub is_welcome: bool,
+    /// Its place in a crowded guard's line.
+    pub in_line: Option<InLine>,
+    /// Whether it is a dial whose turn has come.
+    pub is_called: bool,
     /// Whether it has ever brought a member's reply.
     pub has_answered: bool,
     /// Whether it has brought some of a map that the worker lacked.
@@ -124,6 +137,8 @@ impl Link {
             tcp: false,
             spoke: false,
             is_welcome: false,
+            in_line: None,
+            is_called: false,
             has_answered: false,
             has_brought_map: false,
             leaving: false,
@@ -182,6 +197,18 @@ impl Link {
         if self.flowed_at >= self.lagged_at {
             self.lagged_at = now;
         }
+    }
+
+    /// The guard says how long the wait in its line is, or with 0 that it is over.
+    pub(crate) fn note_line(&mut self, now: Moment, wait_ms: u32, rtt: Duration) {
+        let turn_at = now + Duration::from_millis(wait_ms.into());
+        let until = now + next_word_after(wait_ms) + timing::outage(rtt);
+        (self.in_line, self.heard_at) = ((wait_ms > 0).then_some(InLine { turn_at, until }), now);
+    }
+
+    /// Its place in line, unless the guard has fallen silent.
+    pub(crate) fn place_in_line(&self, now: Moment) -> Option<InLine> {
+        self.in_line.filter(|place| now < place.until)
     }
 
     pub(crate) fn note_word(&mut self, now: Moment) {

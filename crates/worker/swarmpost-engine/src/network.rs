@@ -382,6 +382,10 @@ impl Network {
         if awaits_locks { Some(&Obstacle::AwaitsLocks) } else { self.slots.obstacle.as_ref() }
     }
 
+    pub(crate) fn wait_in_line(&self, now: Moment) -> Option<Duration> {
+        self.slots.turn_at(now).map(|at| at - now)
+    }
+
     pub(crate) fn map(&self) -> &WorkerMap {
         &self.map_cache.verified
     }

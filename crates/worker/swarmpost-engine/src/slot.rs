@@ -19,6 +19,9 @@ use crate::grace::Grace;
 use crate::link::{Link, Owed, Trouble};
 use crate::timing::{self, HOLD, MEMORY, PATIENCE, PAUSE, PROBE_GAP, SLACK, TRY_GAP_MAX};
 
+/// A worker keeps its turn for so long after its guard was last heard. That is longer than an idle link's silences.
+const RETURN_WITHIN: Duration = Duration::from_secs(120);
+
 pub(crate) struct GuardSlot {
     duty: Duty,
     /// The link that carries requests.
@@ -36,6 +39,8 @@ pub(crate) struct GuardSlot {
     /// The start of the last silence that a follower's probe has gone into.
     probed_silence: Option<Moment>,
     has_dialled: bool,
+    /// When a link that had brought a member's reply was last heard.
+    served_at: Option<Moment>,
     /// After a dial that a false alarm caused, the next waits for the verdict.
     wary_until: Moment,
     grace: Grace,
@@ -77,6 +82,7 @@ impl GuardSlot {
             dialler: Dialler::default(),
             probed_silence: None,
             has_dialled: false,
+            served_at: None,
             wary_until: Moment::default(),
             grace: Grace::default(),
             timer: None,
@@ -108,8 +114,25 @@ impl GuardSlot {
 
     /// Whether the first handshake of a search is under way, and not yet late.
     pub(crate) fn is_link_near(&self, now: Moment) -> bool {
-        let is_young = |inquiry: &Inquiry| now < inquiry.since + PATIENCE;
-        self.link.is_none() && self.inquiry.as_ref().is_some_and(is_young)
+        let calls = self.dialler.dials.iter().filter(|dial| dial.is_called).map(|dial| dial.dialled_at);
+        let began = self.inquiry.iter().map(|inquiry| inquiry.since).chain(calls).max();
+        self.link.is_none() && self.turn_at(now).is_none() && began.is_some_and(|at| now < at + PATIENCE)
+    }
+
+    /// When its turn may come, while it waits in a guard's line.
+    pub(crate) fn turn_at(&self, now: Moment) -> Option<Moment> {
+        let places = self.link.iter().chain(&self.dialler.dials).filter_map(|link| link.place_in_line(now));
+        places.map(|place| place.turn_at).min()
+    }
+
+    pub(crate) fn on_line(&mut self, cx: &mut Context, id: LinkId, wait_ms: u32) {
+        if self.dialler.dials.iter().any(|dial| dial.id == id) {
+            self.dialler.note_line(cx, id, wait_ms);
+            self.inquiry.iter_mut().for_each(Inquiry::note_word);
+        } else if let Some(link) = self.find(id) {
+            link.note_word(cx.now);
+            link.note_line(cx.now, wait_ms, link.rtt);
+        }
     }
 
     /// The same, or that handshake has only just ended.
@@ -173,6 +196,7 @@ impl GuardSlot {
     }
 
     pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: &Obstacle) {
+        self.note_service();
         self.standby.take_if(|link| link.id == id);
         self.parked.forget(cx, id);
         if self.dialler.take(id).is_some() {
@@ -206,6 +230,7 @@ impl GuardSlot {
         let (now, owed) = (cx.now, setting.owed);
         self.timer = None;
         self.dialler.is_following = setting.is_following;
+        self.note_service();
         let trouble = self.link.as_ref().and_then(|link| {
             let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
             let is_needed = self.duty == Duty::Read || setting.is_awaited || owed.anything;
@@ -245,6 +270,11 @@ impl GuardSlot {
             begins.chain(link.pulse_missed_at(owed).filter(|&at| at > now))
         });
         troubles.chain(self.timer).min()
+    }
+
+    fn note_service(&mut self) {
+        self.served_at =
+            self.link.as_ref().filter(|link| link.has_answered).map(|it| it.heard_at).or(self.served_at);
     }
 
     fn watch_pulse(&mut self, cx: &mut Context, owed: Owed) {
@@ -292,8 +322,13 @@ impl GuardSlot {
             return;
         }
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
-        let hello =
-            Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: setting.map_version };
+        let hello = Hello {
+            pass: cx.map_cache.invite.pass,
+            duty: self.duty,
+            map_version: setting.map_version,
+            is_returning: self.duty == Duty::Read
+                && self.served_at.is_some_and(|at| now < at + RETURN_WITHIN),
+        };
         // On a calm link, a full download that stops dead has most likely lost its guard. The verdict still decides.
         let dash_at = silent
             .filter(|link| link.was_full() && !cx.is_flapping() && now >= self.wary_until)

@@ -84,6 +84,11 @@ impl GuardSlots {
         self.is_reading && self.slots[place(Duty::Read)].is_link_near(now)
     }
 
+    /// When the worker's turn may come, while it waits in a read guard's line.
+    pub(crate) fn turn_at(&self, now: Moment) -> Option<Moment> {
+        self.slots[place(Duty::Read)].turn_at(now)
+    }
+
     /// Whether a guard gives the all-clear, and none denies it. Only those count that could have been heard taking it back.
     pub(crate) fn is_all_clear(&self, now: Moment) -> bool {
         // A guard tells a silent send link nothing, and a NAT may forget a silent read link.
@@ -143,6 +148,9 @@ impl GuardSlots {
     }
 
     pub(crate) fn on_notice(&mut self, cx: &mut Context, id: LinkId, notice: &Notice) {
+        if let Notice::InLine { wait_ms } = *notice {
+            return self.slots[place(Duty::Read)].on_line(cx, id, wait_ms);
+        }
         let Some(link) = self.find(id) else { return };
         link.note_word(cx.now);
         // Anyone may answer at a name, so only its map, which is signed, is believed.
@@ -187,7 +195,7 @@ impl GuardSlots {
                 self.refusals = (self.refusals.0 + 1, *notice != Notice::BadPass);
                 self.on_closed(cx, id, Obstacle::HungUp);
             }
-            Notice::Map(_) | Notice::MapRest(_) => {}
+            Notice::Map(_) | Notice::MapRest(_) | Notice::InLine { .. } => {}
         }
     }
 

@@ -14,9 +14,12 @@ let backlogBytes = 0;
  * @param {string} [trouble] Why it may be out of date.
  */
 export function showStatus(state, trouble) {
-  const { online, obstacle, progress } = state;
+  const { online, in_line_seconds, obstacle, progress } = state;
   const { queued, unknown, refused, messages_left, file_bytes_left, files_waiting, files_expire_at } = progress;
-  const problem = trouble ?? obstacle;
+  const inLine = in_line_seconds
+    ? `In line: many are connecting at once. Your mail comes in about ${count(in_line_seconds, "second")}, and you can send meanwhile`
+    : null;
+  const problem = trouble ?? obstacle ?? inLine;
   showLink(online && !problem, problem ?? (online ? "Connected" : "Offline: messages wait on this device"));
 
   const leftBytes = progress.fetch_bytes_left;

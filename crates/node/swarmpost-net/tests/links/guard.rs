@@ -72,7 +72,7 @@ impl Worker {
 
     pub fn dial_for(duty: Duty, twice: bool, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
-        let hello = Hello { pass, duty, map_version: Some(0) };
+        let hello = Hello { pass, duty, map_version: Some(0), is_returning: false };
         Self {
             link: dialer.dial_with(LinkId(1), guard.into(), hello, twice, sender),
             twice,

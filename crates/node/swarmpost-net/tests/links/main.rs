@@ -1,5 +1,6 @@
 //! Links over real loopback sockets, and over an emulated bad link on a simulated clock.
 
+mod appointments;
 mod arrears;
 mod bad_link;
 mod controller;

@@ -45,7 +45,9 @@ pub fn start_guard() -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     start_guard_with(|links| links.set_stall_limit(STALL_MAX))
 }
 
-fn start_guard_with(set_up: impl FnOnce(&WorkerLinks)) -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
+pub fn start_guard_with(
+    set_up: impl FnOnce(&WorkerLinks),
+) -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     let any = SocketAddr::from(([127, 0, 0, 1], 0));
     let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
     let contact = Contact { key: key(1).public(), address: socket.local_addr().unwrap() };
@@ -161,7 +163,7 @@ async fn a_device_with_only_ipv6_uses_that_address_or_is_told_that_it_has_no_rou
     let first_event = async |addresses| {
         let ((sender, mut events), target) =
             (mpsc::channel(8), Target::Relay { key: key(1).public(), addresses });
-        let hello = Hello { pass: PASS, duty: Duty::Read, map_version: None };
+        let hello = Hello { pass: PASS, duty: Duty::Read, map_version: None, is_returning: false };
         let _link = Dialer::new(Arc::new(OnlyV6)).dial(LinkId(1), target, hello, sender);
         next(&mut events).await.1
     };

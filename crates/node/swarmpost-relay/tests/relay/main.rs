@@ -68,7 +68,12 @@ impl Bench {
         bench.serve_as(Duty::Read);
         // A guard that has just started says so too.
         bench.wait(4010);
-        let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
+        let hello = Hello {
+            pass: bench.network.invite.pass,
+            duty: Duty::Read,
+            map_version: Some(0),
+            is_returning: false,
+        };
         let greeted = bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
         assert!(matches!(greeted.notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
         bench
@@ -90,7 +95,10 @@ impl Bench {
     }
 
     fn greet(&mut self, link: u64, pass: Pass, duty: Duty, map_version: Option<u64>) -> Output {
-        self.event(Event::Link(LinkId(link), LinkEvent::Opened(Hello { pass, duty, map_version })))
+        self.event(Event::Link(
+            LinkId(link),
+            LinkEvent::Opened(Hello { pass, duty, map_version, is_returning: false }),
+        ))
     }
 
     fn actions(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Vec<Action> {
@@ -118,6 +126,7 @@ impl Bench {
                 Action::Link(_, LinkAction::Notice(notice)) => output.notices.push(notice),
                 Action::Link(_, LinkAction::Close) => output.closed = true,
                 Action::AllClear(is_given) => output.all_clear = Some(is_given),
+                Action::KeepLine => assert_eq!(self.network.network.roster.duty(ME), Some(Duty::Read)),
                 _ => panic!("a relay does nothing else"),
             }
         }
@@ -190,6 +199,7 @@ impl Bench {
             pass: self.network.invite.pass,
             duty: Duty::Read,
             map_version: Some(self.network.network.map.version),
+            is_returning: false,
         };
         self.event(Event::Link(LINK, LinkEvent::Closed));
         let key = self.keyring.newest();
@@ -221,7 +231,12 @@ fn a_link_needs_a_pass_and_closes_when_it_is_revoked() {
     let mut bench = Bench::new();
     let refused = bench.event(Event::Link(
         LinkId(2),
-        LinkEvent::Opened(Hello { pass: Pass([0; 16]), duty: Duty::Read, map_version: Some(0) }),
+        LinkEvent::Opened(Hello {
+            pass: Pass([0; 16]),
+            duty: Duty::Read,
+            map_version: Some(0),
+            is_returning: false,
+        }),
     ));
     assert!(refused.closed && refused.notices == [Notice::BadPass]);
     bench.network.change(|_, roster| roster.passes.clear());
@@ -544,7 +559,12 @@ fn a_middle_leaves_push_back_to_a_member_that_sends_receipts() {
 fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     let mut bench = Bench::new();
     let first = bench.ask(0, &[7]).opened()[0];
-    let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
+    let hello = Hello {
+        pass: bench.network.invite.pass,
+        duty: Duty::Read,
+        map_version: Some(0),
+        is_returning: false,
+    };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
     let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: vec![0; 512].into() };
     for link in (2..=32_768).map(LinkId) {
@@ -562,7 +582,12 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
 #[test]
 fn a_guard_whose_onions_have_waited_for_seconds_pushes_back() {
     let mut bench = Bench::new();
-    let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
+    let hello = Hello {
+        pass: bench.network.invite.pass,
+        duty: Duty::Read,
+        map_version: Some(0),
+        is_returning: false,
+    };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
     let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: vec![0; 512].into() };
     for link in (2..16_000).map(LinkId) {
@@ -584,7 +609,12 @@ fn a_reply_meant_for_a_relays_last_life_reaches_no_worker_of_this_one() {
     let mut open_circuits = || {
         bench.relay = Relay::new(&mut bench.random);
         bench.serve_as(Duty::Read);
-        let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
+        let hello = Hello {
+            pass: bench.network.invite.pass,
+            duty: Duty::Read,
+            map_version: Some(0),
+            is_returning: false,
+        };
         bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
         [bench.ask(1, &[7]).opened()[0], bench.pass_on(8, 1).0.opened()[0]]
     };

@@ -39,7 +39,10 @@ pub struct LinkFrames;
 impl Target for LinkFrames {
     fn samples() -> Vec<Vec<u8>> {
         let (hello, cancel, ping) = (
-            Greeting::new(Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(1) }, &[]),
+            Greeting::new(
+                Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(1), is_returning: false },
+                &[],
+            ),
             frame(&(1u8, 1u64)),
             frame(&2u8),
         );

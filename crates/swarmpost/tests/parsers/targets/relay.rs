@@ -80,7 +80,12 @@ impl Target for RelayEvents {
             Step::Cancelled(StreamId(2)),
             Step::Peer(NodeId(9), PeerFrame::Forward(CircuitId(1), open)),
             Step::Stranger(
-                Hello { pass: NETWORK.invite.pass, duty: Duty::Read, map_version: Some(0) },
+                Hello {
+                    pass: NETWORK.invite.pass,
+                    duty: Duty::Read,
+                    map_version: Some(0),
+                    is_returning: false,
+                },
                 onion,
             ),
         ])]
@@ -99,7 +104,8 @@ impl Target for RelayEvents {
             last_job: &mut JobId(0),
             out: &mut out,
         };
-        let hello = Hello { pass: NETWORK.invite.pass, duty: Duty::Read, map_version: Some(1) };
+        let hello =
+            Hello { pass: NETWORK.invite.pass, duty: Duty::Read, map_version: Some(1), is_returning: false };
         relay.handle(cx, Event::Link(ADMITTED, LinkEvent::Opened(hello)));
         for step in steps {
             step.events(&mut cx.now.moment).into_iter().for_each(|event| relay.handle(cx, event));

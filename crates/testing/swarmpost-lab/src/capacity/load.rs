@@ -324,7 +324,7 @@ impl Link {
         let link = Dialer::new(Arc::new(UdpOnly::default())).dial(
             LinkId(0),
             relay.contact,
-            Hello { pass: target.pass, duty, map_version: None },
+            Hello { pass: target.pass, duty, map_version: None, is_returning: false },
             heard,
         );
         Ok(Self {

@@ -290,7 +290,7 @@ impl Storm {
         let (_, guard) =
             self.map.relays_with(duty).next().with_context(|| format!("the map has no {duty}"))?;
         let (heard, events) = mpsc::channel(64);
-        let hello = Hello { pass: self.pass, duty, map_version: None };
+        let hello = Hello { pass: self.pass, duty, map_version: None, is_returning: false };
         let link = dialer.dial(LinkId(0), guard.contact, hello, heard);
         Ok(Line { link, events, streams_total: 0, open: BTreeMap::new() })
     }

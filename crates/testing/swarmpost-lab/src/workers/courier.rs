@@ -170,7 +170,7 @@ impl Courier {
         let (_, guard) =
             self.map.relays_with(duty).choose(&mut rand::rng()).context("the map has no guard")?;
         let (events, mut heard) = mpsc::channel(4 * STREAMS_PER_LINK);
-        let hello = Hello { pass: self.pass, duty, map_version: None };
+        let hello = Hello { pass: self.pass, duty, map_version: None, is_returning: false };
         let link = Dialer::default().dial(LinkId(0), guard.contact, hello, events);
         let listeners: Listeners = Arc::new(Mutex::new(Some(HashMap::new())));
         let link = held.insert((Arc::new(link), listeners.clone())).clone();

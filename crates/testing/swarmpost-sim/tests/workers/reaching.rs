@@ -1,5 +1,6 @@
 //! Finding a guard, and keeping it.
 
+mod appointments;
 mod five_seconds;
 mod floods;
 mod hostile;

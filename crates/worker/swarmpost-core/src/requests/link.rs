@@ -63,6 +63,11 @@ controls!(
         Ok(core.engine.obstacle().cloned())
     }
 
+    /// About how many seconds are left, while this device waits in a crowded read guard's line. Its sends do not wait there.
+    fn GetWaitInLine((core, now): (&mut Core, Now)) -> Result<Option<u64>> {
+        Ok(wait_in_line(core, now))
+    }
+
     /// A count that rises with progress on a slow link.
     fn GetSteps((core, _): (&mut Core, Now)) -> Result<u64> {
         Ok(core.engine.steps())
@@ -85,3 +90,8 @@ controls!(
         Ok(())
     }
 );
+
+/// In whole seconds, and at least one.
+pub(super) fn wait_in_line(core: &Core, now: Now) -> Option<u64> {
+    core.engine.wait_in_line(now.moment).map(|wait| wait.as_secs() + 1)
+}

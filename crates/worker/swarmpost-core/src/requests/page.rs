@@ -26,6 +26,8 @@ pub struct Overview {
     pub address: String,
     /// Whether there is a link.
     pub online: bool,
+    /// See [`super::GetWaitInLine`].
+    pub in_line_seconds: Option<u64>,
     /// What keeps mail from moving, besides the link.
     pub obstacle: Option<String>,
     /// Whether that is the invite.
@@ -67,6 +69,7 @@ controls!(
             .obstacle()
             .filter(|&it| !online && *it == Obstacle::OlderGuard)
             .map(Obstacle::to_string);
+        let in_line_seconds = super::link::wait_in_line(core, now);
         core.read(now.wall, |tx| {
             let addressed = |message: Unqueued| {
                 let key = data_encoding::HEXLOWER.encode(&message.conversation.0);
@@ -76,6 +79,7 @@ controls!(
             Ok(Overview {
                 address: tx.own_address_text()?,
                 online,
+                in_line_seconds,
                 needs_invite: matches!(health, Some(Error::BadPass)),
                 needs_update: matches!(health, Some(Error::Outdated)),
                 obstacle: (health.map(|error| error.to_string()).or(older))

@@ -41,6 +41,11 @@ impl Network {
                 self.with_slots(now, |slots, cx| slots.on_notice(cx, id, &notice));
                 match (notice, duty) {
                     (Notice::Map(update), _) => self.update_map(now, id, &update),
+                    (Notice::InLine { wait_ms: 0 }, Some(Duty::Read)) => {
+                        self.discretion.note_held_reads_leave(now, &mut self.random)
+                    }
+                    // Each word shows that the line is alive, so a command waits its turn.
+                    (Notice::InLine { .. }, _) => self.steps.count += 1,
                     (Notice::Hampered(false), Some(duty)) => self.obstacles.renew(now, duty),
                     _ => {}
                 }

@@ -21,6 +21,8 @@ use super::first_rates::FirstRates;
 use super::port::{self, Source};
 use super::settings::FIRST_PACKET_BYTES;
 use super::{Timer, now, web_transport};
+use crate::door::waiting::Crowded;
+use crate::door::words::{Name, Word};
 use crate::gauge::Gauge;
 use crate::lock;
 
@@ -47,19 +49,27 @@ pub struct Handshake<'a> {
 
 impl Handshake<'_> {
     /// Returns what it showed of the link. The worker's last packet has yet to leave, so that its hello can share it.
-    pub async fn run_as_worker(self, repeats: bool, gauge: &Mutex<Gauge>) -> io::Result<Rates> {
+    pub async fn run_as_worker(
+        self,
+        name: Option<Name>,
+        repeats: bool,
+        gauge: &Mutex<Gauge>,
+    ) -> io::Result<Rates> {
         let Self { connection, socket, source, timer } = self;
         let (mut first_rates, mut flight) = (FirstRates::default(), Vec::new());
         // How many repeats there have been, and when packets last left.
         let (mut asked, mut has_begun, mut is_timed) = ((0, now()), false, false);
         poll_fn(|cx| {
-            source.feed_by_packet(cx, socket, connection, |connection, arrival| {
+            let word = source.feed_by_packet(cx, socket, connection, |connection, arrival| {
                 first_rates.note(now(), arrival.datagram_bytes);
                 // Until the handshake is done, all that it has to say is a padded acknowledgment.
                 if arrival.first_byte & TYPE_MASK == INITIAL && connection.is_handshaking() {
                     take_packets(connection);
                 }
             })?;
+            if let Some((_, Word::Prove(cookie))) = word.filter(|(to, _)| Some(*to) == name) {
+                return Poll::Ready(Err(io::Error::other(Crowded(cookie))));
+            }
             if connection.stats().frame_rx.acks > 0 && !std::mem::replace(&mut is_timed, true) {
                 lock(gauge).patience.note_answer(connection.rtt());
             }

@@ -37,6 +37,7 @@ use swarmpost_wire::link::Rates;
 use tokio::time::{Sleep, sleep};
 
 use super::Wire;
+use crate::door::words::Caller;
 use crate::gauge::Gauge;
 use connection::QuicMux;
 use flight::Flight;
@@ -44,11 +45,12 @@ pub use guard::{Arrears, Lane, Port};
 use port::Source;
 
 /// Makes one handshake with `guard`, and says what it showed of the link and whether it brought the all-clear.
-/// With `twice`, both ends send its packets twice unless it is over quickly.
-pub async fn connect(
+/// With `twice`, both ends send its packets twice unless it is over quickly. A `caller` may be told to wait in line.
+pub(crate) async fn connect(
     socket: Arc<dyn AsyncUdpSocket>,
     guard: Contact,
     duty: Duty,
+    caller: Option<Caller>,
     twice: bool,
     gauge: &Mutex<Gauge>,
     mut random: Random,
@@ -59,13 +61,16 @@ pub async fn connect(
     let flight = Flight::new();
     let mut endpoint = settings::worker_endpoint(duty, &*socket, &mut random)?;
     let flow_bytes = crate::lock(gauge).caps.udp_bytes(now().into());
-    let config = settings::client(guard.key, duty, twice, flow_bytes, &flight)?;
+    let mut config = settings::client(guard.key, duty, twice, flow_bytes, &flight)?;
+    if let Some(id) = caller.map(|caller| caller.id(guard.key)) {
+        config.initial_dst_cid_provider(Arc::new(move || id));
+    }
     let (handle, connection) = endpoint
         .connect(now(), config, guard.address, &crate::tls::UNUSED_NAME.to_string())
         .map_err(io::Error::other)?;
     let mut mux =
         QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle, Default::default()), flight);
-    let rates = mux.handshake().run_as_worker(twice, gauge).await?;
+    let rates = mux.handshake().run_as_worker(caller.map(|it| it.name), twice, gauge).await?;
     let data = mux.handshake().connection.crypto_session().handshake_data();
     let name = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
     let is_all_clear = crate::tls::is_all_clear(name.as_deref());
@@ -92,6 +97,6 @@ impl Timer {
 }
 
 /// The runtime's time, which tests can pause.
-fn now() -> Instant {
+pub(crate) fn now() -> Instant {
     tokio::time::Instant::now().into_std()
 }

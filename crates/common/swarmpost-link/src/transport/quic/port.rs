@@ -16,6 +16,7 @@ use quinn_proto::{
 use super::guard::Switch;
 use super::now;
 use super::parity::Mender;
+use crate::door::words::{Name, Word};
 use crate::lock;
 
 /// Datagrams that one call takes from the kernel, and room for each: the kernel may join many packets into one.
@@ -74,16 +75,20 @@ impl Source {
         Ok(())
     }
 
-    /// The same at a worker, with a look after each of the packets that share a datagram.
+    /// The same at a worker, with a look after each of the packets that share a datagram. Returns any word from the door.
     pub fn feed_by_packet(
         &mut self,
         cx: &mut Context<'_>,
         socket: &dyn AsyncUdpSocket,
         connection: &mut Connection,
         mut look: impl FnMut(&mut Connection, Arrival),
-    ) -> io::Result<()> {
-        let Self::Own(endpoint, ..) = self else { return self.feed(cx, socket, connection) };
+    ) -> io::Result<Option<(Name, Word)>> {
+        let Self::Own(endpoint, ..) = self else { return self.feed(cx, socket, connection).map(|()| None) };
+        let mut word = None;
         receive(cx, socket, BATCHES_MAX, |meta, mut datagram| {
+            if let heard @ Some(_) = Word::decode(&datagram) {
+                return word = heard;
+            }
             let mut datagram_bytes = datagram.len();
             let parser = FixedLengthConnectionIdParser::new(0);
             while let Ok((first, _)) =
@@ -98,8 +103,8 @@ impl Source {
                     look(connection, arrival);
                 }
             }
-        })
-        .map(drop)
+        })?;
+        Ok(word)
     }
 
     fn tell(&mut self, event: EndpointEvent) -> Option<ConnectionEvent> {

@@ -5,6 +5,7 @@ mod crowding;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -18,10 +19,11 @@ use tokio::sync::mpsc;
 
 use self::crowding::Crowding;
 use super::super::port::{self, Source};
-use super::super::{Flight, QuicMux, now, settings};
+use super::super::{Flight, QuicMux, Timer, now, settings};
 use super::Switch;
-use crate::lock;
+use crate::door::LOOK_GAP;
 use crate::transport::{Chains, End, Wire};
+use crate::{Door, Turn, lock};
 
 /// Packets that a lane has not looked at. More are dropped, as a socket drops them.
 const PACKETS_QUEUED_MAX: usize = 16_384;
@@ -29,6 +31,8 @@ const PACKETS_QUEUED_MAX: usize = 16_384;
 const BACKLOG_PACKETS: usize = 256;
 /// A worker who has waited this long may have gone elsewhere. One who has not sends its first packets again.
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A browser that has had no answer for longer has given up.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Some of a port's links. It and they must run on one thread.
 pub struct Lane {
@@ -39,6 +43,11 @@ pub struct Lane {
     arrived: Vec<(RecvMeta, BytesMut)>,
     /// Handshakes that have not begun, with when each came.
     waiting: VecDeque<(Instant, Incoming)>,
+    /// Those that wait for their turn first.
+    in_line: VecDeque<(Instant, Incoming, Turn)>,
+    door: Door,
+    /// When it is next to tell the door of its lag. The timer is made on the lane's own thread.
+    look: Option<(Instant, Timer)>,
     gauges: Arc<Gauges>,
     chains: Chains,
     crowding: Crowding,
@@ -82,6 +91,7 @@ impl Lane {
         endpoint: Endpoint,
         server: ServerConfig,
         chains: Chains,
+        door: Door,
     ) -> (Self, Inlet) {
         let ((sender, packets), gauges) = (mpsc::channel(PACKETS_QUEUED_MAX), Arc::<Gauges>::default());
         let inlet = Inlet { packets: sender, gauges: gauges.clone() };
@@ -94,6 +104,9 @@ impl Lane {
                 packets,
                 arrived: Vec::new(),
                 waiting: VecDeque::new(),
+                in_line: VecDeque::new(),
+                door,
+                look: None,
                 gauges,
                 chains,
                 crowding: Crowding::new(now()),
@@ -107,28 +120,32 @@ impl Lane {
         poll_fn(|cx| if self.take_in(cx) { Poll::Pending } else { Poll::Ready(None) }).await
     }
 
-    /// The same until a new connection comes, and returns where from, and the rest of its handshake.
+    /// The same until a new connection comes, and returns where from, whether it has had its turn, and the rest
+    /// of its handshake.
     /// While `is_crowded`, a forged address must not cost a handshake, so each is first asked to prove itself.
     pub async fn accept(
         &mut self,
         is_crowded: &(dyn Fn() -> bool + Sync),
-    ) -> Option<(std::net::IpAddr, impl Future<Output = io::Result<Wire>> + use<>)> {
+    ) -> Option<(std::net::IpAddr, bool, impl Future<Output = io::Result<Wire>> + use<>)> {
         loop {
             let incoming = poll_fn(|cx| match self.take_in(cx) {
                 true => self.waiting.pop_front().map_or(Poll::Pending, |(_, first)| Poll::Ready(Some(first))),
                 false => Poll::Ready(None),
             })
             .await?;
-            let from = incoming.remote_address().ip();
+            let (from, has_had_turn) =
+                (incoming.remote_address().ip(), self.door.knows(incoming.orig_dst_cid()));
             let mux = if is_crowded() && !incoming.remote_address_validated() {
-                self.ask_for_proof(incoming);
+                self.ask_for_proof(&mut lock(&self.switch), incoming);
                 None
             } else {
                 self.answer(incoming)
             };
             self.show_load(&lock(&self.switch));
             if let Some(mut mux) = mux {
-                return Some((from, async { mux.handshake().run_as_guard().await.map(|()| Wire::new(mux)) }));
+                return Some((from, has_had_turn, async {
+                    mux.handshake().run_as_guard().await.map(|()| Wire::new(mux))
+                }));
             }
             tokio::task::consume_budget().await;
         }
@@ -136,7 +153,8 @@ impl Lane {
 
     /// Sorts all that has come, and arranges to be woken for more. Returns whether the port is open.
     fn take_in(&mut self, cx: &mut Context<'_>) -> bool {
-        let (mut switch, now) = (lock(&self.switch), now());
+        let shared = self.switch.clone();
+        let (mut switch, now) = (lock(&shared), now());
         while let Poll::Ready(count) = self.packets.poll_recv_many(cx, &mut self.arrived, PACKETS_QUEUED_MAX)
         {
             if count == 0 {
@@ -146,14 +164,25 @@ impl Lane {
                 self.chains.note_backlog();
             }
             self.crowding.note(now, count, switch.endpoint.open_connections());
-            for (meta, packet) in self.arrived.drain(..) {
+            let mut arrived = std::mem::take(&mut self.arrived);
+            for (meta, packet) in arrived.drain(..) {
                 match port::route(&mut switch.endpoint, &*self.socket, &meta, packet) {
                     Some(DatagramEvent::ConnectionEvent(handle, event)) => switch.deliver(handle, event),
-                    Some(DatagramEvent::NewConnection(incoming)) => self.waiting.push_back((now, incoming)),
+                    Some(DatagramEvent::NewConnection(incoming)) => self.receive(&mut switch, now, incoming),
                     _ => {}
                 }
             }
+            self.arrived = arrived;
         }
+        while let Some((_, stale, _)) = self.in_line.pop_front_if(|(came, ..)| now - *came > TURN_WAIT_MAX) {
+            switch.endpoint.ignore(stale);
+        }
+        while let Some((_, next, _)) =
+            self.in_line.pop_front_if(|(.., turn)| Pin::new(turn).poll(cx).is_ready())
+        {
+            self.waiting.push_back((now, next));
+        }
+        self.report_lag(cx, now);
         while let Some((_, stale)) = self.waiting.pop_front_if(|(came, _)| now - *came > HANDSHAKE_WAIT_MAX) {
             switch.endpoint.ignore(stale);
         }
@@ -161,13 +190,38 @@ impl Lane {
         true
     }
 
+    /// The door has seen to readers who understand it. Others can be asked only for QUIC's own proof, and wait in silence.
+    fn receive(&mut self, switch: &mut Switch, now: Instant, incoming: Incoming) {
+        let turn = match incoming.remote_address_validated() {
+            _ if self.door.knows(incoming.orig_dst_cid()) => None,
+            true => self.door.turn_for_handshake(),
+            false if self.door.admits_mute_stranger() => None,
+            false => return self.ask_for_proof(switch, incoming),
+        };
+        match turn {
+            Some(turn) => self.in_line.push_back((now, incoming, turn)),
+            None => self.waiting.push_back((now, incoming)),
+        }
+    }
+
+    /// While the door is busy, tells it how late this thread's timers and handshakes are.
+    fn report_lag(&mut self, cx: &mut Context<'_>, now: Instant) {
+        if let Some((due, _)) = self.look.take_if(|(due, _)| *due <= now) {
+            self.door.note_lag(now - self.waiting.front().map_or(due, |&(came, _)| due.min(came)));
+        }
+        if self.look.is_none() && self.door.is_busy() {
+            let (due, timer) = self.look.insert((now + LOOK_GAP, Timer::new()));
+            timer.wake_at(cx, [Some(*due)]);
+        }
+    }
+
     fn show_load(&self, switch: &Switch) {
         self.gauges.links.store(switch.endpoint.open_connections(), Relaxed);
         self.gauges.waiting.store(self.waiting.len(), Relaxed);
     }
 
-    fn ask_for_proof(&self, incoming: Incoming) {
-        let (mut switch, mut packet) = (lock(&self.switch), Vec::new());
+    fn ask_for_proof(&self, switch: &mut Switch, incoming: Incoming) {
+        let mut packet = Vec::new();
         match switch.endpoint.retry(incoming, &mut packet) {
             Ok(retry) => drop(port::send(&*self.socket, &retry, &packet)),
             Err(refusal) => switch.endpoint.ignore(refusal.into_incoming()),
@@ -197,6 +251,7 @@ impl Drop for Lane {
     fn drop(&mut self) {
         let mut switch = lock(&self.switch);
         self.waiting.drain(..).for_each(|(_, incoming)| switch.endpoint.ignore(incoming));
+        self.in_line.drain(..).for_each(|(_, incoming, _)| switch.endpoint.ignore(incoming));
         switch.close();
     }
 }

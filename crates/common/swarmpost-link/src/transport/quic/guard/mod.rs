@@ -16,10 +16,12 @@ use bytes::BytesMut;
 use quinn::AsyncUdpSocket;
 use quinn::udp::RecvMeta;
 use swarmpost_base::{Random, SigningKey};
+use tokio::task::JoinSet;
 
-use super::{port, settings};
-use crate::GuardTls;
+use super::port;
+use super::settings::{self, FIRST_PACKET_BYTES};
 use crate::transport::Chains;
+use crate::{Door, GuardTls};
 pub use arrears::Arrears;
 use lane::Inlet;
 pub use lane::Lane;
@@ -46,6 +48,7 @@ pub struct Port {
     inlets: Vec<Inlet>,
     chains: Chains,
     arrears: Arrears,
+    door: Door,
 }
 
 impl Port {
@@ -65,6 +68,7 @@ impl Port {
         // A fault in the settings shows now, and not when a lane is needed.
         settings::guard_endpoint(key, &tls, &*socket, steering.generator(0), &mut random)?;
         Ok(Self {
+            door: Door::new(key.public(), socket.clone()),
             key: key.clone(),
             tls,
             socket,
@@ -87,6 +91,11 @@ impl Port {
         self.arrears.clone()
     }
 
+    /// Where its newcomers wait, and those by TCP.
+    pub fn door(&self) -> Door {
+        self.door.clone()
+    }
+
     /// The settings of its handshakes, which those by TCP share.
     pub fn tls(&self) -> GuardTls {
         self.tls.clone()
@@ -96,7 +105,10 @@ impl Port {
     /// meant for this thread, so it gets no more links than fill it.
     pub async fn deal(mut self, mut run: impl FnMut(usize, Lane) -> io::Result<()>) -> io::Result<()> {
         self.open_lane(&mut run)?;
-        let socket = self.socket.clone();
+        let (socket, calling) = (self.socket.clone(), self.door().call_in_turn(self.arrears()));
+        // It ends with the port.
+        let mut tasks = JoinSet::new();
+        tasks.spawn(calling);
         poll_fn(|cx| {
             let is_emptied = port::receive(cx, &*socket, self.arrears.batches(), |meta, packet| {
                 self.deal_one(meta, packet, &mut run)
@@ -113,15 +125,23 @@ impl Port {
         packet: BytesMut,
         run: &mut impl FnMut(usize, Lane) -> io::Result<()>,
     ) {
+        if self.door.hears(meta, &packet) {
+            return;
+        }
         let lane = match self.steering.addressee(&packet).filter(|_| packet.len() <= PACKET_BYTES_MAX) {
             None => return,
             Some(Addressee::Lane(lane)) => lane,
-            Some(Addressee::Newcomer(name)) => self.newcomers.lane_of(name).unwrap_or_else(|| {
-                let lane = self.choose_lane(run);
-                self.inlets[lane].expect_newcomer();
-                self.newcomers.insert(name, lane);
-                lane
-            }),
+            Some(Addressee::Newcomer(name, id)) => match self.newcomers.lane_of(name) {
+                Some(lane) => lane,
+                // QUIC begins nothing on a shorter one.
+                None if packet.len() < FIRST_PACKET_BYTES.into() || !self.door.admits(meta, id) => return,
+                None => {
+                    let lane = self.choose_lane(run);
+                    self.inlets[lane].expect_newcomer();
+                    self.newcomers.insert(name, lane);
+                    lane
+                }
+            },
         };
         // Any lane can tell a worker that its link is unknown.
         self.inlets.get(lane).unwrap_or(&self.inlets[0]).offer(*meta, packet);
@@ -151,7 +171,7 @@ impl Port {
             self.steering.generator(number),
             &mut self.random,
         )?;
-        let (lane, inlet) = Lane::new(self.socket.clone(), endpoint, server, self.chains());
+        let (lane, inlet) = Lane::new(self.socket.clone(), endpoint, server, self.chains(), self.door());
         run(number, lane)?;
         self.inlets.push(inlet);
         Ok(())

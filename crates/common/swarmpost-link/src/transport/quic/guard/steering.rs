@@ -22,10 +22,10 @@ pub struct Steering {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Addressee {
+pub enum Addressee<'a> {
     Lane(usize),
-    /// A first packet, with a hash of the ID that the worker made up.
-    Newcomer(u64),
+    /// A first packet, with a hash of the ID that the worker made up, and that ID.
+    Newcomer(u64, &'a [u8]),
 }
 
 impl Steering {
@@ -38,14 +38,14 @@ impl Steering {
     }
 
     /// `None` if the packet is too short to name a connection, as a pulse is.
-    pub fn addressee(&self, packet: &[u8]) -> Option<Addressee> {
+    pub fn addressee<'a>(&self, packet: &'a [u8]) -> Option<Addressee<'a>> {
         let id = match packet.first()? & LONG_HEADER {
             0 => packet.get(1..=CONNECTION_ID_BYTES)?,
             _ => packet.get(ID_LENGTH_AT + 1..=ID_LENGTH_AT + usize::from(*packet.get(ID_LENGTH_AT)?))?,
         };
         Some(match id.len() {
             CONNECTION_ID_BYTES => Addressee::Lane(self.lane_of(id)),
-            _ => Addressee::Newcomer(self.hasher.hash_one(id)),
+            _ => Addressee::Newcomer(self.hasher.hash_one(id), id),
         })
     }
 
@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn a_packet_that_ends_within_its_id_has_no_addressee() {
         let (steering, first) = (Steering::new(2), [0xc0, 0, 0, 0, 1, 8, 1, 2, 3, 4, 5, 6, 7, 8]);
-        assert!(matches!(steering.addressee(&first), Some(Addressee::Newcomer(_))));
+        assert!(matches!(steering.addressee(&first), Some(Addressee::Newcomer(..))));
         assert!((0..first.len()).all(|len| steering.addressee(&first[..len]).is_none()));
     }
 }
