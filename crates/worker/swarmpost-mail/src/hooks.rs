@@ -1,8 +1,11 @@
 //! Joins letters to what is built on them. A new feature adds itself to the list here.
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey, ShardId};
 use swarmpost_envelope::Address;
-use swarmpost_store::Record;
+use swarmpost_map::{Epochs, Map};
+use swarmpost_store::{Mailbox, Record};
+use swarmpost_wire::custody::Stub;
+use swarmpost_wire::mail::Page;
 
 use crate::letters::hooks::Feature;
 use crate::letters::stored;
@@ -10,9 +13,17 @@ use crate::letters::take::{Letter, Via};
 use crate::{Result, Row, Tx, features, social};
 
 impl Tx<'_> {
-    /// In the order in which they are told. Trust comes first, since the others ask for its verdict.
+    /// In the order in which they are told. Trust comes before the features that ask for its verdict.
     pub(crate) fn features(&self) -> &'static [&'static dyn Feature] {
-        &[&Trust, &features::timers::Hooks, &RollCalls, &features::devices::Hooks, &Conversations]
+        &[
+            &Outcomes,
+            &Groups,
+            &Trust,
+            &features::timers::Hooks,
+            &RollCalls,
+            &features::devices::Hooks,
+            &People,
+        ]
     }
 }
 
@@ -54,10 +65,84 @@ impl Feature for RollCalls {
     }
 }
 
-struct Conversations;
+struct People;
 
-impl Feature for Conversations {
+impl Feature for People {
+    fn addressing(&self, tx: &Tx, person: &Address) -> Result<()> {
+        tx.note_written_to(person)
+    }
+
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
         social::forget_if_unknown(tx, conversation)
+    }
+
+    fn renumbered(&self, tx: &Tx, mailbox: &MailboxId) -> Result<()> {
+        tx.forget_blocked_mail(mailbox)
+    }
+
+    fn map_checked(&self, tx: &Tx, map: &Map) -> Result<()> {
+        tx.locks().follow_map(map)
+    }
+}
+
+struct Outcomes;
+
+impl Feature for Outcomes {
+    fn erasing(&self, tx: &Tx, row: Row) -> Result<()> {
+        tx.keep_outcome(row)
+    }
+}
+
+struct Groups;
+
+impl Feature for Groups {
+    fn page_came(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        tx.groups().note_handed_over(mailbox, page)
+    }
+
+    fn reached_end(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        tx.groups().hear_mark(&mailbox.keys, page.loss)?;
+        tx.unless_rejected(|| tx.groups().reached_end(mailbox)).map(drop)
+    }
+
+    fn missed(&self, tx: &Tx, mailbox: &MailboxId) -> Result<()> {
+        tx.unless_rejected(|| tx.groups().missed(mailbox)).map(drop)
+    }
+
+    fn mail_lost(&self, tx: &Tx, mailbox: &Mailbox, has_gone_back: bool) -> Result<()> {
+        if has_gone_back {
+            tx.groups().hear_of_lost_cursor(&mailbox.keys)?;
+        }
+        tx.groups().hear_of_loss(&mailbox.name)
+    }
+
+    fn map_checked(&self, tx: &Tx, map: &Map) -> Result<()> {
+        let mut shards = tx.groups().unproved_stubs()?.into_keys();
+        shards.try_for_each(|shard| tx.groups().review_unproved(shard, &map.epochs(shard)))
+    }
+
+    fn map_lost(&self, tx: &Tx) -> Result<()> {
+        tx.groups().hear_of_lost_map()
+    }
+
+    fn shard_saved(&self, tx: &Tx, map: &Map, shard: ShardId) -> Result<()> {
+        tx.groups().hear_of_saved_mail(map, shard)
+    }
+
+    fn shard_checked(
+        &self,
+        tx: &Tx,
+        map: &Map,
+        shard: ShardId,
+        epochs: &Epochs,
+        lost: &[Stub],
+    ) -> Result<()> {
+        tx.groups().carry_unproved(shard, epochs, &map.lives())?;
+        tx.groups().hear_of_lost_mail(map, shard, epochs, lost)?;
+        tx.groups().review_unproved(shard, epochs)
+    }
+
+    fn shard_answered(&self, tx: &Tx, shard: ShardId, epochs: &Epochs) -> Result<()> {
+        tx.groups().review_unproved(shard, epochs)
     }
 }

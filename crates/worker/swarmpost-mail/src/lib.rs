@@ -4,11 +4,14 @@
 //! [`Tx::incoming`] and [`Tx::downloading`] are what the engine uses, and they give and take only sealed items.
 //! Nothing here touches a socket, a file, a thread or a clock.
 
+mod addresses;
 mod error;
 mod event;
 mod features;
+mod gate;
 mod groups;
 mod hooks;
+mod input_error;
 mod letters;
 mod people;
 mod repair;
@@ -32,11 +35,11 @@ pub use letters::gone::{DropPoint, Dropped};
 pub use letters::incoming::{Digests, Followed, Incoming, Source, UNOPENED_HEADS_MAX};
 pub use letters::marks::MarkKeys;
 pub use letters::outgoing::{Outgoing, Parcel, Verdict, Way};
-pub use letters::search::{Hit, Hits};
 pub use letters::trials::Trials;
 pub use letters::urgent::is_want_of_room;
 pub use repair::Salvage;
 pub use settings::{Summary, Usage};
+pub use social::search::{Hit, Hits};
 pub use store::{Changes, Disk, Store, Tx};
 pub use swarmpost_envelope::{Kind, MessageRef};
 pub use swarmpost_store::{Loss, Row, Setting};

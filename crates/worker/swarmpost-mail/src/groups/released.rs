@@ -127,11 +127,6 @@ impl Groups<'_> {
         Ok(self.epoch_at(mailbox)?.map(|(key, _, is_open)| (key, is_open)))
     }
 
-    /// Whether a post was stored in a released mailbox, and may yet prove to lie beyond a `Close`.
-    pub(crate) fn is_unechoed(self, row: Row) -> Result<bool> {
-        Ok(self.0.db.first_groups().is_unechoed(row)?)
-    }
-
     /// Posts whose echo may be what expired have been seen by others, and must not be sent again.
     pub(super) fn forget_echoes(self, mailbox: &MailboxId) -> Result<()> {
         let Some((key, ..)) = self.epoch_at(mailbox)? else { return Ok(()) };

@@ -132,7 +132,7 @@ impl Incoming<'_> {
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
         ahead.keep(name, next, &(page, Times { expires_at, saved_at: page.saved_at.clone() }))?;
         tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
-        tx.groups().note_handed_over(&tx.db.mailboxes().get(name)?, page)?;
+        tx.tell(|feature| feature.page_came(tx, &mailbox, page))?;
         let known = ahead.reserve(name, cursor, next)?;
         let (passed_over, filled) =
             (page.after.saturating_sub(known), known.clamp(page.after, next) - page.after);
@@ -162,7 +162,7 @@ impl Incoming<'_> {
                 timing,
                 awaited,
             };
-            if !tx.came_while_blocked(&arrival, &opened)? {
+            if !tx.gate().holds_back(&arrival, &opened)? {
                 tx.show_head(&arrival, row, opened)?;
             }
         }
@@ -265,7 +265,7 @@ impl Incoming<'_> {
         let Some(Keys::Group(key)) = self.0.db.mailboxes().find(name)?.map(|mailbox| mailbox.keys) else {
             return Ok(None);
         };
-        Ok(Some(self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in())))
+        self.0.gate().is_in_group(&key).map(Some)
     }
 
     /// Whether rows are set aside that no page vouches for. Only reading in order shows whether they still fit.

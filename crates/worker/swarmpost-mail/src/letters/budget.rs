@@ -6,7 +6,7 @@ use swarmpost_envelope::Manifest;
 use swarmpost_store::Setting;
 
 use crate::letters::stored;
-use crate::{Disk, Error, Result, Row, Tx, social};
+use crate::{Disk, Error, Result, Row, Tx};
 
 const BUDGET: Setting<(u64, u64)> = Setting::new("disk budget");
 const LOW_DATA: Setting<bool> = Setting::new("low data");
@@ -87,7 +87,7 @@ impl Tx<'_> {
     pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
         let bytes = stored::manifest(&listed.record).map_or(0, cost);
-        let is_welcome = !self.low_data()? && !self.is_blocked(&listed.record.from)?;
+        let is_welcome = !self.low_data()? && !self.gate().is_blocked(&listed.record.from)?;
         if is_welcome && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
             self.want(row, &listed.conversation, bytes)?;
         }
@@ -96,7 +96,7 @@ impl Tx<'_> {
 
     /// Holds the files of somebody who has just been blocked, or wants again those of somebody who no longer is.
     pub(crate) fn review_files_from(&self, sender: &PublicKey) -> Result<()> {
-        let is_blocked = self.is_blocked(sender)?;
+        let is_blocked = self.gate().is_blocked(sender)?;
         self.changes.borrow_mut().downloads = true;
         for row in self.db.files().downloads(u32::MAX)? {
             if self.intact(row)?.is_some_and(|record| record.from == *sender) {
@@ -127,7 +127,7 @@ impl Tx<'_> {
         let strangers_fit = |times: u64| {
             Ok::<_, Error>(
                 times * (by_strangers + bytes) <= budget.stranger_bytes
-                    || !social::is_request(self, conversation)?,
+                    || !self.gate().is_request(conversation)?,
             )
         };
         // Far from the budget, a catch-up need not look at the disk.
@@ -142,7 +142,7 @@ impl Tx<'_> {
 
     fn want(&self, row: Row, conversation: &PublicKey, bytes: u64) -> Result<()> {
         self.changes.borrow_mut().downloads = true;
-        Ok(self.db.files().want(row, bytes, social::is_request(self, conversation)?)?)
+        Ok(self.db.files().want(row, bytes, self.gate().is_request(conversation)?)?)
     }
 
     /// Fails unless the disk can take `bytes` of a file.

@@ -6,8 +6,8 @@ use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
 use swarmpost_store::{Body, Listed, Meaning, Phase, Record};
 
+use crate::input_error::InputError;
 use crate::letters::{sent, stored};
-use crate::social::InputError;
 use crate::{Error, Result, Row, Tx};
 
 /// The most messages that may wait in the outbox.
@@ -68,7 +68,7 @@ impl Tx<'_> {
         if let Destination::Person(person) = &draft.to
             && draft.conversation == person.0
         {
-            self.note_written_to(person)?;
+            self.tell(|feature| feature.addressing(self, person))?;
         }
         let Some(id) = draft.id else {
             return self.queue_first(

@@ -12,7 +12,7 @@ use swarmpost_envelope::{Content, Opened};
 use swarmpost_store::{Keys, Left, Mailbox, Setting};
 
 use crate::letters::take::Arrival;
-use crate::{FREE_BYTES_MIN, Result, Tx, social};
+use crate::{FREE_BYTES_MIN, Result, Tx};
 
 const CROWDING: Setting<Crowding> = Setting::new("crowding");
 /// What strangers may take of the [`FREE_BYTES_MIN`] that files leave for text.
@@ -76,8 +76,8 @@ impl Tx<'_> {
     pub(crate) fn is_crowding(&self, mailbox: &Mailbox, opened: &Opened) -> Result<bool> {
         Ok((self.free_bytes() < FREE_BYTES_MIN || self.is_too_much_unseen()?)
             && match mailbox.keys {
-                Keys::Person(_) => social::is_stranger(self, &opened.from)?,
-                Keys::Group(group) => social::is_request(self, &group)?,
+                Keys::Person(_) => self.gate().is_stranger(&opened.from)?,
+                Keys::Group(group) => self.gate().is_request(&group)?,
                 Keys::Shared(_) => false,
             })
     }
@@ -197,7 +197,7 @@ impl Tx<'_> {
     fn measure_unseen(&self) -> Result<u64> {
         let mut total = 0;
         for (conversation, count, bytes) in self.db.messages().unseen_sizes()? {
-            if social::is_request(self, &conversation)? {
+            if self.gate().is_request(&conversation)? {
                 total += bytes + count * OVERHEAD_BYTES;
             }
         }

@@ -3,8 +3,8 @@
 use swarmpost_base::PublicKey;
 use swarmpost_store::{Body, Listed, Phase, Record};
 
+use crate::input_error::InputError;
 use crate::letters::stored;
-use crate::social::InputError;
 use crate::{Error, Result, Row, Tx};
 
 impl Tx<'_> {
@@ -48,7 +48,6 @@ impl Tx<'_> {
 
     /// The one way in which a message leaves the store.
     pub(crate) fn erase(&self, row: Row) -> Result<()> {
-        self.keep_outcome(row)?;
         self.forget_text_apart(row)?;
         self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;

@@ -193,13 +193,6 @@ impl Tx<'_> {
         if was_new { self.tell(|feature| feature.handed_over(self, row)).map(|()| true) } else { Ok(false) }
     }
 
-    /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].
-    pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
-        self.devices()
-            .noting_reads(conversation, || Ok(self.db.messages().mark_read(conversation, row)?))?;
-        self.timers().start_read()
-    }
-
     /// The first `limit` messages of the outbox.
     pub fn outbox(&self, limit: u32) -> Result<Vec<Entry>> {
         self.db.outbox().rows(limit)?.into_iter().map(|row| self.entry(row)).collect()
@@ -273,7 +266,7 @@ impl Tx<'_> {
             (record.to.is_some(), stored::parts(&record), stored::manifest(&record));
         let state = match (outgoing, phase) {
             (true, Phase::UnderWay) => self.outbox_state(row)?.unwrap_or(State::Failed),
-            (true, Phase::Done) if self.groups().is_unechoed(row)? => State::Sending,
+            (true, Phase::Done) if self.db.first_groups().is_unechoed(row)? => State::Sending,
             (true, Phase::Done) => State::Saved,
             (true, Phase::Cancelled) => State::Cancelled,
             (true, Phase::Abandoned) => State::Abandoned,

@@ -50,7 +50,7 @@ impl Incoming<'_> {
             .into_iter()
             .chain(mailbox.left.map(|left| left.first))
             .chain(self.0.first_crowded_out(name)?)
-            .chain(self.0.first_blocked_in_doubt(name)?);
+            .chain(self.0.gate().first_passed_over(name)?);
         let through = needed.map(|number| number.saturating_sub(1)).fold(cursor.number, u64::min);
         let stop = file.filter(|number| through < cursor.number && number.saturating_sub(1) == through);
         let outcome = Dropped {

@@ -7,7 +7,7 @@ use crate::letters::display::Follows;
 use crate::letters::notes::Note;
 use crate::letters::stored;
 use crate::letters::take::{Arrival, Head, Letter, Via};
-use crate::{Result, Row, Tx, social};
+use crate::{Result, Row, Tx};
 
 impl Tx<'_> {
     /// Acts on a head that the cursor has come to.
@@ -26,7 +26,7 @@ impl Tx<'_> {
             Content::Group(event) if arrival.repeated || !is_new => {
                 return self
                     .unless_rejected(|| {
-                        self.groups().hear_letter(&mailbox, id, arrival.saved_at, &opened, event)
+                        self.gate().hear_again(&mailbox, id, arrival.saved_at, &opened, event)
                     })
                     .map(drop);
             }
@@ -94,7 +94,7 @@ impl Tx<'_> {
             self.write_plainly_if_new(&opened.from)?;
         }
         let conversation = self
-            .unless_rejected(|| social::admit(self, &mailbox, (id, number), arrival.saved_at, &opened))?
+            .unless_rejected(|| self.gate().admit(&mailbox, (id, number), arrival.saved_at, &opened))?
             .flatten();
         let Opened { from, stamp, content, endorser, former_endorser, .. } = opened;
         let record = Record {

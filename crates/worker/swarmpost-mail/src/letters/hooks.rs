@@ -1,7 +1,11 @@
 //! How the rest of the crate hears what becomes of letters. This module calls no feature by name.
 
-use swarmpost_base::PublicKey;
-use swarmpost_store::Record;
+use swarmpost_base::{MailboxId, PublicKey, ShardId};
+use swarmpost_envelope::Address;
+use swarmpost_map::{Epochs, Map};
+use swarmpost_store::{Mailbox, Record};
+use swarmpost_wire::custody::Stub;
+use swarmpost_wire::mail::Page;
 
 use crate::letters::take::{Letter, Via};
 use crate::{Result, Row, Tx};
@@ -11,6 +15,11 @@ use crate::{Result, Row, Tx};
 pub(crate) trait Feature {
     /// A letter has been stored, and is about to be delivered.
     fn taken(&self, tx: &Tx, row: Row, letter: &Letter, via: Via) -> Result<()> {
+        Ok(())
+    }
+
+    /// The worker is writing to a person.
+    fn addressing(&self, tx: &Tx, person: &Address) -> Result<()> {
         Ok(())
     }
 
@@ -56,6 +65,63 @@ pub(crate) trait Feature {
 
     /// A person has deleted a conversation's last letter.
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
+        Ok(())
+    }
+
+    /// A page has come, by the cursor or ahead of it, and its heads are about to be opened.
+    fn page_came(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        Ok(())
+    }
+
+    /// A mailbox has been read to its end, with this page.
+    fn reached_end(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        Ok(())
+    }
+
+    /// Some of a mailbox's items were gone before they could be fetched.
+    fn missed(&self, tx: &Tx, mailbox: &MailboxId) -> Result<()> {
+        Ok(())
+    }
+
+    /// A mailbox's swarm has given mail up. `has_gone_back` says that the cursor has shown it.
+    fn mail_lost(&self, tx: &Tx, mailbox: &Mailbox, has_gone_back: bool) -> Result<()> {
+        Ok(())
+    }
+
+    /// A mailbox is read again from its start, and its numbers may be other items' now.
+    fn renumbered(&self, tx: &Tx, mailbox: &MailboxId) -> Result<()> {
+        Ok(())
+    }
+
+    /// Sent mail has been checked against a map.
+    fn map_checked(&self, tx: &Tx, map: &Map) -> Result<()> {
+        Ok(())
+    }
+
+    /// The network has lost a map that this device had.
+    fn map_lost(&self, tx: &Tx) -> Result<()> {
+        Ok(())
+    }
+
+    /// A shard has saved mail, and has not lost it since.
+    fn shard_saved(&self, tx: &Tx, map: &Map, shard: ShardId) -> Result<()> {
+        Ok(())
+    }
+
+    /// Sent mail has been checked against a shard's epochs, which have `lost` some of it or none.
+    fn shard_checked(
+        &self,
+        tx: &Tx,
+        map: &Map,
+        shard: ShardId,
+        epochs: &Epochs,
+        lost: &[Stub],
+    ) -> Result<()> {
+        Ok(())
+    }
+
+    /// A shard that was in doubt has answered.
+    fn shard_answered(&self, tx: &Tx, shard: ShardId, epochs: &Epochs) -> Result<()> {
         Ok(())
     }
 }

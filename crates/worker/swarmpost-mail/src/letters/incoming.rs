@@ -97,27 +97,6 @@ impl Incoming<'_> {
         self.followed(&self.0.db.mailboxes().get(name)?)
     }
 
-    /// Hears that a mailbox's key was refused. Returns whether another may be found.
-    pub fn key_refused(&self, name: &MailboxId) -> Result<bool> {
-        match self.0.db.mailboxes().get(name)?.keys {
-            Keys::Group(key) => self.0.groups().doubt(&key),
-            // No lock comes with a file's parts.
-            _ if *name == self.0.identity().mailbox()
-                && !self.0.is_lock_open()?
-                && !self.0.is_shut_out()? =>
-            {
-                self.0.check_lock().map(|()| true)
-            }
-            _ => Ok(true),
-        }
-    }
-
-    /// Hears that a fetch was refused for its key. A first lock does not come with a fetch, as later ones do.
-    pub fn fetch_refused(&self, name: &MailboxId) -> Result<()> {
-        let is_news = *name == self.0.identity().mailbox() && self.0.locks().own_lock()?.is_none();
-        if is_news { self.0.check_lock() } else { Ok(()) }
-    }
-
     /// Takes a page in, and moves the cursor past it.
     ///
     /// Returns `None`, and stores nothing, if the page starts beyond the cursor: that would skip mail.
@@ -166,8 +145,7 @@ impl Incoming<'_> {
             self.lose_unmet_files(name)?;
         }
         if page.end {
-            tx.groups().hear_mark(&mailbox.keys, page.loss)?;
-            tx.unless_rejected(|| tx.groups().reached_end(&mailbox))?;
+            tx.tell(|feature| feature.reached_end(tx, &mailbox, page))?;
         }
         Ok(Some(digests))
     }
@@ -184,7 +162,7 @@ impl Incoming<'_> {
             self.0.changes.borrow_mut().mailboxes = true;
             self.0.db.ahead().doubt(name)?;
             self.0.forget_crowding(name)?;
-            self.0.forget_blocked_mail(name)?;
+            self.0.tell(|feature| feature.renumbered(self.0, name))?;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
         }
@@ -235,7 +213,7 @@ impl Incoming<'_> {
         if page.items.is_empty() {
             return Ok(Vec::new());
         }
-        self.0.groups().note_handed_over(mailbox, page)?;
+        self.0.tell(|feature| feature.page_came(self.0, mailbox, page))?;
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(self.0, page, self.1)?);
         let expires_at = self.0.wall() + Duration::from_secs(page.expires_in_seconds.into());
         let before_items = page.after.saturating_add(page.gone());
@@ -291,7 +269,7 @@ impl Incoming<'_> {
         }
         let Arrival { number, expires_at, passed, .. } = *arrival;
         match (open_with_any(keys, item), item.kind) {
-            (Ok(opened), _) if self.0.pass_if_blocked(mailbox, arrival, &opened)? => {
+            (Ok(opened), _) if self.0.gate().passes_over(mailbox, arrival, &opened)? => {
                 return Ok(Some(opened.content.digest()));
             }
             (Ok(opened), _)
@@ -362,7 +340,7 @@ impl Incoming<'_> {
         }
         // After a loss, what is not counted again may be new all the same, and hold an invitation.
         if gone > 0 || (passes_some && mailbox.name == self.0.identity().mailbox()) {
-            self.0.unless_rejected(|| self.0.groups().missed(&mailbox.name))?;
+            self.0.tell(|feature| feature.missed(self.0, &mailbox.name))?;
         }
         Ok(())
     }
@@ -380,18 +358,15 @@ impl Incoming<'_> {
         // Those numbers may be other items' now.
         self.0.db.mailboxes().set_gone_through(&mailbox.name, 0)?;
         self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
-        if sign == Sign::Cursor {
-            self.0.groups().hear_of_lost_cursor(&mailbox.keys)?;
-        }
-        self.0.groups().hear_of_loss(&mailbox.name)
+        self.0.tell(|feature| feature.mail_lost(self.0, mailbox, sign == Sign::Cursor))
     }
 
     fn followed(&self, mailbox: &Mailbox) -> Result<Option<Followed>> {
         let found = match mailbox.keys {
-            Keys::Person(_) if mailbox.name == self.0.identity().mailbox() => self.0.locks().reader()?,
+            Keys::Person(_) if mailbox.name == self.0.identity().mailbox() => self.0.gate().own_reader()?,
             Keys::Person(seed) => Some((SigningKey::from_seed(seed), None)),
             Keys::Shared(keys) => Some((SigningKey::from_seed(keys.read), None)),
-            Keys::Group(key) => self.0.groups().reader(&key)?.map(|(key, known)| (key, Some(known))),
+            Keys::Group(key) => self.0.gate().group_reader(&key)?.map(|(key, known)| (key, Some(known))),
         };
         let (name, shared, cursor) =
             (mailbox.name, !matches!(mailbox.keys, Keys::Person(_)), cursor_of(mailbox));
@@ -403,7 +378,7 @@ impl Incoming<'_> {
         Ok(match keys {
             Keys::Person(seed) => vec![MailboxKeys::Person(DeviceKeys::from_seed(*seed))],
             Keys::Shared(keys) => vec![MailboxKeys::Group(stored::group_keys(keys))],
-            Keys::Group(key) => self.0.groups().opening_keys(key)?,
+            Keys::Group(key) => self.0.gate().group_keys(key)?,
         })
     }
 }

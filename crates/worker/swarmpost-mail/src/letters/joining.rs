@@ -42,7 +42,7 @@ impl Tx<'_> {
     pub(crate) fn gone_before_joining(&self, mailbox: &Mailbox, page: &Page) -> Result<u64> {
         match mailbox.keys {
             Keys::Group(group) if mailbox.cursor.number == 0 && page.gone() > 0 => {
-                self.groups().posts_before_joining(&group)
+                self.gate().posts_before_joining(&group)
             }
             _ => Ok(0),
         }

@@ -9,9 +9,9 @@ use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{LABEL_BYTES_MAX, Message, Packed};
 use swarmpost_store::{Body, Record};
 
+use crate::input_error::InputError;
 use crate::letters::stored;
 use crate::letters::take::short_hash;
-use crate::social::InputError;
 use crate::{Result, Row, Tx};
 
 const LABEL_END: usize = MessageId::LABEL_BYTES;

@@ -27,7 +27,7 @@ impl Tx<'_> {
             let is_same = [label_name, printed_name]
                 .iter()
                 .any(|name| name(key, &old).is_some_and(|old| name(key, &new) == Some(old)));
-            let is_barred = self.is_blocked(&old.from)? && self.db.files().download(row)?.is_none();
+            let is_barred = self.gate().is_blocked(&old.from)? && self.db.files().download(row)?.is_none();
             if old.mailbox != arrival.mailbox || !is_same || is_barred {
                 continue;
             }

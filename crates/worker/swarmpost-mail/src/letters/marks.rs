@@ -56,7 +56,7 @@ impl Tx<'_> {
             MailboxKeys::Group(keys) => Some(blake3::derive_key(PURPOSE, keys.write_key())),
             MailboxKeys::Person(_) => None,
         };
-        Ok(self.groups().opening_keys(group)?.into_iter().filter_map(key).collect())
+        Ok(self.gate().group_keys(group)?.into_iter().filter_map(key).collect())
     }
 }
 
@@ -65,8 +65,9 @@ impl Incoming<'_> {
     pub fn mark_keys(&self, mailbox: &MailboxId) -> Result<MarkKeys> {
         let tx = self.0;
         Ok(MarkKeys(match tx.db.mailboxes().get(mailbox)?.keys {
-            Keys::Group(group) if !crate::social::is_request(tx, &group)? => tx.group_mark_keys(&group)?,
+            Keys::Group(group) if !tx.gate().is_request(&group)? => tx.group_mark_keys(&group)?,
             Keys::Person(_) => tx
+                .gate()
                 .acquaintances(PEOPLE_MAX)?
                 .into_iter()
                 .filter_map(|Address(person)| tx.mark_key(&person))

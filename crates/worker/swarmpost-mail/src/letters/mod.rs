@@ -1,8 +1,9 @@
-//! Messages themselves: taking them in, composing them, the outbox, files and search.
+//! Messages themselves: taking them in, composing them, the outbox and files.
+//!
+//! It calls nothing that is built on it. It asks the [`gate`], and tells the features through [`hooks`].
 
 pub(crate) mod ahead;
 pub(crate) mod asking;
-pub(crate) mod blocked;
 pub(crate) mod budget;
 pub(crate) mod compose;
 pub(crate) mod crowding;
@@ -11,6 +12,7 @@ pub(crate) mod delivery;
 pub(crate) mod display;
 pub(crate) mod downloading;
 pub(crate) mod entry;
+pub(crate) mod gate;
 pub(crate) mod gone;
 pub(crate) mod heads;
 pub(crate) mod hooks;
@@ -21,10 +23,8 @@ pub(crate) mod lost_parts;
 pub(crate) mod marks;
 pub(crate) mod notes;
 pub(crate) mod outgoing;
-pub(crate) mod packing;
 pub(crate) mod relations;
 pub(crate) mod repeats;
-pub(crate) mod search;
 pub(crate) mod sent;
 pub(crate) mod sequences;
 pub(crate) mod sketches;
@@ -33,5 +33,4 @@ pub(crate) mod stored;
 pub(crate) mod take;
 pub(crate) mod texts_apart;
 pub(crate) mod trials;
-pub(crate) mod unread;
 pub(crate) mod urgent;

@@ -9,8 +9,8 @@ use swarmpost_envelope::{Destination, DeviceKeys, Postscript, seal_letter};
 use swarmpost_store::{Body, Listed, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request, Sought};
 
+use crate::letters::gate::Posting;
 use crate::letters::stored;
-use crate::social::Route;
 use crate::{Error, Event, Result, Row, State, Tx, is_want_of_room};
 
 /// One item on its way out.
@@ -108,20 +108,6 @@ impl Outgoing<'_> {
         Ok(self.0.db.outbox().is_settled(self.0.resend_allowance()?)?)
     }
 
-    /// Whether what waits for a mailbox can go now. Only a group's posts may not, a new device's first mail, and the
-    /// first under somebody else's timer.
-    pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
-        Ok(match self.0.groups().route(mailbox)? {
-            None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
-            // The list has the timers, and a letter that left without its own would stay for good.
-            None | Some(Route::Open(..)) if self.0.groups().awaits_list()? => Way::Wait,
-            None if self.0.timers().hold_up(mailbox)? => Way::Wait,
-            None | Some(Route::Open(..)) => Way::Open,
-            Some(Route::Wait) => Way::Wait,
-            Some(Route::Held(_)) => Way::Held,
-        })
-    }
-
     /// Whether anything waits for a mailbox.
     pub fn has_mail(&self, mailbox: &MailboxId) -> Result<bool> {
         Ok(!self.0.db.outbox().rows_for(mailbox)?.is_empty())
@@ -165,8 +151,8 @@ impl Outgoing<'_> {
         let items = parcels.iter().map(Parcel::in_request);
         let stood_for = parcels.first().map_or(Ok(None), |first| self.dummy_route(first.place))?;
         let (queue, mailbox) = &stood_for.unwrap_or((*mailbox, *mailbox));
-        let (mailbox, post) = match self.0.groups().route(queue)? {
-            Some(Route::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
+        let (mailbox, post) = match self.0.gate().posting(queue)? {
+            Some(Posting::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
             _ => (*mailbox, None),
         };
         let (op, key) = match post {
@@ -175,15 +161,10 @@ impl Outgoing<'_> {
                 (Op::Find(parcels.iter().map(sought).collect()), None)
             }
             _ if probe => (Op::Probe(items.map(|item| item.item_id()).collect()), None),
-            Some((record, signer)) => (self.0.groups().post(queue, record, items.collect())?, Some(signer)),
+            Some((record, signer)) => (self.0.gate().post(queue, record, items.collect())?, Some(signer)),
             None => (Op::Send(items.collect()), None),
         };
         Ok((Request { mailbox, op }, key))
-    }
-
-    /// Hears that a post named another record than the swarm's. Returns whether it will be sealed for a new one.
-    pub fn record_changed(&self, mailbox: &MailboxId) -> Result<bool> {
-        self.0.groups().doubt(&mailbox.0)
     }
 
     /// The places of the heads that may go next, in order.
@@ -213,19 +194,19 @@ impl Outgoing<'_> {
     pub fn head_parcel(&self, mailbox: &MailboxId, place: i64) -> Result<Option<Parcel>> {
         let Some(queued) = self.0.db.outbox().at(place)? else { return Ok(None) };
         let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
-        let group = match self.0.groups().route(mailbox)? {
-            Some(Route::Open(keys, record, _)) => Some((Destination::Group(keys), record.number)),
+        let group = match self.0.gate().posting(mailbox)? {
+            Some(Posting::Open(keys, record, _)) => Some((Destination::Group(keys), record.number)),
             Some(_) => return Ok(None),
             None => None,
         };
-        let (row, tried, keys) = (queued.row, queued.stage == Stage::Unknown, self.0.keys()?);
+        let (row, tried, keys) = (queued.row, queued.stage == Stage::Unknown, self.0.gate().signing_keys()?);
         self.unless_damaged(row, |record, id| {
             let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
-            let timer = self.0.timers().to_send(row, record)?;
+            let timer = self.0.gate().timer_of(row, record)?;
             let postscript = Postscript {
                 lag_seconds,
                 timer,
-                is_moving: self.0.is_signing_out()?,
+                is_moving: self.0.gate().is_moving()?,
                 ..Postscript::default()
             };
             let item = Self::seal(&keys, record, id, group, has_checked_address, postscript)

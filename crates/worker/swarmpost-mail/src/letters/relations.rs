@@ -6,7 +6,7 @@ use swarmpost_store::{Listed, Record, Time};
 
 use crate::letters::stored;
 use crate::letters::take::Letter;
-use crate::{Entry, MessageRef, Result, Row, Tx, social};
+use crate::{Entry, MessageRef, Result, Row, Tx};
 
 impl Tx<'_> {
     /// The letters of any kind that are about this one, in the order of display. [`Tx::row_of`] leads the other way.
@@ -58,7 +58,7 @@ impl Tx<'_> {
             _ if rules.is_shown || !rules.is_kept => rules.is_kept,
             _ if self.subject_of_hidden(conversation, record)?.is_some() => true,
             Some(about) => {
-                !social::is_request(self, conversation)? && !self.has_had(conversation, record, about)?
+                !self.gate().is_request(conversation)? && !self.has_had(conversation, record, about)?
             }
             None => false,
         })

@@ -112,7 +112,7 @@ impl Tx<'_> {
             if record.to.is_none() {
                 self.changes.borrow_mut().downloads |= files.remove_download(row)?;
                 let bytes = u64::from(manifest.unpacked_bytes()).max(manifest.sealed_bytes() as u64);
-                files.want(row, bytes, crate::social::is_request(self, conversation)?)?;
+                files.want(row, bytes, self.gate().is_request(conversation)?)?;
                 // The cursor delivers one that is ahead of it.
                 if !self.db.ahead().is_early(row)? {
                     self.deliver_carried(row, is_new)?;
@@ -154,7 +154,7 @@ impl Tx<'_> {
         for (row, id) in self.db.carrying().never_delivered()? {
             let record = if self.stand_in(mailbox, id)? == Some(row) { self.intact(row)? } else { None };
             let Some(record) = record else { continue };
-            if self.is_blocked(&record.from)? {
+            if self.gate().is_blocked(&record.from)? {
                 continue;
             }
             // A file that was deleted on another device may still come, after a loss.

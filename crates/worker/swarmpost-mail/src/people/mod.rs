@@ -1,7 +1,7 @@
 //! Whom mail is from and to: contacts, names, and the locks of mailboxes.
 
 pub(crate) mod account;
-pub(crate) mod addresses;
+mod blocked;
 pub(crate) mod contacts;
 pub(crate) mod locks;
 pub(crate) mod name_checks;

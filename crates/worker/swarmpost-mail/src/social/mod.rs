@@ -2,14 +2,16 @@
 //!
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
 
-mod error;
 mod listing;
 mod missed;
 mod needs;
 mod progress;
+pub(crate) mod search;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod unqueued;
+mod unread;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -31,12 +33,12 @@ pub use crate::groups::{
     Task, TaskName, Urgency, Word,
 };
 pub(crate) use crate::groups::{Route, Whole};
+pub use crate::input_error::InputError;
 pub use crate::people::contacts::Membership;
 pub use crate::people::locks::Access;
 pub use crate::people::name_checks::{Addressed, NAME_MOVED};
 pub use crate::people::name_flags::Flag;
 pub use crate::people::names::NAME_CHARACTERS_MAX;
-pub use error::InputError;
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use missed::Missed;
 pub use needs::{Need, NeedKind};

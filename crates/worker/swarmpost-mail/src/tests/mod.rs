@@ -8,6 +8,7 @@ mod held;
 mod histories;
 mod keeping;
 mod labels;
+mod layers;
 mod lost;
 mod packing;
 mod relations;

@@ -19,7 +19,7 @@ impl Custody<'_> {
         match self.tx.setting(HELD)? {
             Some((version, _)) if version == self.map.version => return Ok(()),
             Some((version, Some(_))) if self.map.has_skipped(version) => {
-                self.tx.groups().hear_of_lost_map()?
+                self.tx.tell(|feature| feature.map_lost(self.tx))?
             }
             _ => {}
         }
@@ -38,7 +38,7 @@ impl Custody<'_> {
             && tx.wall() - since >= SPREADING_TIME
         {
             tx.set_setting(HELD, &(version, None))?;
-            tx.groups().hear_of_lost_map()?;
+            tx.tell(|feature| feature.map_lost(tx))?;
         }
         Ok(())
     }

@@ -145,13 +145,10 @@ impl Custody<'_> {
             };
             self.check(shard, known, &mut repeats)?;
         }
-        for shard in self.tx.groups().unproved_stubs()?.into_keys() {
-            self.tx.groups().review_unproved(shard, &self.map.epochs(shard))?;
-        }
+        self.tx.tell(|feature| feature.map_checked(self.tx, self.map))?;
         self.cover(self.shards().map(|shard| (shard, self.map.epochs(shard))), &mut repeats)?;
         self.note_map_held()?;
         self.tx.mend_allowance()?;
-        self.tx.locks().follow_map(self.map)?;
         self.requeue(repeats)
     }
 
@@ -224,7 +221,7 @@ impl Custody<'_> {
     /// What goes with the probe of such a shard.
     pub fn question(self, shard: ShardId) -> Result<Extras> {
         let Known { epochs, proof, .. } = self.known(shard)?;
-        let proof = proof.or(self.tx.groups().unproved_stubs()?.remove(&shard));
+        let proof = proof.or(self.tx.gate().unproved_loss(shard)?);
         Ok(proof.iter().fold(requiring(epochs.current()), |extras, stub| extras.with(LOST, stub)))
     }
 
@@ -234,7 +231,7 @@ impl Custody<'_> {
         known.proof.take_if(|proof| Some(*proof) == question.get(LOST));
         self.tx.db.stubs().put_shard(shard, &known)?;
         self.tx.db.stubs().set_doubted(shard, known.proof.is_some())?;
-        self.tx.groups().review_unproved(shard, &known.epochs)
+        self.tx.tell(|feature| feature.shard_answered(self.tx, shard, &known.epochs))
     }
 
     fn doubt(self, is_in_doubt: impl Fn(&Known) -> bool) -> Result<()> {
@@ -260,12 +257,12 @@ impl Custody<'_> {
         let mut repeats = Repeats::default();
         match self.tx.db.stubs().shard::<Known>(shard)? {
             Some(known) if !known.epochs.has_lost(stub.saved, &self.map.lives()) => {
-                return self.tx.groups().hear_of_saved_mail(self.map, shard);
+                return self.tx.tell(|feature| feature.shard_saved(self.tx, self.map, shard));
             }
             known => self.check(shard, known.unwrap_or_else(|| self.published(shard)), &mut repeats)?,
         };
         if repeats.is_empty() {
-            self.tx.groups().hear_of_saved_mail(self.map, shard)?;
+            self.tx.tell(|feature| feature.shard_saved(self.tx, self.map, shard))?;
         }
         self.requeue(repeats)
     }
@@ -289,10 +286,7 @@ impl Custody<'_> {
         if is_news {
             stubs.set_doubted(shard, true)?;
         }
-        let groups = self.tx.groups();
-        groups.carry_unproved(shard, &known.epochs, &lives)?;
-        groups.hear_of_lost_mail(self.map, shard, &known.epochs, &lost)?;
-        groups.review_unproved(shard, &known.epochs)?;
+        self.tx.tell(|feature| feature.shard_checked(self.tx, self.map, shard, &known.epochs, &lost))?;
         Ok(is_news)
     }
 }

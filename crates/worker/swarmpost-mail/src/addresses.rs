@@ -8,7 +8,7 @@ use swarmpost_envelope::{Address, WrittenAddress};
 use swarmpost_map::{Invite, WorkerMap};
 use swarmpost_store::Setting;
 
-use crate::social::InputError;
+use crate::input_error::InputError;
 use crate::{Error, Result, Tx};
 
 const MAP: Setting<Vec<u8>> = Setting::new("map");

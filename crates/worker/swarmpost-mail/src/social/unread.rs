@@ -53,6 +53,13 @@ impl Tx<'_> {
         early.map_or(Ok(false), |record| Ok(self.db.mailboxes().is_reading(&record.mailbox)?))
     }
 
+    /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].
+    pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
+        self.devices()
+            .noting_reads(conversation, || Ok(self.db.messages().mark_read(conversation, row)?))?;
+        self.timers().start_read()
+    }
+
     /// [`Tx::mark_read`], which leaves each of [`Tx::unread_urgent`] for [`Tx::mark_one_read`].
     pub fn mark_read_but_urgent(&self, conversation: &PublicKey, row: Row) -> Result<()> {
         let urgent = self.unread_urgent(conversation)?;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::AddressError;
 
-use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, NAME_CHARACTERS_MAX};
 use crate::Row;
+use crate::social::{GROUP_MEMBERS_MAX, GROUPS_MAX, NAME_CHARACTERS_MAX};
 
 /// Why a request about a contact, group or post was turned down. Nothing was changed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -191,16 +191,16 @@ pub enum InputError {
     TooManyMembers,
     /// It concerns the organisation, or signing devices out.
     #[error(transparent)]
-    Staff(#[from] super::StaffError),
+    Staff(#[from] crate::social::StaffError),
     /// It concerns linking a device, or a backup.
     #[error(transparent)]
-    Device(super::DeviceError),
+    Device(crate::social::DeviceError),
     /// There is nothing to search for, or too much.
     #[error("give at least one word to search for, and at most {0} bytes")]
     SearchWords(usize),
     /// It concerns a roll call.
     #[error(transparent)]
-    SafetyCall(super::SafetyCallError),
+    SafetyCall(crate::social::SafetyCallError),
     /// The name that was typed, and an address that is left out.
     #[error(
         "nothing was changed, since {1} once had an earlier name of {0:?}. If that is their lost address, give it too; if it is somebody else's, name it with `contact add` first"

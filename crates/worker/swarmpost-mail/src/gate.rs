@@ -1,0 +1,161 @@
+//! Answers what letters ask of people and groups, and what the engine asks of them about a mailbox.
+
+use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
+use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Opened, Timer};
+use swarmpost_store::{Keys, Mailbox, Record};
+use swarmpost_wire::custody::Stub;
+use swarmpost_wire::mail::{Item, Op};
+use swarmpost_wire::record::{Known, RecordId};
+
+use crate::letters::gate::{Gate, Posting};
+use crate::letters::take::Arrival;
+use crate::social::{self, Route};
+use crate::{Incoming, Outgoing, Result, Row, Tx, Way};
+
+impl Tx<'_> {
+    pub(crate) fn gate(&self) -> &dyn Gate {
+        self
+    }
+}
+
+impl Gate for Tx<'_> {
+    fn admit(
+        &self,
+        mailbox: &MailboxId,
+        place: (MessageId, u64),
+        saved_at: Option<WallTime>,
+        opened: &Opened,
+    ) -> Result<Option<PublicKey>> {
+        social::admit(self, mailbox, place, saved_at, opened)
+    }
+
+    fn hear_again(
+        &self,
+        mailbox: &MailboxId,
+        id: MessageId,
+        saved_at: Option<WallTime>,
+        opened: &Opened,
+        notice: &[u8],
+    ) -> Result<()> {
+        self.groups().hear_letter(mailbox, id, saved_at, opened, notice)
+    }
+
+    fn passes_over(&self, mailbox: &Mailbox, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        self.pass_if_blocked(mailbox, arrival, opened)
+    }
+
+    fn holds_back(&self, arrival: &Arrival, opened: &Opened) -> Result<bool> {
+        self.came_while_blocked(arrival, opened)
+    }
+
+    fn first_passed_over(&self, mailbox: &MailboxId) -> Result<Option<u64>> {
+        self.first_blocked_in_doubt(mailbox)
+    }
+
+    fn is_request(&self, conversation: &PublicKey) -> Result<bool> {
+        social::is_request(self, conversation)
+    }
+
+    fn is_stranger(&self, person: &Address) -> Result<bool> {
+        social::is_stranger(self, person)
+    }
+
+    fn is_blocked(&self, person: &PublicKey) -> Result<bool> {
+        Tx::is_blocked(self, person)
+    }
+
+    fn acquaintances(&self, count: usize) -> Result<Vec<Address>> {
+        Tx::acquaintances(self, count)
+    }
+
+    fn is_in_group(&self, group: &PublicKey) -> Result<bool> {
+        Ok(self.groups().get(group)?.is_some_and(|kept| kept.tracker.is_in()))
+    }
+
+    fn posts_before_joining(&self, group: &PublicKey) -> Result<u64> {
+        self.groups().posts_before_joining(group)
+    }
+
+    fn own_reader(&self) -> Result<Option<(SigningKey, Option<Known>)>> {
+        self.locks().reader()
+    }
+
+    fn group_reader(&self, group: &PublicKey) -> Result<Option<(SigningKey, Known)>> {
+        self.groups().reader(group)
+    }
+
+    fn group_keys(&self, group: &PublicKey) -> Result<Vec<MailboxKeys>> {
+        self.groups().opening_keys(group)
+    }
+
+    fn posting(&self, queue: &MailboxId) -> Result<Option<Posting>> {
+        Ok(self.groups().route(queue)?.map(|route| match route {
+            Route::Open(keys, record, signer) => Posting::Open(keys, record, signer),
+            _ => Posting::Shut,
+        }))
+    }
+
+    fn post(&self, queue: &MailboxId, record: RecordId, items: Vec<Item>) -> Result<Op> {
+        self.groups().post(queue, record, items)
+    }
+
+    fn signing_keys(&self) -> Result<DeviceKeys> {
+        self.keys()
+    }
+
+    fn is_moving(&self) -> Result<bool> {
+        self.is_signing_out()
+    }
+
+    fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>> {
+        self.timers().to_send(row, record)
+    }
+
+    fn unproved_loss(&self, shard: ShardId) -> Result<Option<Stub>> {
+        Ok(self.groups().unproved_stubs()?.remove(&shard))
+    }
+}
+
+impl Incoming<'_> {
+    /// Hears that a mailbox's key was refused. Returns whether another may be found.
+    pub fn key_refused(&self, name: &MailboxId) -> Result<bool> {
+        match self.0.db.mailboxes().get(name)?.keys {
+            Keys::Group(key) => self.0.groups().doubt(&key),
+            // No lock comes with a file's parts.
+            _ if *name == self.0.identity().mailbox()
+                && !self.0.is_lock_open()?
+                && !self.0.is_shut_out()? =>
+            {
+                self.0.check_lock().map(|()| true)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// Hears that a fetch was refused for its key. A first lock does not come with a fetch, as later ones do.
+    pub fn fetch_refused(&self, name: &MailboxId) -> Result<()> {
+        let is_news = *name == self.0.identity().mailbox() && self.0.locks().own_lock()?.is_none();
+        if is_news { self.0.check_lock() } else { Ok(()) }
+    }
+}
+
+impl Outgoing<'_> {
+    /// Whether what waits for a mailbox can go now. Only a group's posts may not, a new device's first mail, and the
+    /// first under somebody else's timer.
+    pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
+        Ok(match self.0.groups().route(mailbox)? {
+            None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
+            // The list has the timers, and a letter that left without its own would stay for good.
+            None | Some(Route::Open(..)) if self.0.groups().awaits_list()? => Way::Wait,
+            None if self.0.timers().hold_up(mailbox)? => Way::Wait,
+            None | Some(Route::Open(..)) => Way::Open,
+            Some(Route::Wait) => Way::Wait,
+            Some(Route::Held(_)) => Way::Held,
+        })
+    }
+
+    /// Hears that a post named another record than the swarm's. Returns whether it will be sealed for a new one.
+    pub fn record_changed(&self, mailbox: &MailboxId) -> Result<bool> {
+        self.0.groups().doubt(&mailbox.0)
+    }
+}
